@@ -2,26 +2,20 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::OwnedFd;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use embank_wire::Cause;
 use memmap2::MmapMut;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use zerocopy::FromBytes;
 
 use super::channel::Channel;
 use super::memory;
 use super::protocol::{Arrays, BUILD, Hello, MAX_MEMORY_BYTES, Part, Reply, Request};
+use super::wait::Wait;
 use crate::error::{Error, Result};
 use crate::options::INTERRUPT_CHECK_INTERVAL;
 use crate::session::Answer;
 
-/// The agent keeps a call's timeout itself, and knows more about the cause. It gets this long to say so.
-const SLACK: Duration = Duration::from_secs(1);
-/// An agent that does not end a cancelled call within this time counts as lost.
-const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 /// An area is given back when a call needs less than this share of it, unless it is small anyway.
 const LEAST_USE: usize = 64;
 const SMALL_BYTES: usize = 256 << 20;
@@ -33,51 +27,48 @@ pub(super) struct Connection {
     /// As the latest [`Reply`] has given them.
     area: Range<usize>,
     rows: Vec<Range<usize>>,
-}
-
-/// When to cancel a call.
-#[derive(Clone, Copy)]
-pub(super) struct Deadline {
-    pub timeout: Duration,
-    pub interrupted: fn() -> bool,
-}
-
-struct Received<T> {
-    message: T,
-    file: Option<OwnedFd>,
-    was_interrupted: bool,
+    /// A request was given up, and its answer has yet to be received.
+    is_overdue: bool,
 }
 
 impl Connection {
     /// Says hello, and returns the connection with the agent's process id.
-    pub fn open(channel: Channel, hello: &Hello, deadline: Deadline) -> io::Result<Result<(Self, u32)>> {
-        let Received::<String> { message: build, .. } = exchange(&channel, &BUILD, deadline)?;
+    pub fn open(channel: Channel, hello: &Hello, wait: &mut Wait<'_>) -> io::Result<Result<(Self, u32)>> {
+        channel.send(&BUILD, None)?;
+        // The agent would take a cancellation for the hello.
+        if !await_answer(&channel, wait, false)? {
+            return Ok(Err(wait.error()));
+        }
+        let (build, _) = channel.receive::<String>()?;
         if build != BUILD {
             return Ok(Err(Error::Denied(format!(
                 "this trainer is build {BUILD} of embank, but another on its host started the shared cache as build \
                  {build}: install the same package for all"
             ))));
         }
-        let Received::<Result<u32>> { message, file, was_interrupted } = exchange(&channel, hello, deadline)?;
-        let joined = if was_interrupted { Err(Error::Interrupted) } else { message };
+        channel.send(hello, None)?;
+        if !await_answer(&channel, wait, true)? {
+            return Ok(Err(wait.error()));
+        }
+        let (joined, file) = channel.receive::<Result<u32>>()?;
+        let joined = explain(joined, wait);
         Ok(joined.and_then(|pid| {
             let memory = file.ok_or_else(|| ErrorKind::NotFound.into()).and_then(|file| memory::map(&file));
             let memory =
                 memory.map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
-            Ok((Self { channel, memory, area: 0..0, rows: Vec::new() }, pid))
+            Ok((Self { channel, memory, area: 0..0, rows: Vec::new(), is_overdue: false }, pid))
         }))
     }
 
     /// Makes sure that the area for the next call has at least so many `bytes`.
-    pub fn reserve(&mut self, bytes: usize, deadline: Deadline) -> io::Result<Result<()>> {
+    pub fn reserve(&mut self, bytes: usize, wait: &mut Wait<'_>) -> io::Result<Result<()>> {
         let held = self.area.len() * size_of::<f32>();
         if bytes == 0 || (bytes..=SMALL_BYTES.max(LEAST_USE * bytes)).contains(&held) {
             return Ok(Ok(()));
         }
         // Pages that are never touched cost nothing.
         let request = Request::Resize((2 * bytes).next_power_of_two().clamp(1 << 20, MAX_MEMORY_BYTES));
-        let (answer, was_interrupted) = self.request(&request, deadline)?;
-        Ok(answer.and(if was_interrupted { Err(Error::Interrupted) } else { Ok(()) }))
+        Ok(self.call(&request, wait)?.map(drop))
     }
 
     /// The arrays of these parts, whose rows have so many floats. Their memory must have been reserved.
@@ -92,22 +83,31 @@ impl Connection {
     }
 
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
-    /// update which returns an error was not accepted.
-    pub fn call(&mut self, request: &Request, deadline: Deadline) -> io::Result<Result<Answer>> {
-        Ok(match self.request(request, deadline)? {
-            (Err(Error::Interrupted), false) => {
-                Err(Error::unavailable(format!("timed out after {:?}", deadline.timeout)))
-            }
-            (answer, _) => answer,
-        })
+    /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
+    pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Result<Answer>> {
+        self.channel.send(request, None)?;
+        self.is_overdue = !await_answer(&self.channel, wait, true)?;
+        Ok(if self.is_overdue { Err(wait.error()) } else { explain(self.receive()?, wait) })
     }
 
-    /// Also returns whether the wait was interrupted.
-    fn request(&mut self, request: &Request, deadline: Deadline) -> io::Result<(Result<Answer>, bool)> {
-        let Received { message: Reply { answer, rows, area }, was_interrupted, .. } =
-            exchange(&self.channel, request, deadline)?;
+    /// Whether it can carry no call until its [late answer](Self::late_answer) has come.
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+
+    /// The answer to the call that was given up, if it has come now.
+    pub fn late_answer(&mut self) -> io::Result<Option<Result<Answer>>> {
+        if !self.is_overdue || !self.channel.is_ready(Some(Duration::ZERO)) {
+            return Ok(None);
+        }
+        self.is_overdue = false;
+        self.receive().map(Some)
+    }
+
+    fn receive(&mut self) -> io::Result<Result<Answer>> {
+        let (Reply { answer, rows, area }, _) = self.channel.receive()?;
         (self.rows, self.area) = (rows, area);
-        Ok((answer, was_interrupted))
+        Ok(answer)
     }
 }
 
@@ -115,25 +115,21 @@ fn in_bytes(floats: &Range<usize>) -> Range<usize> {
     floats.start * size_of::<f32>()..floats.end * size_of::<f32>()
 }
 
-/// Even a call that is given up waits for its answer, since only that says whether an update was accepted.
-fn exchange<T: DeserializeOwned>(
-    channel: &Channel,
-    message: &impl Serialize,
-    deadline: Deadline,
-) -> io::Result<Received<T>> {
-    channel.send(message, None)?;
-    let (began, mut cancelled, mut was_interrupted) = (Instant::now(), None::<Instant>, false);
+/// Returns whether the answer has come, or else the call is given up.
+fn await_answer(channel: &Channel, wait: &mut Wait<'_>, mut may_cancel: bool) -> io::Result<bool> {
     while !channel.is_ready(Some(INTERRUPT_CHECK_INTERVAL)) {
-        if cancelled.is_some_and(|at| at.elapsed() > CANCEL_TIMEOUT) {
-            return Err(ErrorKind::TimedOut.into());
-        } else if cancelled.is_none() {
-            was_interrupted = (deadline.interrupted)();
-            if was_interrupted || began.elapsed() > deadline.timeout.saturating_add(SLACK) {
-                channel.send(&Request::Cancel, None)?;
-                cancelled = Some(Instant::now());
-            }
+        let goes_on = wait.goes_on()?;
+        if wait.is_cancelled() && std::mem::take(&mut may_cancel) {
+            channel.send(&Request::Cancel, None)?;
+        }
+        if !goes_on {
+            return Ok(false);
         }
     }
-    let (message, file) = channel.receive()?;
-    Ok(Received { message, file, was_interrupted })
+    Ok(true)
+}
+
+/// The agent does not know why a call was cancelled.
+fn explain<T>(answer: Result<T>, wait: &Wait<'_>) -> Result<T> {
+    answer.map_err(|error| if matches!(error, Error::Interrupted) { wait.error() } else { error })
 }

@@ -20,6 +20,8 @@ pub mod protocol;
 #[cfg(target_os = "linux")]
 mod remote;
 pub mod service;
+#[cfg(target_os = "linux")]
+mod wait;
 
 use std::ffi::OsString;
 use std::path::PathBuf;

@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use embank_cache::Rank;
-use embank_wire::Cause;
+use embank_wire::{Cause, Routes};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -180,6 +180,8 @@ impl Agent {
                  and each attempt a new name",
                 job.host, job.name
             ))),
+            // A trainer that has given up may try again, so it must not count as one that came and left.
+            None if interrupted() => Err(Error::Interrupted),
             None => {
                 let failed = |why| Cause::CannotShare(format!("the agent cannot share memory: {why}"));
                 let (arena, file) =
@@ -191,25 +193,28 @@ impl Agent {
         }
     }
 
+    /// No lock is held while the cluster is asked, so each trainer waits for it as long as its own timeout.
     fn host(&self, hello: &Hello) -> Result<Arc<RunningHost>> {
-        let (mut host, declared) = (self.host.lock(), &hello.declaration);
+        let (declared, is_started) = (&hello.declaration, self.host.lock().is_some());
+        let reached = (!is_started).then(|| reach_cluster(hello));
+        let mut host = self.host.lock();
         match &*host {
             Some((host, first)) if first == declared => return Ok(host.clone()),
             Some((_, first)) => return Err(Error::Invalid(describe_difference(hello.rank, declared, first))),
             None => {}
         }
-        let Hello { timeout, cache_threads, .. } = *hello;
-        let options = Options { timeout, security: hello.credentials.load()?, interrupted, cache_threads };
-        let control = ControlClient::new(&hello.address, options)?;
-        let routes = Some(control.routes()?).filter(|routes| routes.cluster == hello.identity.cluster);
-        let started = RunningHost::start(
-            &control,
-            routes.ok_or(Cause::ClusterReplaced)?,
-            declared.cache,
-            Some(declared.job.clone()),
-        )?;
+        let (control, routes) = reached.ok_or(Error::Closed)??;
+        let started = RunningHost::start(&control, routes, declared.cache, Some(declared.job.clone()))?;
         Ok(host.insert((Arc::new(started), declared.clone())).0.clone())
     }
+}
+
+fn reach_cluster(hello: &Hello) -> Result<(ControlClient, Routes)> {
+    let Hello { timeout, cache_threads, .. } = *hello;
+    let options = Options { timeout, security: hello.credentials.load()?, interrupted, cache_threads };
+    let control = ControlClient::new(&hello.address, options)?;
+    let routes = Some(control.routes()?).filter(|routes| routes.cluster == hello.identity.cluster);
+    Ok((control, routes.ok_or(Cause::ClusterReplaced)?))
 }
 
 fn describe_difference(rank: Rank, own: &Declaration, first: &Declaration) -> String {

@@ -1,8 +1,13 @@
 //! A trainer's side of its calls on the agent, and what it must know by itself in case the agent dies.
+//!
+//! A call that is given up keeps its connection, since the agent takes the end of a trainer's last one for its death.
+//! No later call is sent before the answer to it has come, so calls keep their order, and no loss goes untold.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::io::ErrorKind::{self, BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+use std::io::ErrorKind::{
+    self, BrokenPipe, ConnectionAborted, ConnectionRefused, ConnectionReset, UnexpectedEof,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,18 +16,20 @@ use embank_rows::copy_gradients;
 use embank_wire::{Cause, Lost};
 use parking_lot::Mutex;
 
-use super::connection::{Connection, Deadline};
+use super::connection::Connection;
 use super::process::note_path;
 use super::protocol::{Arrays, Declaration, Hello, Identity, Part, Payload, Request};
 use super::service::check_size;
+use super::wait::Wait;
 use super::{AgentCommand, discovery};
 use crate::caches::{Caches, TableKey};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, worse};
 use crate::session::{Answer, Counts, Floats, Operand, Operation, Session};
 
 /// An agent may be on its way out.
 const ATTEMPTS: u32 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 struct AgentSession {
     hello: Hello,
@@ -38,8 +45,12 @@ struct State {
     dims: BTreeMap<Handle, usize>,
     /// As the agent last told them.
     counts: BTreeMap<Option<Handle>, Counts>,
-    /// At most so many of this trainer's updates are unacknowledged.
-    in_doubt: u64,
+    /// How many of this trainer's updates the agent has accepted so far.
+    accepted: u64,
+    /// At least so many of those are acknowledged, or reported as lost. The others are in doubt.
+    settled: u64,
+    /// The losses that the agent has reported to calls which were given up.
+    untold: Option<Error>,
     /// What every call fails with, once the agent is lost or the session closed.
     ended: Option<Error>,
 }
@@ -69,8 +80,8 @@ pub(crate) fn join(
             ConnectionRefused => discovery::start(&hello.identity, &agent.command),
             _ => Err(error),
         });
-        let deadline = Deadline { timeout: options.timeout, interrupted };
-        let trouble = match found.and_then(|channel| Connection::open(channel, &hello, deadline)) {
+        let wait = &mut Wait::new(options.timeout, interrupted, &|| false);
+        let trouble = match found.and_then(|channel| Connection::open(channel, &hello, wait)) {
             Ok(opened) => {
                 let (connection, pid) = opened?;
                 let state = Mutex::new(State { idle: vec![connection], ..State::default() });
@@ -93,7 +104,7 @@ impl Session for AgentSession {
         match operation {
             Operation::Counts(table) => Ok(Answer::Counts(self.last_counts(*table, timeout).into())),
             Operation::Close => self.close(timeout).map(|()| Answer::Done),
-            _ => self.exchange(operation, operands, Deadline { timeout, interrupted: self.interrupted }),
+            _ => self.exchange(operation, operands, timeout),
         }
     }
 }
@@ -104,7 +115,7 @@ impl AgentSession {
         &self,
         operation: &Operation,
         operands: &mut [Operand<'_>],
-        deadline: Deadline,
+        timeout: Duration,
     ) -> Result<Answer> {
         let updates = match operation {
             Operation::Step | Operation::Overwrite => {
@@ -112,23 +123,32 @@ impl AgentSession {
             }
             _ => 0,
         };
-        let answer = match self.send(operation, operands, deadline) {
-            Ok(answer) => answer?,
+        // The answer says nothing of what other threads hand over meanwhile.
+        let earlier = self.state.lock().accepted;
+        let answer = match self.send(operation, operands, timeout, self.interrupted) {
+            Ok(answer) => answer,
             Err(error) => return Err(self.lose_agent(&error, updates)),
         };
         let mut state = self.state.lock();
         match (operation, &answer) {
-            (Operation::Open { table, .. }, &Answer::Opened(handle)) => {
+            (Operation::Open { table, .. }, &Ok(Answer::Opened(handle))) => {
                 _ = state.dims.insert(handle, table.spec.dim)
             }
-            (_, &Answer::Accepted { pending }) => state.in_doubt = pending.min(state.in_doubt + updates),
-            (Operation::Flush(None), _) => state.in_doubt = 0,
-            (Operation::Flush(Some(named)), _) if state.dims.keys().all(|it| named.contains(it)) => {
-                state.in_doubt = 0
+            (_, &Ok(Answer::Accepted { pending })) => {
+                if let Some(reason) = state.loss_of_agent().filter(|_| updates > 0) {
+                    return Err(in_doubt(updates, reason.clone()));
+                }
+                state.accepted += updates;
+                state.settled = state.settled.max((earlier + updates).saturating_sub(pending));
+            }
+            (Operation::Flush(named), Ok(_))
+                if named.as_ref().is_none_or(|named| state.dims.keys().all(|it| named.contains(it))) =>
+            {
+                state.settled = state.settled.max(earlier)
             }
             _ => {}
         }
-        Ok(answer)
+        answer
     }
 
     /// Puts the operands in shared memory, makes the call, and copies its rows out. The outer error means that the
@@ -137,22 +157,27 @@ impl AgentSession {
         &self,
         operation: &Operation,
         operands: &mut [Operand<'_>],
-        deadline: Deadline,
+        timeout: Duration,
+        interrupted: fn() -> bool,
     ) -> io::Result<Result<Answer>> {
+        let is_lost = || self.state.lock().loss_of_agent().is_some();
+        let wait = &mut Wait::new(timeout, interrupted, &is_lost);
+        wait.needs_answer = matches!(operation, Operation::Close);
         let parts = Vec::from_iter(operands.iter().map(part_of));
         let prepared = match self.dims(operands).and_then(|dims| check_size(&parts, &dims).map(|()| dims)) {
-            Ok(dims) => self.connection(deadline)?.map(|connection| (dims, connection)),
+            Ok(dims) => self.connection(wait)?.map(|connection| (dims, connection)),
             Err(error) => Err(error),
         };
         let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
         let bytes = parts.iter().zip(&dims).map(|(part, &dim)| part.bytes(dim)).sum();
         let written = connection
-            .reserve(bytes, deadline)?
+            .reserve(bytes, wait)?
+            .and_then(|()| self.check_before_sending(operation, wait))
             .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
-        let request =
-            Request::Call { operation: operation.clone(), parts: parts.clone(), timeout: deadline.timeout };
+        let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout };
+        wait.needs_answer |= matches!(operation, Operation::Step);
         let answer = match written {
-            Ok(()) => connection.call(&request, deadline)?,
+            Ok(()) => connection.call(&request, wait)?,
             Err(error) => Err(error),
         };
         if answer.is_ok() {
@@ -163,6 +188,18 @@ impl AgentSession {
             state.idle.push(connection);
         }
         Ok(answer)
+    }
+
+    /// Fails a call that was cancelled before it began, or that the agent would have told of an untold loss.
+    fn check_before_sending(&self, operation: &Operation, wait: &Wait<'_>) -> Result<()> {
+        match operation {
+            Operation::Close => Ok(()),
+            _ if wait.is_cancelled() => Err(wait.error()),
+            Operation::Step | Operation::Overwrite | Operation::Flush(_) | Operation::Settle => {
+                self.state.lock().untold.take().map_or(Ok(()), Err)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The width of each batch's rows.
@@ -182,20 +219,36 @@ impl AgentSession {
     }
 
     /// A trainer whose threads make calls at the same time has a connection for each.
-    fn connection(&self, deadline: Deadline) -> io::Result<Result<Connection>> {
-        if let Some(connection) = self.state.lock().idle.pop() {
-            return Ok(Ok(connection));
+    fn connection(&self, wait: &mut Wait<'_>) -> io::Result<Result<Connection>> {
+        loop {
+            let mut state = self.state.lock();
+            if state.catch_up()? {
+                match (state.ended.clone(), state.idle.pop()) {
+                    (Some(ended), _) => return Ok(Err(ended)),
+                    (None, Some(connection)) => return Ok(Ok(connection)),
+                    (None, None) => break,
+                }
+            }
+            drop(state);
+            std::thread::sleep(OVERDUE_CHECK_INTERVAL);
+            if !wait.goes_on()? {
+                return Ok(Err(wait.error()));
+            }
         }
-        match Connection::open(discovery::find(&self.hello.identity)?, &self.hello, deadline)? {
+        match Connection::open(discovery::find(&self.hello.identity)?, &self.hello, wait)? {
             // Another agent has taken the name since.
             Ok((_, pid)) if pid != self.pid => Err(UnexpectedEof.into()),
+            // The agent has taken the trainer for dead, or a close has no way to hear how its updates end.
+            Err(error) if wait.needs_answer || matches!(error, Error::Closed) => {
+                Err(ConnectionAborted.into())
+            }
             opened => Ok(opened.map(|(connection, _)| connection)),
         }
     }
 
     /// The counts can be asked for at any time, so a lost agent is left for another call to report.
     fn last_counts(&self, table: Option<Handle>, timeout: Duration) -> Counts {
-        let told = self.send(&Operation::Counts(table), &mut [], Deadline { timeout, interrupted: || false });
+        let told = self.send(&Operation::Counts(table), &mut [], timeout, || false);
         let mut state = self.state.lock();
         if let Ok(Ok(Answer::Counts(counts))) = told {
             state.counts.insert(table, *counts);
@@ -204,38 +257,61 @@ impl AgentSession {
     }
 
     fn close(&self, timeout: Duration) -> Result<()> {
-        let closed =
-            self.exchange(&Operation::Close, &mut [], Deadline { timeout, interrupted: self.interrupted });
+        let closed = match self.exchange(&Operation::Close, &mut [], timeout) {
+            // A loss has been reported already, or there was none.
+            Err(Error::Closed | Error::Refused(Cause::AgentLost { .. })) | Ok(_) => None,
+            Err(Error::UpdatesLost(Lost { refused: 0, unknown: 0, .. })) => None,
+            Err(error) => Some(error),
+        };
         let tables = Vec::from_iter(self.state.lock().dims.keys().copied().map(Some).chain([None]));
         tables.into_iter().for_each(|table| drop(self.last_counts(table, timeout)));
         let mut state = self.state.lock();
-        (state.ended, state.idle) = (Some(Error::Closed), Vec::new());
-        match closed {
-            // A loss has been reported already, or there was none.
-            Err(Error::Closed | Error::Refused(Cause::AgentLost { .. })) | Ok(_) => Ok(()),
-            Err(Error::UpdatesLost(Lost { refused: 0, unknown: 0, .. })) => Ok(()),
-            Err(error) => Err(error),
-        }
+        state.ended.get_or_insert(Error::Closed);
+        state.idle.clear();
+        closed.into_iter().chain(state.untold.take()).reduce(worse).map_or(Ok(()), Err)
     }
 
-    /// Ends the session. The first call to find the agent gone reports the updates in doubt, with its own `updates`.
+    /// Ends the session. The first call to find the agent gone reports the updates in doubt, and every call that was
+    /// under way reports its own `updates`.
     fn lose_agent(&self, error: &io::Error, updates: u64) -> Error {
-        let mut state = self.state.lock();
-        if let Some(ended) = &state.ended {
-            return ended.clone();
-        }
         let detail = match std::fs::read_to_string(note_path(self.pid)) {
             _ if error.kind() == ErrorKind::TimedOut => "has stopped answering".to_owned(),
+            _ if error.kind() == ConnectionAborted => "has lost its connection to this trainer".to_owned(),
             Ok(note) => format!("has failed: {}", note.trim()),
             Err(_) => "has died, perhaps for want of memory".to_owned(),
         };
         let reason = Error::from(Cause::AgentLost { pid: self.pid, detail });
+        let mut state = self.state.lock();
+        if let Some(ended) = &state.ended {
+            return if updates == 0 { ended.clone() } else { in_doubt(updates, reason) };
+        }
         (state.ended, state.idle) = (Some(reason.clone()), Vec::new());
         for Counts { table, .. } in state.counts.values_mut() {
             table.updates_unknown += table.updates_pending();
         }
-        Lost { refused: 0, unknown: state.in_doubt + updates, reason: reason.into() }.into()
+        let lost = in_doubt(state.accepted - state.settled + updates, reason);
+        state.untold.take().into_iter().fold(lost, worse)
     }
+}
+
+impl State {
+    fn loss_of_agent(&self) -> Option<&Error> {
+        self.ended.as_ref().filter(|ended| matches!(ended, Error::Refused(Cause::AgentLost { .. })))
+    }
+
+    /// Takes the answers that have come for calls that were given up, and returns whether all have.
+    fn catch_up(&mut self) -> io::Result<bool> {
+        for connection in &mut self.idle {
+            if let Some(Err(lost @ Error::UpdatesLost(_))) = connection.late_answer()? {
+                self.untold = self.untold.take().into_iter().chain([lost]).reduce(worse);
+            }
+        }
+        Ok(!self.idle.iter().any(Connection::is_overdue))
+    }
+}
+
+fn in_doubt(updates: u64, reason: Error) -> Error {
+    Lost { refused: 0, unknown: updates, reason: reason.into() }.into()
 }
 
 fn part_of(Operand { table, batch, floats }: &Operand<'_>) -> Part {

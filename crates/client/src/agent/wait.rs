@@ -1,0 +1,71 @@
+//! How long one call of a trainer waits for its agent, in all of its exchanges together.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use crate::error::Error;
+
+/// The agent keeps a call's timeout itself, and knows more about the cause. It gets this long to say so.
+const SLACK: Duration = Duration::from_secs(1);
+/// How long a cancelled call still waits, if it can do without its answer.
+const GRACE: Duration = Duration::from_millis(500);
+/// An agent that does not give an answer that is needed within this time of its cancelling counts as lost.
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Wait<'a> {
+    pub timeout: Duration,
+    /// Only the answer can say what became of some updates, so the call cannot be given up.
+    pub needs_answer: bool,
+    interrupted: fn() -> bool,
+    /// Whether another thread has found the agent lost.
+    is_lost: &'a dyn Fn() -> bool,
+    began: Instant,
+    cancelled: Option<Instant>,
+    was_interrupted: bool,
+}
+
+impl<'a> Wait<'a> {
+    pub fn new(timeout: Duration, interrupted: fn() -> bool, is_lost: &'a dyn Fn() -> bool) -> Self {
+        let began = Instant::now();
+        Self {
+            timeout,
+            needs_answer: false,
+            interrupted,
+            is_lost,
+            began,
+            cancelled: None,
+            was_interrupted: false,
+        }
+    }
+
+    /// Whether to go on waiting, which the caller asks now and then. An error means that the agent is lost.
+    pub fn goes_on(&mut self) -> io::Result<bool> {
+        if (self.is_lost)() {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        let Some(waited) = self.cancelled.map(|at| at.elapsed()) else {
+            self.was_interrupted = (self.interrupted)();
+            if self.was_interrupted || self.began.elapsed() > self.timeout.saturating_add(SLACK) {
+                self.cancelled = Some(Instant::now());
+            }
+            return Ok(true);
+        };
+        if self.needs_answer && waited > CANCEL_TIMEOUT {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        Ok(self.needs_answer || waited <= GRACE)
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancelled.is_some()
+    }
+
+    /// What a cancelled call fails with. To the agent, running out of time is an interruption too.
+    pub fn error(&self) -> Error {
+        if self.was_interrupted {
+            return Error::Interrupted;
+        }
+        let why = "the agent that holds this host's shared cache has not answered in time";
+        Error::unavailable(format!("timed out after {:?}: {why}", self.timeout))
+    }
+}

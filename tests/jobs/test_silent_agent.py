@@ -1,0 +1,161 @@
+"""An agent that is paused, dies or cannot reach the cluster: calls end in time, and say what is true."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+
+import model
+import pytest
+from trainers import IDS, ONES, agent_of, declare_job, open_table, step
+
+import embank
+from harness import Cluster, wait_until
+from harness.process import is_running, pause
+
+
+@contextmanager
+def paused(agent):
+    pause(agent)
+    try:
+        yield
+    finally:
+        with suppress(ProcessLookupError):
+            os.kill(agent, signal.SIGCONT)
+
+
+def kill(agent):
+    os.kill(agent, signal.SIGKILL)
+    wait_until(lambda: not is_running(agent), "the agent dies")
+
+
+def test_a_step_that_is_taken_during_a_flush_is_reported_if_the_agent_dies(tmp_path, name):
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        ThreadPoolExecutor() as pool,
+        ExitStack() as stack,
+    ):
+        clients = [stack.enter_context(embank.connect(cluster.address)) for _ in range(2)]
+        table, other = (declare_job(it, name, trainer=n, trainers=2) for n, it in enumerate(clients))
+
+        def take_step():
+            table.job.step([(table, IDS, -ONES)])
+            other.job.step()
+
+        table.lookup(IDS)
+        take_step()
+        cluster.servers[0].pause()
+        flushed = pool.submit(table.client.flush)
+        wait_until(lambda: table.stats().rows_pushed == len(IDS), "the flush has begun")
+        take_step()
+        cluster.servers[0].resume()
+        flushed.result()
+        kill(agent_of(table))
+        with pytest.raises(embank.UpdatesLost) as lost:
+            table.job.close()
+        assert (lost.value.refused, lost.value.unknown) == (0, len(IDS))
+
+
+def test_a_step_that_the_agent_may_have_taken_is_reported_once_and_never_as_refused(join):
+    table = join(trainers=2)
+    table.update(IDS, -ONES)
+    kill(agent_of(table))
+    with pytest.raises(embank.UpdatesLost) as lost:
+        table.job.step()
+    assert (lost.value.refused, lost.value.unknown) == (0, len(IDS))
+    table.job.close()
+
+
+def test_every_call_but_a_step_gives_up_on_a_paused_agent_and_the_job_then_goes_on(join):
+    calls = [
+        lambda table: table.lookup(IDS),
+        lambda table: table.read(IDS),
+        lambda table: table.prefetch(IDS),
+        lambda table: table.flush(),
+        lambda table: table.job.drain(),
+    ]
+    tables = [join(timeout=3, trainer=it, trainers=len(calls) + 1) for it in range(len(calls) + 1)]
+    step(*tables)
+    with ThreadPoolExecutor(len(tables)) as pool, paused(agent_of(tables[0])):
+        counted = pool.submit(tables[-1].stats)
+        for waiting in [pool.submit(call, table) for call, table in zip(calls, tables, strict=False)]:
+            assert isinstance(waiting.exception(), embank.Unavailable) and "agent" in str(waiting.exception())
+        counted.result()
+        # It is not sent while an earlier call is unanswered, so it can fail cleanly too.
+        with pytest.raises(embank.Unavailable):
+            tables[0].job.step([(tables[0], IDS, -ONES)])
+    step(*tables)
+    tables[0].flush()
+    assert (tables[0].read(IDS)[0] == 2 * len(tables)).all()
+
+
+def test_a_loss_that_the_agent_tells_to_a_flush_that_has_given_up_is_still_reported(join, connect, name):
+    table, other = (join(timeout=3, trainer=it, trainers=2) for it in range(2))
+    step(table, other)
+    table.flush()
+    witness = open_table(connect(), name)
+    connect().drop_table(name)
+    with pytest.raises(embank.TableDropped):
+        wait_until(lambda: witness.read([1]) is None, "the shard refuses")
+    for trainer in table, other:
+        trainer.job.step([(trainer, [1], -ONES[:1])])
+    with pytest.raises(embank.UpdatesLost):
+        other.client.flush()
+    with paused(agent_of(table)), pytest.raises(embank.Unavailable):
+        table.client.flush()
+    with pytest.raises(embank.UpdatesLost) as lost:
+        table.client.flush()
+    assert lost.value.refused + lost.value.unknown == 2
+    table.client.close()
+
+
+def test_a_lookup_that_was_served_too_late_and_is_made_again_changes_no_bit(connect, name):
+    def run(name, has_pause):
+        settings = {"dim": model.DIM, "optimizer": embank.Adagrad(0.05), "init": embank.Normal(0.1, seed=0)}
+        settings["staleness"] = embank.Staleness(slack=0.05)
+        places = [{"trainer": 0, "trainers": 2}, {"trainer": 1, "trainers": 2}, {"host": 1}]
+        clients = [stack.enter_context(embank.connect(connect().address, timeout=3)) for _ in places]
+        tables = [
+            declare_job(it, name, settings=settings, hosts=2, **place)
+            for it, place in zip(clients, places, strict=True)
+        ]
+        served = []
+        for number in range(40):
+            if number == 20 and has_pause:
+                with paused(agent_of(tables[0])), pytest.raises(embank.Unavailable):
+                    tables[0].lookup(model.batch(0, 0, number))
+            served += [model.train(table, 1, steps_ahead=2) for table in tables]
+        with ThreadPoolExecutor(len(tables)) as pool:
+            list(pool.map(lambda table: table.job.drain(), tables))
+        served.append(tables[0].read(model.ALL_IDS)[0].tobytes())
+        for client in clients:
+            client.close()
+        connect().drop_table(name)
+        return served
+
+    with ExitStack() as stack:
+        assert run(name, False) == run(name, True)
+
+
+def test_trainers_whose_agent_cannot_reach_the_cluster_time_out_and_can_try_again(tmp_path, name):
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        ThreadPoolExecutor() as pool,
+        ExitStack() as stack,
+    ):
+        clients = [stack.enter_context(embank.connect(cluster.address, timeout=it)) for it in (60, 3)]
+        tables = [open_table(client, name) for client in clients]
+
+        def declare(trainer):
+            return clients[trainer].job(name, [tables[trainer]], trainer=trainer, trainers=2)
+
+        cluster.coordinators[0].kill()
+        patient = pool.submit(declare, 0)
+        time.sleep(1)  # So that it is likely to be the first to reach the agent.
+        hasty = pool.submit(declare, 1).exception()
+        cluster.coordinators[0].start()
+        patient.result()
+        assert isinstance(hasty, embank.Unavailable)
+        declare(1)
+        step(*tables)
