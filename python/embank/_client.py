@@ -70,10 +70,10 @@ class Client:
     """One worker's connections to a cluster, made by `connect` or `local`.
 
     It flushes when it is closed. At the latest that happens when nothing refers to it or to its tables any
-    more, or when the program exits. A failure that late is printed, and makes the exit status 120 unless
-    a restore caused it; use a `with` block to get it as an exception. It cannot be used in a forked child.
-    It pickles as its address and settings: the copy takes its token from `token_file` or the environment,
-    and connects when it is first used.
+    more, or when the program exits. A failure that late is printed, and makes the exit status 120; use a
+    `with` block to get it as an exception. It cannot be used in a forked child. It pickles as its address
+    and settings: the copy takes its token from `token_file` or the environment, and connects when it is
+    first used.
     """
 
     def __init__(
@@ -233,9 +233,9 @@ class Client:
             synchronous=synchronous,
             first_step=first_step,
         )
-        self._jobs |= {table.name: job for table in job.tables}
-        if connection := self._connection:
-            connection.open_steps.append(job._step)
+        by_table = {table.name: job for table in job.tables}
+        job._connection.open_steps += [job._step]
+        self._jobs |= by_table
         return job
 
     def tables(self) -> list[TableInfo]:
@@ -410,6 +410,9 @@ class Client:
     def close(self) -> None:
         """Leave every job, flush, then disconnect. Closing again does nothing.
 
+        An update that another thread makes meanwhile is either flushed too, or raises and is not accepted.
+        If another thread is closing the client or one of its jobs, this waits for it.
+
         Raises:
             UpdatesLost: The flush failed. It counts the updates refused and of unknown outcome.
         """
@@ -440,28 +443,34 @@ class Client:
 
     def _forget(self, job: Job) -> None:
         self._jobs = {table: other for table, other in self._jobs.items() if other is not job}
-        if connection := self._connection:
-            connection.open_steps.remove(job._step)
 
     def _close(self, cause: BaseException | None) -> None:
-        connection, self._connection, self._closed = self._connection, None, True
+        self._closed = True
+        if (connection := self._connection) is None:
+            return
         try:
-            if connection is not None:
-                connection.close(cause)
+            connection.close(cause)
         finally:
-            self._jobs = {}  # Not sooner: a job that is dropped closes by itself, and cannot raise.
+            if connection.is_closed:
+                self._connection, self._jobs = None, {}
 
     def _connect(self) -> _native.Client:
-        if (connection := self._connection) is not None:
-            return connection.native
-        with self._connecting:
-            if self._closed:
-                raise Error("the client is closed")
-            if self._connection is None:
-                _check_shared(self.cache)
-                native = _native.Client(self._address, token=self._token, command=_command(), **self._options)
-                self._connection = Connection(native, self, self._on_close)
-            return self._connection.native
+        return self._connected().native
+
+    def _connected(self) -> Connection:
+        if (connection := self._connection) is None:
+            with self._connecting:
+                if (connection := self._connection) is None and not self._closed:
+                    _check_shared(self.cache)
+                    native = _native.Client(
+                        self._address, token=self._token, command=_command(), **self._options
+                    )
+                    connection = self._connection = Connection(native, self, self._on_close)
+                    if self._closed:  # By another thread, which found nothing to close.
+                        self._close(None)
+        if connection is None or self._closed:
+            raise Error("the client is closed")
+        return connection
 
 
 def _command() -> list[str]:

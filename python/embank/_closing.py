@@ -5,12 +5,14 @@ import math
 import multiprocessing.util
 import os
 import sys
+import threading
+import traceback
 import weakref
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, TextIO
 
 from embank import _native
-from embank._errors import HistoryChanged, UpdatesLost
 from embank._step import OpenStep, close_and_report
 
 # Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
@@ -20,39 +22,100 @@ _STATUS_OF_A_FAILED_FLUSH = 120
 
 # The processes in which a flush failed with no caller to tell. A forked child inherits this set.
 _failed_pids: set[int] = set()
+# The connections that threads have made in a child of `multiprocessing` after its target had returned.
+_late_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
+_LAST_THREAD = "embank-last"
 
 
 class Connection:
     """A native client that is closed at the latest when `owner` is collected, or when the program ends.
 
-    It holds no reference to `owner`, which could otherwise never be collected.
+    It holds no reference to `owner`, which could otherwise never be collected. Nothing is unregistered until
+    the flush is over, so a close that a signal has kept from beginning is still made in the end.
     """
 
     def __init__(self, native: _native.Client, owner: object, on_close: Callable[[], None] | None) -> None:
         self.native = native
         self.open_steps: list[OpenStep] = []
         self._on_close = on_close
-        self._is_open = True
+        self._is_released = self._is_closing = False
+        # Whoever closes waits for any thread that is at it already, or the program could end in mid-flush.
+        self._closing = threading.RLock()
         self._finalizer = weakref.finalize(owner, self._close_unasked, None)
         self._finalizer.atexit = False
         atexit.register(self._close_at_exit)
+        self._child_finalizer: multiprocessing.util.Finalize[None] | None = None
         if multiprocessing.parent_process():
-            # Its forked children end without running atexit's functions.
-            multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
+            self._close_with_child()
+        # A child imports its modules before it knows that it is one, and then forgets all finalizers.
+        multiprocessing.util.register_after_fork(self, Connection._close_with_child)
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether there is nothing left to close in this process."""
+        return self._is_released or self.native.is_forked()
 
     def close(self, cause: BaseException | None) -> None:
         """Flush and disconnect. `cause` is the exception, if any, that ends the client's use."""
-        was_open, self._is_open = self._is_open, False
-        if not was_open or self.native.is_forked():
+        if self.native.is_forked():
             return
-        self._finalizer.detach()
-        atexit.unregister(self._close_at_exit)
         timeout = _SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf
         try:
-            close_and_report(lambda: self.native.close(timeout), self.open_steps, cause)
+            close_and_report(lambda: self._close_native(timeout), self.open_steps, cause)
         finally:
-            if self._on_close:
-                self._on_close()
+            with self._closing:
+                if self.native.is_closed() and not (self._is_closing or self._is_released):
+                    self._release()
+
+    def close_job(self, step: OpenStep, cause: BaseException | None) -> None:
+        """Leave the job that `step` is of, and flush."""
+
+        def close_native() -> None:
+            with self._closing:
+                step.job.close()
+
+        if self.native.is_forked():
+            return
+        try:
+            close_and_report(close_native, [step], cause)
+        finally:
+            if step.is_closed:
+                with suppress(ValueError):
+                    self.open_steps.remove(step)
+
+    def _close_native(self, timeout: float) -> None:
+        with self._closing:
+            if self._is_closing:  # This is a signal handler, in the middle of the flush.
+                return
+            try:
+                self._is_closing = True
+                self.native.close(timeout)
+            finally:
+                self._is_closing = False
+
+    def _release(self) -> None:
+        self._is_released = True
+        self._finalizer.detach()
+        atexit.unregister(self._close_at_exit)
+        if self._child_finalizer:
+            self._child_finalizer.cancel()
+        if self._on_close:
+            self._on_close()
+
+    def _close_with_child(self) -> None:
+        """The forked children of `multiprocessing` end without running atexit's functions."""
+        if self.is_closed:
+            return
+        if multiprocessing.util.is_exiting() and threading.current_thread() is not threading.main_thread():
+            # It is too late for a finalizer, but the child still waits for its threads.
+            _late_connections.add(self)
+            if not any(thread.name == _LAST_THREAD for thread in threading.enumerate()):
+                with suppress(RuntimeError):  # The interpreter is shutting down.
+                    threading.Thread(
+                        target=_close_after_other_threads, name=_LAST_THREAD, daemon=False
+                    ).start()
+        else:
+            self._child_finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
 
     def _close_at_exit(self) -> None:
         self._close_unasked(getattr(sys, "last_value", None))
@@ -60,13 +123,10 @@ class Connection:
     def _close_unasked(self, cause: BaseException | None) -> None:
         try:
             self.close(cause)
-        except BaseException as error:
-            # A restore would have undone these updates even if they had been flushed, so nothing has failed.
-            if isinstance(error, UpdatesLost) and isinstance(error.reason, HistoryChanged):
-                raise
+        except BaseException:
             _failed_pids.add(os.getpid())
             if multiprocessing.parent_process():
-                multiprocessing.util.Finalize(None, _exit_child, exitpriority=-sys.maxsize)
+                _set_childs_exit_status()
             raise  # Python prints it and carries on.
 
 
@@ -91,7 +151,28 @@ class _FailsItsLastFlush:
             raise OSError("updates to an embank table were lost")
 
 
-def _exit_child() -> None:
-    sys.stdout.flush()
-    sys.stderr.flush()
-    os._exit(_STATUS_OF_A_FAILED_FLUSH)
+def _set_childs_exit_status(_: object = None) -> None:
+    multiprocessing.util.Finalize(None, _exit_child_if_failed, exitpriority=-sys.maxsize)
+
+
+multiprocessing.util.register_after_fork(_set_childs_exit_status, _set_childs_exit_status)
+
+
+def _close_after_other_threads() -> None:
+    while others := [
+        it for it in threading.enumerate() if it.is_alive() and not it.daemon and it.name != _LAST_THREAD
+    ]:
+        others[0].join()
+    for connection in list(_late_connections):
+        try:
+            connection._close_at_exit()
+        except Exception:
+            traceback.print_exc()
+    _exit_child_if_failed()
+
+
+def _exit_child_if_failed() -> None:
+    if os.getpid() in _failed_pids:
+        sys.stdout.flush()
+        sys.stderr.flush()
+        os._exit(_STATUS_OF_A_FAILED_FLUSH)

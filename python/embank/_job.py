@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 
 from embank._batch import Ids
 from embank._errors import Error
-from embank._step import Entry, OpenStep, close_and_report
+from embank._step import Entry, OpenStep
 from embank._table import Table
 
 if TYPE_CHECKING:
@@ -62,13 +62,22 @@ class Job:
                     f"its job has {hosts} hosts that run freely, which is not reliable above "
                     f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host"
                 )
-        self._client, self._step, self._is_closed = client, OpenStep(name), False
-        self._native = client._connect().job(self, [table._open() for table in self.tables], first_step)
+        self._client, self._connection, self._is_closed = client, client._connected(), False
+        self._native = self._connection.native.job(self, [table._open() for table in self.tables], first_step)
+        self._step = OpenStep(name, self._native)
 
     @property
     def next_step(self) -> int:
         """The number of the step that this trainer is in. Give it as `first_step` to resume here."""
         return self._native.next_step()
+
+    @property
+    def updates_in_step(self) -> int:
+        """How many tables' gradients `update` and `update_many` have added to this trainer's current step.
+
+        It rises with each call, so it tells whether one that a signal's exception cut short was taken.
+        """
+        return len(self._step.entries())
 
     @property
     def closed(self) -> bool:
@@ -81,7 +90,8 @@ class Job:
         These are the gradients given to `update` since the last step, and any `updates` given here, which
         saves a copy. A trainer that has none still calls it. The call waits only until the trainer's previous
         step is complete. After an error the step is still open, with what was given to `update`, so the call
-        can be repeated.
+        can be repeated. What a signal handler raises, as on Ctrl-C, may come just after the step was accepted:
+        `next_step` has then risen.
 
         Args:
             updates: Triples of a table, ids and gradients, as for `Client.update_many`.
@@ -90,9 +100,9 @@ class Job:
         Raises:
             Unavailable: A shard, host or trainer, which it names, did not finish the previous step in time.
             JobEnded: A trainer of this host has left, or the hosts disagree about the job.
-            UpdatesLost: Earlier updates were refused.
+            UpdatesLost: Earlier updates were refused. If the agent is lost, `unknown` counts these too.
         """
-        self._step.hand_over(self._native, self._prepare(updates, lr))
+        self._step.hand_over(self._prepare(updates, lr))
 
     def drain(self) -> None:
         """Return once the updates of all steps so far are acknowledged. Every trainer calls it.
@@ -108,7 +118,7 @@ class Job:
             UpdatesLost: Earlier updates were refused.
         """
         self._check_open()
-        if self._step:
+        if self._step.entries():
             raise ValueError(
                 f"the job {self.name!r} has updates in its current step: call step() before drain()"
             )
@@ -163,9 +173,8 @@ class Job:
             raise Error(f"the job {self.name!r} is closed")
 
     def _close(self, cause: BaseException | None) -> None:
-        if not self.closed:
-            self._is_closed = True
-            try:
-                close_and_report(self._native.close, [self._step], cause)
-            finally:
-                self._client._forget(self)
+        self._is_closed = True
+        try:
+            self._connection.close_job(self._step, cause)
+        finally:
+            self._client._forget(self)

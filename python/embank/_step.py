@@ -14,15 +14,25 @@ Entry = tuple[TableInfo, "_native._Update"]
 
 
 class OpenStep:
-    """One job's buffered updates. It refers to no client, so that a dropped client can still be collected."""
+    """One job's buffered updates. It refers to no client, so that a dropped client can still be collected.
 
-    def __init__(self, job: str) -> None:
-        self._job = job
-        self._entries: list[Entry] = []
+    Each update is either handed over once or reported once, whichever threads call and wherever a signal
+    handler raises. So only the native job says whether the buffer has been handed over: it counts its
+    handovers, and a buffer that was begun before the latest one is void.
+    """
+
+    def __init__(self, name: str, job: _native.Job) -> None:
+        self.name, self.job = name, job
+        self.is_closed = False
+        self._buffer: tuple[int, list[Entry]] = 0, []
         self._lock = threading.RLock()
+        # Whoever gets the lock and finds one of these true is a signal handler, in the middle of that call.
+        self._is_adding = self._is_stepping = False
 
-    def __bool__(self) -> bool:
-        return bool(self._entries)
+    def entries(self) -> list[Entry]:
+        """Return the updates that are waiting for a step."""
+        handovers, entries = self._buffer
+        return entries if handovers == self.job.handovers() else []
 
     def add(self, entries: Sequence[Entry]) -> None:
         """Keep a copy of all of these or, if this raises, of none."""
@@ -30,49 +40,82 @@ class OpenStep:
             _native.check_update(update)
         copies = [(info, (it[0], it[1], it[2].copy(), it[3], it[4])) for info, it in entries]
         with self._lock:
-            _by_table(self._entries + copies)
-            self._entries += copies
-
-    def hand_over(self, job: _native.Job, more: Sequence[Entry]) -> None:
-        """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""
-        with self._lock:
-            updates, step = [_merge(it) for it in _by_table([*self._entries, *more])], job.next_step()
+            self._check_idle()
             try:
-                job.step(updates)
+                self._is_adding = True
+                buffer = self.job.handovers(), self.entries() + copies
+                _by_table(buffer[1])
+                if self.is_closed:
+                    raise Error(f"the job {self.name!r} is closed")
+                self._buffer = buffer
             finally:
-                # A signal handler may raise even though the step was accepted.
-                if job.next_step() != step:
-                    self._entries = []
+                self._is_adding = False
 
-    def discard(self) -> int:
-        """Forget what is buffered, and return how many updates that was."""
-        entries, self._entries = self._entries, []
-        return sum(len(_merge(updates)[1]) for updates in _by_table(entries))
+    def hand_over(self, more: Sequence[Entry]) -> None:
+        """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""
+        self.job.handovers()  # This raises in a forked child, where the lock may be held for ever.
+        with self._lock:
+            self._check_idle()
+            try:
+                self._is_stepping = True
+                updates = [_merge(it) for it in _by_table([*self.entries(), *more])]
+                if self.is_closed:
+                    raise Error(f"the job {self.name!r} is closed")
+                self.job.step(updates)
+                self._buffer = 0, []
+            finally:
+                self._is_stepping = False
+
+    def close(self) -> tuple[int, int]:
+        """Take no more updates. Return how many that leaves refused, and how many of unknown outcome."""
+        with self._lock:
+            count = sum(len(_merge(updates)[1]) for updates in _by_table(self.entries()))
+            self._buffer, self.is_closed = (0, []), True
+            return (0, count) if self._is_stepping else (count, 0)
+
+    def _check_idle(self) -> None:
+        if self._is_adding or self._is_stepping:
+            raise Error(
+                f"a signal handler cannot update or step the job {self.name!r} in the middle of another such "
+                "call: have it set a flag, and act on that between steps"
+            )
 
 
 def close_and_report(
     close: Callable[[], None], steps: Sequence[OpenStep], cause: BaseException | None
 ) -> None:
-    """Call `close`, and report the updates of `steps` as lost. `cause` is any exception on its way up."""
-    names = " or ".join(repr(step._job) for step in steps if step)
-    count = sum(step.discard() for step in steps)
-    why = f"they were given to `update`, but the job {names} was closed before its `step` had taken them"
+    """Call `close`, and report the updates of `steps` as lost. `cause` is any exception on its way up.
+
+    They are counted only afterwards, since `close` ends any step that another thread is waiting in.
+    """
     try:
         close()
     except UpdatesLost as lost:
-        if count:
-            lost.refused += count
-            lost.args = (f"{lost}; {count} more were refused: {why}",)
+        if more := _close_steps(steps):
+            lost.refused += more.refused
+            lost.unknown += more.unknown
+            lost.args = (f"{lost}; and {more}",)
         raise
     except BaseException:
-        if count:
-            warn(f"{count} updates were refused: {why}", RuntimeWarning)
+        if more := _close_steps(steps):
+            warn(str(more), RuntimeWarning)
         raise
-    if count and cause is not None:
+    if (more := _close_steps(steps)) and cause is not None:
         # That exception is the likely reason why there was no step, so another must not take its place.
-        warn(f"{count} updates were refused: {why}", RuntimeWarning)
-    elif count:
-        raise UpdatesLost(f"{count} updates were refused: {why}", refused=count, unknown=0, reason=Error(why))
+        warn(str(more), RuntimeWarning)
+    elif more:
+        raise more
+
+
+def _close_steps(steps: Sequence[OpenStep]) -> UpdatesLost | None:
+    lost = [(step.name, counts) for step in list(steps) if any(counts := step.close())]
+    if not lost:
+        return None
+    names = " or ".join(repr(name) for name, _ in lost)
+    refused, unknown = (sum(counts[i] for _, counts in lost) for i in range(2))
+    why = f"they were given to `update`, but the job {names} was closed before its `step` had taken them"
+    what = f"{refused} updates were refused" + (f" and {unknown} may have been" if unknown else "")
+    return UpdatesLost(f"{what}: {why}", refused=refused, unknown=unknown, reason=Error(why))
 
 
 def _by_table(entries: Sequence[Entry]) -> list[list["_native._Update"]]:
@@ -94,9 +137,10 @@ def _merge(updates: Sequence["_native._Update"]) -> "_native._Update":
     """Make one update of several to the same table. The native module sums the gradients of equal ids."""
     if len(updates) == 1:
         return updates[0]
-    ids = [
-        batch.distinct()[batch.inverse()] if per_id else batch.distinct()
-        for _, batch, _, per_id, _ in updates
-    ]
+    ids, counts = [], []
+    for _, batch, _, per_id, _ in updates:
+        ids.append(batch.distinct()[batch.inverse()] if per_id else batch.distinct())
+        counts.append(np.ones(len(ids[-1]), np.uint32) if per_id else batch.counts().astype(np.uint32))
     table, _, _, _, rate = updates[0]
-    return table, _native.Batch(np.concatenate(ids)), np.concatenate([it[2] for it in updates]), True, rate
+    merged = _native.Batch.counted(np.concatenate(ids), np.concatenate(counts))
+    return table, merged, np.concatenate([it[2] for it in updates]), True, rate

@@ -124,7 +124,7 @@ class Table:
         In a job the gradients are only checked and added to the current step, which `Job.step` hands over.
 
         What a signal handler raises, as on Ctrl-C, is the exception: Python may deliver it just after
-        the gradients were accepted. `stats().updates_accepted` tells.
+        the gradients were accepted. `stats().updates_accepted` tells, or in a job `Job.updates_in_step`.
 
         Args:
             ids: The rows to update.
@@ -138,7 +138,9 @@ class Table:
         self._client.update_many([(self, ids, gradients)], lr=[lr])
 
     def flush(self) -> None:
-        """Return once every update accepted so far is acknowledged, and so held by two machines.
+        """Return once every update accepted so far is acknowledged.
+
+        It is then held by two machines, unless the cluster has only one, as under `local` and `embank up`.
 
         In a job that covers the steps of all the host's trainers, but not the current one. In a synchronous
         job of several hosts prefer `Job.drain`, since a flush makes the result depend on timing.

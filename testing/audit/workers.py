@@ -112,7 +112,15 @@ class Worker:
             except embank.UpdatesLost:
                 continue
             except embank.HistoryChanged:
-                return
+                return self._close_after_a_restore()
+
+    def _close_after_a_restore(self) -> None:
+        """What it held when it was shut out is lost, which would fail it at exit. No other loss may be."""
+        try:
+            self._client.close()
+        except embank.UpdatesLost as lost:
+            if not isinstance(lost.reason, embank.HistoryChanged):
+                raise
 
     def train(self) -> None:
         """A training step, often with the next one's rows prefetched."""

@@ -5,9 +5,12 @@ import sys
 import textwrap
 
 import numpy as np
+import pytest
 
 import embank.serving
 from harness.process import PATIENCE_S
+
+BOUNDS_ONLY = embank.Staleness(adaptive=False)
 
 
 def run_script(folder, code, *arguments):
@@ -67,3 +70,84 @@ def test_the_later_of_two_forked_trainers_with_one_number_is_refused(tmp_path, c
     new_table()
     work = f"client.job({name!r}, [client.table({name!r})], trainer=0, trainers=2).trainer"
     assert in_forked_children(tmp_path, client, work) == ["0", "ValueError"]
+
+
+@pytest.mark.parametrize("method", ["forkserver", "spawn"])
+def test_a_child_flushes_a_client_that_it_made_while_it_imported_its_modules(
+    tmp_path, client, new_table, name, method
+):
+    table = new_table(staleness=BOUNDS_ONLY)
+    code = f"""
+        table = embank.connect({client.address!r}).table({name!r})
+
+        def train():
+            for _ in range(5):
+                table.update([1], table.lookup([1]))
+            assert table.stats().dirty_rows == 1
+
+        if __name__ == "__main__":
+            multiprocessing.set_forkserver_preload([])
+            multiprocessing.get_context({method!r}).Process(target=train).start()
+    """
+    done = run_script(tmp_path, code)
+    assert (done.returncode, done.stderr, table.read([1])[1]) == (0, "", [5])
+
+
+@pytest.mark.parametrize("loses", [False, True])
+def test_a_child_flushes_a_client_that_a_thread_made_after_its_target_had_returned(
+    tmp_path, client, new_table, name, loses
+):
+    table = new_table(staleness=BOUNDS_ONLY)
+    code = f"""
+        import threading
+
+        def train():
+            global table
+            threading.main_thread().join()
+            table = embank.connect({client.address!r}).table({name!r})
+            for _ in range(5):
+                table.update([1], table.lookup([1]))
+            if {loses}:
+                table.client.job("never steps", [table])
+                table.update([1], [[1, 1]])
+
+        context = multiprocessing.get_context("fork")
+        child = context.Process(target=lambda: threading.Thread(target=train).start())
+        child.start()
+        child.join()
+        sys.exit(child.exitcode)
+    """
+    done = run_script(tmp_path, code)
+    assert (done.returncode, "UpdatesLost" in done.stderr) == (120 * loses, loses)
+    assert table.read([1])[1] == [5]
+
+
+def test_a_child_frees_the_clients_that_it_has_closed(tmp_path, client, new_table, name):
+    new_table()
+    code = f"""
+        def work():
+            for _ in range(30):
+                with embank.connect({client.address!r}) as client:
+                    client.table({name!r}).lookup([1])
+                print(len(os.listdir("/proc/self/fd")))
+
+        multiprocessing.get_context("fork").Process(target=work).start()
+    """
+    open_files = [int(line) for line in run_script(tmp_path, code).stdout.split()]
+    assert len(open_files) == 30 and open_files[-1] < open_files[0] + 10
+
+
+def test_a_forked_child_that_leaves_its_parents_job_reports_nothing(tmp_path, client, new_table, name):
+    table = new_table()
+    code = f"""
+        with embank.connect({client.address!r}) as client:
+            table = client.table({name!r})
+            with client.job({name!r}, [table]) as job:
+                table.update([1], [[1, 1]])
+                if os.fork() == 0:
+                    sys.exit()
+                assert os.wait()[1] == 0
+                job.step()
+    """
+    done = run_script(tmp_path, code)
+    assert (done.returncode, done.stderr, table.read([1])[1]) == (0, "", [1])

@@ -228,7 +228,7 @@ def test_a_flush_that_fails_with_nobody_to_tell_sets_the_exit_status(tmp_path, e
     assert (tmp_path / "log").read_text() == "still written"
 
 
-def test_updates_that_a_restore_made_void_are_printed_at_exit_but_are_no_failure(tmp_path):
+def test_updates_that_a_restore_has_shut_out_set_the_exit_status_too(tmp_path):
     program = start_python(f"""
         client = embank.local()
         table = client.table("t", dim=1, staleness=embank.Staleness(adaptive=False))
@@ -240,7 +240,7 @@ def test_updates_that_a_restore_made_void_are_printed_at_exit_but_are_no_failure
         client.table("t")
     """)
     _, errors = program.communicate(timeout=PATIENCE_S)
-    assert "UpdatesLost" in errors and program.returncode == 0
+    assert "UpdatesLost" in errors and program.returncode == 120
 
 
 def test_connecting_skips_dead_coordinators_and_times_out_with_the_reason(client):

@@ -103,6 +103,14 @@ impl Caches {
         Ok(((own, *table.own.insert(handle)), None))
     }
 
+    /// The client's own cache of a table that has moved to a job's. It may have accepted another thread's update
+    /// just after the flush with which the job began.
+    pub fn former_route(&self, key: TableKey) -> Option<Route> {
+        let state = self.state.lock();
+        let table = &state.tables[&key];
+        state.own.clone().zip(table.own).filter(|_| table.job.is_some())
+    }
+
     /// Moves tables to the cache of a job, which `start` makes once the client's own cache has flushed them.
     pub fn begin_job(
         &self,
@@ -186,6 +194,10 @@ impl Caches {
             }
         }
         total
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
     }
 
     /// Closes every cache. If updates are lost, the error counts them all.

@@ -119,6 +119,11 @@ impl Client {
         self.close_within(Duration::MAX)
     }
 
+    /// Whether closing has begun.
+    pub fn is_closed(&self) -> bool {
+        self.caches.is_closed()
+    }
+
     /// Closes, but gives up on unacknowledged updates after `timeout`, if that is sooner than usual.
     pub fn close_within(&self, timeout: Duration) -> Result<()> {
         self.caches.close(timeout.min(self.caches.timeout()))

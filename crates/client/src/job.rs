@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embank_cache::JobSpec;
-use embank_wire::Step;
+use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
 use crate::caches::Caches;
@@ -25,6 +25,7 @@ struct Progress {
     next_step: Step,
     /// How many empty steps there have been since the last one with gradients, in drains.
     drained: u32,
+    handovers: u64,
 }
 
 impl Job {
@@ -32,7 +33,7 @@ impl Job {
         Self {
             caches,
             session,
-            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0 }),
+            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0, handovers: 0 }),
             spec,
         }
     }
@@ -47,6 +48,12 @@ impl Job {
         self.progress.lock().next_step
     }
 
+    /// How many calls of [`Self::step`] have taken their gradients: those that were accepted, and any that has reported
+    /// them as of unknown outcome because the agent was lost. The caller has to account only for the others'.
+    pub fn handovers(&self) -> u64 {
+        self.progress.lock().handovers
+    }
+
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.
     /// The step is then still open, and the call can be repeated.
     ///
@@ -59,14 +66,22 @@ impl Job {
                 update.table.description.name, self.spec.name
             ))),
         });
-        self.session.call(
-            &Operation::Step,
-            &mut operands.collect::<Result<Vec<_>>>()?,
-            self.caches.timeout(),
-        )?;
+        let mut operands = operands.collect::<Result<Vec<_>>>()?;
+        let stepped = self.session.call(&Operation::Step, &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
-        *progress = Progress { next_step: progress.next_step.next(), drained: 0 };
-        Ok(())
+        match &stepped {
+            Ok(_) => {
+                (progress.next_step, progress.drained) = (progress.next_step.next(), 0);
+                progress.handovers += 1;
+            }
+            Err(Error::UpdatesLost(lost))
+                if matches!(*lost.reason, Error::Refused(Cause::AgentLost { .. })) =>
+            {
+                progress.handovers += 1
+            }
+            Err(_) => {}
+        }
+        stepped.map(drop)
     }
 
     /// Returns once every update so far is acknowledged.
@@ -82,7 +97,7 @@ impl Job {
         while self.progress.lock().drained < steps {
             call(Operation::Step)?;
             let mut progress = self.progress.lock();
-            *progress = Progress { next_step: progress.next_step.next(), drained: progress.drained + 1 };
+            (progress.next_step, progress.drained) = (progress.next_step.next(), progress.drained + 1);
         }
         call(Operation::Settle).map(drop)
     }

@@ -151,6 +151,11 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
         let handles = parts.into_iter().map(|(handle, ())| handle).collect();
         session.call(&Operation::Flush(Some(handles)), &mut [], first.caches.timeout())?;
     }
+    for table in tables {
+        if let Some((own, handle)) = table.caches.former_route(table.key) {
+            own.call(&Operation::Flush(Some(vec![handle])), &mut [], table.caches.timeout())?;
+        }
+    }
     Ok(())
 }
 

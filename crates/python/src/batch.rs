@@ -21,6 +21,19 @@ impl Batch {
         detached(py, || check_size(ids).map(|()| Self(Arc::new(embank_rows::Batch::new(ids)))))
     }
 
+    /// Each of the `ids` stands for so many occurrences.
+    #[staticmethod]
+    fn counted(
+        py: Python<'_>,
+        ids: PyReadonlyArray1<'_, u64>,
+        counts: PyReadonlyArray1<'_, u32>,
+    ) -> PyResult<Self> {
+        let (ids, counts): (&[RowId], _) = (zerocopy::transmute_ref!(ids.as_slice()?), counts.as_slice()?);
+        let most = embank_rows::Batch::MAX_IDS;
+        let too_many = || Error::Invalid(format!("one step takes at most {most} ids of a table"));
+        detached(py, || Ok(Self(Arc::new(embank_rows::Batch::counted(ids, counts).ok_or_else(too_many)?))))
+    }
+
     fn distinct<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<u64>> {
         PyArray1::from_iter(py, self.0.distinct().iter().map(|id| id.0))
     }

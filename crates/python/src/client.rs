@@ -120,13 +120,19 @@ impl Client {
 
     fn forget_if_superseded(&self, py: Python<'_>, table: &Table, successor: &Table) -> PyResult<()> {
         let (client, table, successor) = (self.0.get()?, table.0.get()?, successor.0.get()?);
-        py.detach(|| client.forget_if_superseded(table, successor));
-        Ok(())
+        detached(py, || {
+            client.forget_if_superseded(table, successor);
+            Ok(())
+        })
     }
 
     fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
         let (client, timeout) = (self.0.get()?, config::seconds("timeout", timeout)?);
         detached(py, || client.close_within(timeout))
+    }
+
+    fn is_closed(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.is_closed())
     }
 
     fn is_forked(&self) -> bool {

@@ -19,6 +19,10 @@ impl Job {
         Ok(self.0.get()?.next_step().0)
     }
 
+    fn handovers(&self) -> PyResult<u64> {
+        Ok(self.0.get()?.handovers())
+    }
+
     fn drain(&self, py: Python<'_>) -> PyResult<()> {
         let job = self.0.get()?;
         detached(py, || job.drain())

@@ -47,6 +47,17 @@ impl Batch {
         Self { distinct, counts, inverse, occurrences: ids.len() as u64 }
     }
 
+    /// As [`Self::new`], but each of the `ids` stands for so many occurrences, unless those `counts` are impossible.
+    pub fn counted(ids: &[RowId], counts: &[u32]) -> Option<Self> {
+        let occurrences = counts.iter().map(|&count| u64::from(count)).sum();
+        if ids.len() != counts.len() || counts.contains(&0) || occurrences > Self::MAX_IDS as u64 {
+            return None;
+        }
+        let mut batch = Self { occurrences, ..Self::new(ids) };
+        batch.inverse.iter().zip(counts).for_each(|(&row, count)| batch.counts[row as usize] += count - 1);
+        Some(batch)
+    }
+
     /// The batch that has these [`Self::distinct`] rows and [`Self::counts`], unless those do not go together. It has
     /// no [`Self::inverse`], and takes the rows to be distinct without looking.
     pub fn from_counts(distinct: Vec<RowId>, counts: Vec<u32>) -> Option<Self> {

@@ -1,0 +1,189 @@
+"""Each update is applied once or reported once, whatever other threads and signal handlers do meanwhile."""
+
+import itertools
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
+
+import numpy as np
+import pytest
+from trainers import IDS, ONES, declare_job, open_table
+
+import embank
+from harness import Cluster, wait_until
+
+ONE = -ONES[:1]
+HOLDING = embank.Staleness(adaptive=False)
+
+
+class Alarm(Exception):
+    pass
+
+
+def raise_alarm():
+    raise Alarm
+
+
+@contextmanager
+def handler_at(place, handler):
+    """Runs `handler` at one of the package's places where Python can run a signal's. Yields if it did."""
+    places, calls = itertools.count(), []
+
+    def profile(frame, event, _):
+        is_ours = frame.f_globals.get("__name__", "").startswith("embank")
+        is_ours &= frame.f_code.co_name != "<genexpr>"  # Python ignores what one raises while it is dropped.
+        if event in ("call", "c_return") and is_ours and next(places) == place:
+            calls.append(place)
+            handler()
+
+    sys.setprofile(profile)
+    try:
+        yield calls
+    finally:
+        sys.setprofile(None)
+
+
+def losses_of(call):
+    try:
+        call()
+    except embank.UpdatesLost as lost:
+        return lost.refused, lost.unknown
+    return 0, 0
+
+
+def applied(table, row):
+    return int(table.read([row])[0][0, 0])
+
+
+@pytest.mark.parametrize("then", ["step", "drain", "close"])
+def test_a_step_is_applied_once_wherever_a_signal_handler_raises(connect, name, then):
+    table = open_table(connect(), name)
+    for place in itertools.count():
+        with table.client.job(f"{name}-{place}", [table]) as job:
+            table.update([place], ONE)
+            with suppress(Alarm), handler_at(place, raise_alarm) as calls:
+                job.step()
+            if job.next_step == 0:
+                job.step()
+            getattr(job, then)()
+        assert applied(table, place) == 1, place
+        if not calls:
+            break
+    assert place > 5
+
+
+def test_a_job_tells_whether_an_interrupted_update_was_taken(connect, name):
+    table = declare_job(connect(), name)
+    for place in itertools.count():
+        table.update([place], ONE)
+        with suppress(Alarm), handler_at(place, raise_alarm) as calls:
+            table.update([place], ONE)
+        if table.job.updates_in_step == 1:
+            table.update([place], ONE)
+        table.job.step()
+        assert table.job.updates_in_step == 0
+        if not calls:
+            break
+    table.flush()
+    assert place > 5 and (table.read(np.arange(place + 1))[0] == 2).all()
+
+
+@pytest.mark.parametrize("action", ["close", "step", "update"])
+def test_a_signal_handler_may_use_a_job_in_the_middle_of_any_update_or_step(connect, name, action):
+    table = open_table(connect(), name)
+
+    def try_at(place):
+        job, given, lost = table.client.job(f"{name}-{place}", [table]), [], []
+
+        def act(action):
+            with suppress(embank.Error, ValueError):
+                if action == "update":
+                    given.append(table.update([place], ONE))
+                elif action == "step":
+                    job.step()
+                else:
+                    lost.append(losses_of(job.close))
+
+        with handler_at(place, lambda: act(action)) as calls:
+            act("update")
+            act("step")
+        act("close")
+        table.flush()
+        refused, unknown = map(sum, zip(*lost, strict=True))
+        assert 0 <= len(given) - refused - applied(table, place) <= unknown, place
+        return calls
+
+    assert next(place for place in itertools.count() if not try_at(place)) > 10
+
+
+@pytest.mark.parametrize("closed", ["job", "client"])
+def test_a_close_that_a_signal_cuts_short_can_be_made_again(connect, name, closed):
+    witness = open_table(connect(), name, staleness=HOLDING)
+    for place in itertools.count():
+        table = declare_job(connect(), name, job=f"{name}-{place}", settings={"staleness": HOLDING})
+        for _ in range(5):
+            table.job.step([(table, [place], table.lookup([place]) * 0 - 1)])
+        close = getattr(table, closed).close
+        with suppress(Alarm), handler_at(place, raise_alarm) as calls:
+            close()
+        close()
+        assert applied(witness, place) == 5, place
+        table.client.close()
+        if not calls:
+            break
+
+
+@pytest.mark.parametrize("call", ["update", "step"])
+def test_a_job_that_another_thread_closes_at_any_point_of_a_call_counts_each_update_once(connect, name, call):
+    table = open_table(connect(), name)
+
+    def try_at(place, pool):
+        job, closing, given = table.client.job(f"{name}-{place}", [table]), [], 1
+        table.update([place], ONE)
+
+        def close_meanwhile():
+            closing.append(pool.submit(losses_of, job.close))
+            wait(closing, 0.05)  # It may have to wait for this thread.
+
+        with suppress(embank.Error, ValueError), handler_at(place, close_meanwhile):
+            if call == "step":
+                job.step()
+            else:
+                table.update([place + 1000], ONE)
+                given = 2
+        refused, unknown = closing[0].result() if closing else losses_of(job.close)
+        table.flush()
+        assert (refused, unknown) == (given - applied(table, place) - applied(table, place + 1000), 0), place
+        return closing
+
+    with ThreadPoolExecutor(1) as pool:
+        assert next(place for place in itertools.count() if not try_at(place, pool)) > 5
+
+
+@pytest.mark.parametrize("first", ["job", "client"])
+def test_closing_waits_for_another_thread_that_is_closing_already(tmp_path, name, first):
+    """Or the program could end in the middle of that thread's flush."""
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, ThreadPoolExecutor() as pool:
+        table = declare_job(embank.connect(cluster.address), name, settings={"staleness": HOLDING})
+        table.lookup(IDS)
+        cluster.servers[0].pause()
+        table.job.step([(table, IDS, -ONES)])
+        try:
+            closing = [pool.submit(getattr(table, first).close)]
+            wait_until(lambda: table.stats().rows_pushed, "the flush has begun")
+            closing.append(pool.submit(table.client.close))
+            assert not wait(closing, 0.5).done
+        finally:
+            cluster.servers[0].resume()
+        assert [it.result() for it in closing] == [None, None]
+        assert table.stats().updates_acknowledged == len(IDS)
+
+
+def test_a_second_update_in_a_step_keeps_the_counts_of_each_batch(connect, name):
+    table = declare_job(connect(), name, settings={"retention": embank.Retention(min_count=3)})
+    table.update(embank.Batch([7, 7, 7, 8, 8, 9]), -ONES[:3])
+    table.update([8, 9], -ONES[:2])
+    table.job.step()
+    table.flush()
+    values, versions = table.read([7, 8, 9])
+    assert (values[:, 0].tolist(), versions.tolist()) == ([1, 2, 0], [1, 1, 0])
