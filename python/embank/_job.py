@@ -90,7 +90,7 @@ class Job:
         These are the gradients given to `update` since the last step, and any `updates` given here, which
         saves a copy. A trainer that has none still calls it. The call waits only until the trainer's previous
         step is complete. After an error the step is still open, with what was given to `update`, so the call
-        can be repeated. What a signal handler raises, as on Ctrl-C, may come just after the step was accepted:
+        can be repeated. A signal handler may raise, as on Ctrl-C, just after the step was accepted:
         `next_step` has then risen.
 
         Args:
