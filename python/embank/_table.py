@@ -124,7 +124,8 @@ class Table:
         In a job the gradients are only checked and added to the current step, which `Job.step` hands over.
 
         What a signal handler raises, as on Ctrl-C, is the exception: Python may deliver it just after
-        the gradients were accepted. Outside a job, `stats().updates_accepted` tells.
+        the gradients were accepted. Outside a job, `stats().updates_accepted` tells. In a job,
+        `Job.updates_in_step` does.
 
         Args:
             ids: The rows to update.
