@@ -100,6 +100,7 @@ class Client:
         self._connecting = threading.Lock()
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
+        self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._warned_tables: set[str] = set()
         self._last_write = object()  # A new one after each write outside a job's steps.
 
@@ -161,7 +162,12 @@ class Client:
         retention: Retention | None = None,
     ) -> Table:
         """`table`, for a caller who has listed the tables already, and found this `info` or none."""
-        lr = None
+        lr, named = (
+            None,
+            {"optimizer": optimizer, "init": init, "staleness": staleness, "retention": retention},
+        )
+        if info is None:
+            self._named.get(name, {}).clear()
         if (
             info
             and isinstance(optimizer, type(info.optimizer))
@@ -186,7 +192,7 @@ class Client:
         opened = self._connect().table(
             replace(info, **given), set_staleness=staleness is not None, set_retention=retention is not None
         )
-        table = Table(self, opened.info(), lr)
+        table = Table(self, opened.info(), lr, {key: it for key, it in named.items() if it is not None})
         table._opened = opened
         return table
 
@@ -248,7 +254,7 @@ class Client:
         return status
 
     def table_stats(self, name: str) -> tuple[int, int]:
-        """Return a table's rows, and the updates that it has taken. This needs the operator's token."""
+        """Return a table's rows, and the updates that it has taken."""
         stats = parse_shard_stats(self._connect().table_stats(name))
         return stats.rows, stats.updates
 

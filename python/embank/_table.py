@@ -30,10 +30,14 @@ class Table:
     connects when it is first used, and is a worker of its own.
     """
 
-    def __init__(self, client: "Client", info: TableInfo, lr: float | None = None) -> None:
+    def __init__(
+        self, client: "Client", info: TableInfo, lr: float | None = None, named: dict[str, Any] | None = None
+    ) -> None:
         self._client = client
         self._info = info
         self._lr = lr
+        self._named = client._named.setdefault(info.name, {})  # A roll-back must not undo these settings.
+        self._named.update(named or {})
         self._opened: _native.Table | None = None
         self._updates = 0
 
@@ -204,7 +208,7 @@ class Table:
 
         Args:
             shards: Also ask the shards for their rows, and for how many they have admitted, expired and
-                evicted. That waits for the cluster, and needs the operator's token.
+                evicted. That waits for the cluster.
         """
         stats = parse_stats(self._open().stats())
         if shards:
@@ -262,7 +266,7 @@ class Table:
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Table, (self._client, self._info, self._lr)
+        return Table, (self._client, self._info, self._lr, self._named)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> "Table":
         return self  # A copy of a model shares its rows, so it may as well share their cache.

@@ -366,3 +366,45 @@ def test_workers_without_a_process_group_may_convert_at_once(client):
     with ThreadPoolExecutor(6) as pool:
         for output in pool.map(work, range(6)):
             assert_close(output, torch.cat([module(ids) for module in plain]))
+
+
+def test_a_table_that_differs_in_any_one_row_brings_the_warning(client):
+    vectors = torch.randn(5000, 2)
+    with embank.connect(client.address) as earlier:
+        convert(nn.Embedding.from_pretrained(vectors.clone()), earlier)
+    vectors[4321] += 1
+    with pytest.warns(RuntimeWarning, match="gets its rows and not the module's"):
+        convert(nn.Embedding.from_pretrained(vectors), client)
+
+
+class Builds(nn.Embedding):
+    """It has nothing that is needed once it is built."""
+
+    def __init__(self):
+        super().__init__(ROWS, 4)
+
+    def reset_parameters(self):
+        nn.init.ones_(self.weight)
+
+
+class Scales:
+    def __call__(self, ids):
+        return 2 * super().__call__(ids)
+
+
+@pytest.mark.parametrize(
+    ("bases", "attributes", "lost"),
+    [((Scales, Builds), {}, "__call__"), ((Builds,), {"train": lambda self, _: self, "k": 2}, "k, train")],
+)
+def test_a_subclass_is_refused_if_it_would_lose_anything(client, bases, attributes, lost):
+    with pytest.raises(ValueError, match=f"whose {lost} it would lose"):
+        convert(nn.Sequential(Builds(), type("Own", bases, attributes)()), client)
+    assert client.tables() == []
+    convert(Builds(), client)
+
+
+def test_weights_that_float32_cannot_hold_are_not_rounded(client):
+    with pytest.raises(ValueError, match="round to float32"):
+        convert(nn.Embedding(ROWS, 4, dtype=torch.float64), client)
+    assert client.tables() == []
+    assert convert(nn.Embedding(ROWS, 4).double(), client).weight.dtype == torch.float64

@@ -70,6 +70,9 @@ class Job:
         elif self.client:
             self.optimizers = [embank.torch.Optimizer(self.model, dense=self.dense)]
         self.first_weights = [it.detach().clone() for it in self.model.parameters()]
+        self.uncopied_state = self.model.state_dict()
+        self.first_state = copy.deepcopy(self.uncopied_state)
+        self.first_optimizer_states = copy.deepcopy([it.state_dict() for it in self.optimizers])
 
     def ids(self) -> Tensor:
         return torch.randint(ROWS, (16, 5), generator=self.data)
@@ -317,6 +320,38 @@ def change_the_dtype_before_a_step(job):
 @works
 def reload_the_state_dict(job):
     job.model.load_state_dict(copy.deepcopy(job.model.state_dict()))
+
+
+@works
+def go_back_to_the_first_state(job):
+    job.model.load_state_dict(job.first_state)
+
+
+@works
+def reload_the_optimizers_state(job):
+    for optimizer in job.optimizers:
+        optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+    job.train()
+
+
+@may_raise
+def load_a_state_that_was_not_copied(job):
+    job.model.load_state_dict(job.uncopied_state)
+
+
+@may_raise
+def go_back_to_the_optimizers_first_state(job):
+    def load():
+        for optimizer, state in zip(job.optimizers, job.first_optimizer_states, strict=True):
+            optimizer.load_state_dict(copy.deepcopy(state))
+
+    load()
+    try:
+        job.train()
+    except embank.Error:
+        with embank.torch.accept_current_rows():
+            load()
+        raise
 
 
 @works

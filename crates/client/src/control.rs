@@ -205,10 +205,13 @@ impl ControlClient {
         let address = routes
             .address(shard)
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no primary")))?;
-        let idle = self.idle.lock().get_mut(address).and_then(Vec::pop);
+        let role = call.role();
+        let idle = self.idle.lock().get_mut(address).and_then(|links| {
+            links.iter().rposition(|link| link.role == role).map(|place| links.remove(place))
+        });
         let mut link = match idle {
             Some(link) => link,
-            None => self.connect(address, Role::Operator).await?,
+            None => self.connect(address, role).await?,
         };
         let answer = exchange(address, &mut link, call).await?;
         self.idle.lock().entry(address.into()).or_default().push(link);

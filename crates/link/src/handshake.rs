@@ -70,7 +70,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
             match role {
                 Role::Worker => set_socket_options(&socket, WAITING_KEEPALIVE, None)?,
                 Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
-                Role::Operator => set_socket_options(&socket, KEEPALIVE, None)?,
+                Role::Operator | Role::Counter => set_socket_options(&socket, KEEPALIVE, None)?,
             }
             Ok(Link { sender, receiver, role, peer })
         }

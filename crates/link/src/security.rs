@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use embank_wire::{Hello, Role, Secret, Welcome};
+use embank_wire::{Hello, Secret, Welcome};
 use rustls::{ClientConfig, ServerConfig};
 use subtle::ConstantTimeEq;
 
@@ -98,7 +98,7 @@ impl Security {
         let is_worker = is_same(&self.worker_token, &hello.token);
         let why = match (is_operator, is_worker) {
             (true, _) => return Welcome::Accepted,
-            (_, true) if hello.role == Role::Worker => return Welcome::Accepted,
+            (_, true) if hello.role.is_open_to_workers() => return Welcome::Accepted,
             (_, true) => "this needs the operator's token, and the workers' token was given",
             _ if hello.token.0.is_empty() => "the cluster needs a token: set EMBANK_TOKEN",
             _ => "the token is wrong",

@@ -1,6 +1,8 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
-use embank_admin::{ExportOptions, ImportOptions, Location, Operator, RestoreOptions, SaveOptions, TaskPool};
+use embank_admin::{
+    Checkpoint, ExportOptions, ImportOptions, Location, Operator, RestoreOptions, SaveOptions, TaskPool,
+};
 use embank_client::Error;
 use embank_rows::RowId;
 use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
@@ -135,6 +137,19 @@ pub(crate) fn list_checkpoints(py: Python<'_>, url: &str) -> PyResult<Vec<String
             .map(|(_, checkpoint)| Ok(json!(checkpoint?.summary()).to_string()))
             .collect::<Result<_, Error>>()
     })
+}
+
+/// A checkpoint's summary, and the settings of its tables.
+#[pyfunction]
+pub(crate) fn checkpoint_tables<'py>(
+    py: Python<'py>,
+    url: &str,
+    checkpoint: u64,
+) -> PyResult<(String, Vec<Any<'py>>)> {
+    let found = detached(py, || Checkpoint::load(&Location::open(url)?, Some(checkpoint)))?;
+    let tables =
+        found.tables.iter().map(|it| config::describe(py, &it.name, it.spec, it.staleness, it.retention));
+    Ok((json!(found.summary()).to_string(), tables.collect::<PyResult<_>>()?))
 }
 
 #[pyfunction]

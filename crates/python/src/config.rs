@@ -108,7 +108,7 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyRe
     describe(py, &table.name, table.spec, table.staleness, table.retention)
 }
 
-fn describe<'py>(
+pub(crate) fn describe<'py>(
     py: Python<'py>,
     name: &str,
     spec: TableSpec,

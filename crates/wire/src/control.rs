@@ -12,6 +12,7 @@ use crate::staleness::Staleness;
 use crate::activity::WorkerReport;
 use crate::cluster::{Catalog, ClusterId, LogIndex, Routes, ServerId, TableInfo};
 use crate::error::{Cause, Error};
+use crate::hello::Role;
 use crate::status::Status;
 pub use crate::transfer::TableStats;
 use crate::transfer::{TransferReply, TransferRequest};
@@ -124,6 +125,11 @@ pub enum ServerCall {
 impl ServerCall {
     /// The most ids in one [`Self::Delete`], during which the shard does nothing else: a few milliseconds' worth.
     pub const MAX_DELETED_IDS: usize = 1 << 14;
+
+    /// The least role that may make this call.
+    pub fn role(&self) -> Role {
+        if matches!(self, Self::TableStats { .. }) { Role::Counter } else { Role::Operator }
+    }
 }
 
 /// From a server to an operator.

@@ -13,6 +13,15 @@ pub enum Role {
     Operator,
     /// Replicate, and report to coordinators.
     Node,
+    /// Ask a server how many rows and updates a table has, and nothing else.
+    Counter,
+}
+
+impl Role {
+    /// Whether the workers' token proves the right to it.
+    pub fn is_open_to_workers(self) -> bool {
+        matches!(self, Self::Worker | Self::Counter)
+    }
 }
 
 /// A token. It does not print.

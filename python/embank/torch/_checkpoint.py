@@ -13,7 +13,7 @@ import json
 import os
 import uuid
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
@@ -22,11 +22,12 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from embank import Table, prune_checkpoints
-from embank.torch import _fingerprint, _sharded
+from embank import CheckpointNotFound, Table, _native, prune_checkpoints
+from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
+from embank.torch._job import refuse_declared_jobs
 from embank.torch._ranks import Ranks
-from embank.torch._table_checkpoint import between_jobs, reopen, restore_tables, save_tables
+from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, table_modules
 
 _DENSE_FILE = "dense.pt"
@@ -42,13 +43,14 @@ def save(
 ) -> None:
     """Saves ``state`` and its models' tables as of the same step. Every rank must call it.
 
-    It drains the job first. All ranks wait until the tables are written, so the process group's timeout must
-    allow for that. The save replaces the folder's earlier one, and writes only the rows that changed since.
+    It drains the job first. A second save to the folder waits for the first. All ranks wait until the tables
+    are written, so the process group's timeout must allow for that. The save replaces the folder's earlier
+    one, and writes only the rows that changed since.
 
     Args:
         folder: Where rank 0 writes the dense state.
         state: Models, optimizers, schedulers and anything else with a ``state_dict``, and plain
-            values such as the step. Rank 0's are saved, and tensors that FSDP2 has sharded are
+            values such as the step. Rank 0's are saved, and what FSDP2 or ZeRO has sharded is
             gathered there whole.
         tables_url: Where the *servers* write the rows: ``s3://...``, or a folder that they all
             see. By default ``folder/tables``. Other folders' saves may need what is at a URL that
@@ -59,13 +61,13 @@ def save(
 
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
-    models, ranks = _models_of(state), Ranks(group)
-    reference = save_tables(models, tables_url or _own_tables(folder), group=group)
-    stateful: dict[str, Any] = {}
+    models, ranks, path = _models_of(state), Ranks(group), Path(folder) / _DENSE_FILE
+    stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
+    states: dict[str, Any] = {}
 
     def collect() -> None:
         with _fingerprint.skipping_fingerprints(not ranks.is_first):
-            stateful.update({key: it.state_dict() for key, it in state.items() if hasattr(it, "state_dict")})
+            states.update({key: it.state_dict() for key, it in stateful.items() if key not in elsewhere})
 
     def write() -> None:
         saved = {
@@ -74,13 +76,24 @@ def save(
             "id": uuid.uuid4().hex,
             "tables": reference if tables_url else reference | {"url": None},
         }
-        _replace_file(Path(folder) / _DENSE_FILE, saved)
+        _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
         if not tables_url:
-            prune_checkpoints(reference["url"], keep=1)
+            _prune_before(reference)
 
-    ranks.on_all(collect)
-    whole = _sharded.gather(dict(state) | stateful, keep=ranks.is_first)
-    ranks.on_first(write)
+    def check(unfinished: Path) -> None:
+        # A value that resume() would refuse to unpickle must fail now, not after the crash.
+        torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
+        find_checkpoint(reference)  # Another save may have pruned it, if locks do not reach its machine.
+
+    timeout = table_modules(models)[0].tables[0].client._options["timeout"]
+    with ExitStack() as lock:
+        ranks.on_first(lambda: lock.enter_context(_save_folder.locked(Path(folder), timeout)))
+        reference = save_tables(models, tables_url or _own_tables(folder), group=group)
+        on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
+        elsewhere = [] if ranks.is_first else on_first
+        ranks.on_all(collect)
+        whole = _sharded.gather(dict(state) | states, keep=ranks.is_first)
+        ranks.on_first(write)
 
 
 def resume(
@@ -110,7 +123,9 @@ def resume(
 
     Raises:
         RowsMismatch: The save lacks one of the model's tables, or with ``"keep going"`` the cluster holds
-            other rows than those that were saved or trained on from there. The cluster is as it was.
+            other rows than those that were saved or trained on from there. Or it was saved with another
+            optimizer or initialiser than the script names. The cluster is as it was.
+        FileDamaged: The dense state fails its checksums.
 
     Example::
 
@@ -121,11 +136,14 @@ def resume(
         raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
     models, ranks = _models_of(state), Ranks(group)
     path = Path(folder) / _DENSE_FILE
-    contents = ranks.on_first(lambda: path.read_bytes() if path.exists() else None)
+    contents = ranks.on_first(lambda: _save_folder.read_checked(path))
     if contents is None:
         return None
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
+    modules = table_modules(models)
+    if tables == "roll back":
+        ranks.on_all(lambda: refuse_declared_jobs([table for it in modules for table in it.tables]))
     restored = _Restored(path.with_name(_RESTORED_FILE), saved["id"])
     check = _require_in_save if tables == "roll back" else partial(_require_same_or_trained_on, restored)
     is_checked = ranks.is_first and _fingerprint.current_check() is not None
@@ -143,7 +161,6 @@ def resume(
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)
-    modules = table_modules(models)
     if tables == "roll back":
         restore_tables(
             models, saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}, group=group
@@ -164,7 +181,8 @@ class _Restored:
     def write(self, origins: dict[str, list[int]]) -> None:
         # Without the note, as in a read-only folder, keeping going is refused. That is the safe side.
         with suppress(OSError):
-            self._path.write_text(json.dumps({self._save_id: origins}))
+            text = json.dumps({self._save_id: origins}).encode()
+            _save_folder.replace_file(self._path, lambda file: file.write(text), lambda _: None)
 
     def read(self) -> dict[str, list[int]]:
         with suppress(OSError, ValueError):
@@ -208,18 +226,10 @@ def _require_same_or_trained_on(restored: _Restored, table: Table, saved: Finger
         )
 
 
-def _replace_file(path: Path, contents: dict[str, Any]) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    unfinished = path.with_suffix(".partial")
-    with unfinished.open("wb") as file:
-        torch.save(contents, file)
-        file.flush()
-        os.fsync(file.fileno())
-    # A value that resume() would refuse to unpickle must fail now, not after the crash.
-    torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
-    unfinished.replace(path)
-    directory = os.open(path.parent, os.O_RDONLY)
+def _prune_before(reference: Mapping[str, Any]) -> None:
+    """Where locks do not reach, a later checkpoint is another save's, and either may end up in force."""
     try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+        _native.checkpoint_tables(reference["url"], reference["checkpoint"] + 1)
+    except CheckpointNotFound:
+        prune_checkpoints(reference["url"], keep=1)
+    find_checkpoint(reference)

@@ -5,10 +5,11 @@ from __future__ import annotations
 import gc
 import re
 import warnings
+from abc import ABC
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 import torch
 import torch.distributed as dist
@@ -22,10 +23,19 @@ from embank.torch._creating import NewTable, create_tables
 from embank.torch._fingerprint import current_check
 from embank.torch._guess import FetchTogether
 from embank.torch._modules import check_options
+from embank.torch._past import forget_past
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
+
+# What only builds or prints a module, and what Python gives every class.
+_DISPENSABLE = {
+    *("__init__", "reset_parameters", "extra_repr", "__repr__", "__constants__", "__slots__", "__dict__"),
+    *("__module__", "__doc__", "__weakref__", "__firstlineno__", "__static_attributes__", "__orig_bases__"),
+    *("__annotations__", "__annotate_func__", "__annotations_cache__", "__parameters__", "__slotnames__"),
+    *("__abstractmethods__", "_abc_impl"),
+}
 
 
 def convert(
@@ -113,6 +123,10 @@ def convert(
     for module in earlier:
         module._is_superseded = True
     for weight, table in zip(weights, tables, strict=True):
+        if init is not None:
+            table._named["init"] = init
+        if if_exists == "replace":
+            forget_past(table)
         is_small = weight.parameter.nbytes <= small_table_bytes
         convert_in_place(weight.modules, table, device, is_small=is_small, steps_all_rows=step_all_rows)
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
@@ -174,12 +188,30 @@ def _check_movable(name: str, module: Plain) -> None:
         problem = "has hooks on its weight, which would never see a gradient"
     elif type(module.weight) is not nn.Parameter or list(module.state_dict()) != ["weight"]:
         problem = "has more than a plain weight"
+    elif lost := _own_attributes(type(module), base):
+        problem = f"is a {type(module).__name__}, whose {', '.join(lost)} it would lose"
+    elif not _fits_float32(module.weight):
+        problem = (
+            "has float64 weights, which a table would round to float32. Call float() on it to accept that"
+        )
     try:
         check_options({"max_norm": module.max_norm, "scale_grad_by_freq": module.scale_grad_by_freq})
     except ValueError as error:
         problem = f"cannot be kept as it is, since {error}"
     if problem:
         raise ValueError(f"the embedding {name!r} {problem}. Change it, or leave it out with `include`.")
+
+
+def _own_attributes(kind: type, base: type) -> list[str]:
+    """What a subclass of PyTorch's module defines, and would lose with its class."""
+    own = {name for it in kind.__mro__ if it not in (*base.__mro__, ABC, Generic) for name in vars(it)}
+    return sorted(own - _DISPENSABLE)
+
+
+def _fits_float32(weight: torch.Tensor) -> bool:
+    if weight.dtype != torch.float64 or weight.is_meta:
+        return True
+    return all(torch.equal(it.float().double(), it) for it in torch.split(weight.detach(), 1 << 16))
 
 
 def _torchrec_inits(model: nn.Module) -> dict[nn.Module, Init]:

@@ -7,19 +7,22 @@ up the live rows, and code that finds embeddings by ``isinstance`` does not pass
 from __future__ import annotations
 
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import torch
 from torch import Tensor, nn
 
+import embank
 from embank import Table
 from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
-from embank.torch._loading import load_rows
+from embank.torch._loading import is_called_by, load_rows, note_handed_out
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
+from embank.torch._past import past_of
 from embank.torch._table_module import MODULES, TableModule, table_modules
 from embank.torch._weight import Weight, cannot_write
 
@@ -56,22 +59,52 @@ class Converted(TableModule):
     def __getstate__(self) -> dict[str, Any]:
         return super().__getstate__() | {"_weight": self._weight.recipe}
 
+    # `set_state_dict` would ask for that key even of a small table, so `_save_to_state_dict` writes it.
+    get_extra_state = nn.Module.get_extra_state
+
+    def named_parameters(
+        self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True
+    ) -> Iterator[tuple[str, nn.Parameter]]:
+        """PyTorch's ``set_state_dict`` takes these for the keys of the state dict, so it is told those."""
+        parameters = super().named_parameters(prefix, recurse, remove_duplicate)
+        if recurse or not is_called_by("_load_model_state_dict"):
+            return parameters
+        if self.weight.is_small:
+            return iter([("weight", self.weight)])
+        return iter([*parameters, ("_extra_state", nn.Parameter(torch.empty(0, device=self.anchor.device)))])
+
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
         """A small table has the plain module's one key. Tracers ask to ``keep_vars``, and want parameters."""
         wants_rows = not keep_vars and not _fingerprint.are_rows_saved_apart()
-        if wants_rows and self.weight.is_small:
-            destination[f"{prefix}weight"] = self.weight.read()
+        if wants_rows and self.weight.is_small and (rows := self._rows_for_state_dict()) is not None:
+            destination[f"{prefix}weight"] = rows
             return
         if wants_rows and _fingerprint.current_check() and not self._has_warned_of_size:
             self._has_warned_of_size = True
+            problem, setting = "is too large", "convert's `small_table_bytes`"
+            if self.weight.is_small:
+                problem, setting = "has ids beyond num_embeddings, and so is too large", "num_embeddings"
             warnings.warn(
-                f"the table {self.tables[0].name!r} is too large for state_dict() to hold its rows, so "
+                f"the table {self.tables[0].name!r} {problem} for state_dict() to hold its rows, so "
                 "loading this state will raise once they have been trained on. Keep the best model with "
-                "embank.torch.save, or raise convert's `small_table_bytes`.",
+                f"embank.torch.save, or raise {setting}.",
                 RuntimeWarning,
                 stacklevel=2,
             )
         super()._save_to_state_dict(destination, prefix, keep_vars)
+        destination[f"{prefix}_extra_state"] = TableModule.get_extra_state(self)
+
+    def _rows_for_state_dict(self) -> Tensor | None:
+        """``None`` if the plain module's weight would lack some of the table's rows."""
+        (rows, has_rows_beyond), past = self.weight.read_and_look_beyond(), past_of(self.tables[0])
+        is_distributed = is_called_by("_get_model_state_dict")
+        # Such a checkpoint loads only into the keys that it was saved with, which a new cluster must give
+        # too. Its other rows are in the checkpoint of `save_tables`.
+        if has_rows_beyond and not (is_distributed and (past.has_checkpoint or not past.has_stepped)):
+            return None
+        if not is_distributed:  # That may gather copies of the dense weights too.
+            note_handed_out(self.weight, rows)
+        return rows
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
         if not self.weight.is_small or {prefix + _anchor.NAME, f"{prefix}_extra_state"} & state_dict.keys():
@@ -88,8 +121,12 @@ class Converted(TableModule):
             errors.append(
                 f"size mismatch for {key}: the state dict has {found}, and the model {self.weight.shape}."
             )
-        elif _fingerprint.current_check():
+        elif _fingerprint.current_check() and rows is not self.weight:
             load_rows(self.weight, rows.detach())
+
+    def _follow_rows(self) -> None:
+        with suppress(embank.HistoryChanged, embank.TableDropped, embank.StalenessChanged):
+            self.weight.follow_padding()  # A table that is yet to be opened again is followed then.
 
     def _register(self) -> None:
         super()._register()
@@ -134,22 +171,14 @@ def convert_in_place(
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
     shared = {"_gradients": first._gradients, "_value": first._value}
-    # PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
-    pads_with_zeros = [
-        isinstance(it, nn.EmbeddingBag)
-        or it.padding_idx is None
-        or is_meta
-        or (len(modules) == 1 and not parameter[it.padding_idx].any())
-        for it in modules
-    ]
     weight = Weight.take_over(parameter, table, is_small)
-    for plain, pads in zip(modules, pads_with_zeros, strict=True):
+    for plain in modules:
         attributes = vars(plain)
         ours = {
             **vars(Embedding(table, **options)),
             **shared,
             "_weight": weight,
-            "_pads_with_zeros": pads,
+            "_pads_with_zeros": True,
             "_has_imported_rows": not is_meta,
             "_steps_all_rows": steps_all_rows,
             "_options": _options_of(plain),
@@ -161,6 +190,7 @@ def convert_in_place(
         plain.__class__ = ConvertedEmbedding if isinstance(plain, nn.Embedding) else ConvertedEmbeddingBag
         assert isinstance(plain, Converted)
         plain._register()
+    weight.follow_padding()
 
 
 def _options_of(module: Any) -> tuple[object, ...]:
@@ -180,6 +210,8 @@ def revert(model: M) -> M:
     Raises:
         ValueError: A module was not made by :func:`convert`, or is tied to one outside ``model``. Nothing
             has changed.
+        RowsMismatch: A table has rows beyond ``num_embeddings``. Nothing has changed. Inside
+            :func:`accept_current_rows` they are left behind.
 
     Example::
 
@@ -194,7 +226,14 @@ def revert(model: M) -> M:
                 "this model. Use Client.export or table.read(ids) for its rows."
             )
     weights = {id(it.weight): it.weight for it in modules}.values()
-    for weight, rows in [(it, it.read()) for it in weights]:
+    found = [(it, *it.read_and_look_beyond()) for it in weights]
+    if (names := [it.table.name for it, _, is_beyond in found if is_beyond]) and _fingerprint.current_check():
+        raise _fingerprint.RowsMismatch(
+            f"the tables {names} have rows beyond num_embeddings, which PyTorch's modules cannot hold. Use "
+            "Client.export for them. To leave them behind, revert inside "
+            "`with embank.torch.accept_current_rows():`."
+        )
+    for weight, rows, _ in found:
         owners, parameter = list(weight.owners), weight.give_back(rows)
         for module in owners:
             del MODULES[module._key]

@@ -18,7 +18,7 @@ from embank._batch import as_weights
 from embank._config import Init, Optimizer
 from embank.torch._converted import Plain
 
-_ROWS_COMPARED = 256
+_VALUES_COMPARED_AT_ONCE = 4 << 20
 _FIRST_WAIT_S = 30.0
 # Weights on a GPU or of another dtype are copied for an import, so one takes only about this many values.
 _VALUES_AN_IMPORT = 64 << 20
@@ -116,12 +116,12 @@ def _import(client: Client, weight: NewTable, options: dict[str, Any]) -> None:
 def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
     """Whether the table is as converting ``weight`` would make it."""
     table.flush()
-    with suppress(embank.Denied):
-        rows = 0 if weight.is_meta else len(weight)
-        if table.client.table_stats(table.name) != (rows, 0):
+    rows = 0 if weight.is_meta else len(weight)
+    if table.client.table_stats(table.name) != (rows, 0):
+        return False
+    step = max(1, _VALUES_COMPARED_AT_ONCE // table.dim)
+    for first in range(0, rows, step):
+        piece = weight.detach()[first : first + step].float().cpu().numpy()
+        if not np.array_equal(table.read(np.arange(first, first + len(piece)))[0], piece):
             return False
-        if weight.is_meta:
-            return True
-        ids = np.linspace(0, rows - 1, _ROWS_COMPARED).astype(np.int64)
-        return np.array_equal(table.read(ids)[0], weight.detach()[ids].float().cpu().numpy())
-    return False
+    return True

@@ -17,10 +17,12 @@ from dataclasses import asdict, dataclass, field
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 import embank
 from embank import Batch, Table
+from embank._batch import Versions
 from embank.torch._job import flush_before_read
 
 # Loaders want every state dict of a model to have the same shapes.
@@ -45,7 +47,7 @@ class Fingerprint:
     origin: list[int] | None = None
     """The ids of the cluster, the table and the history."""
     counts: list[int] | None = None
-    """The rows, and the updates applied to them. Only the operator's token can read these."""
+    """The rows, and the updates applied to them. Earlier versions left these out under a worker's token."""
     sample: list[int] = field(default_factory=list)
     sample_updates: int = 0
     sample_hash: str = ""
@@ -62,14 +64,17 @@ def take(table: Table, sample: Sequence[int]) -> Fingerprint:
     """Describes ``table`` as evaluation would see it."""
     flush_before_read([table])
     values, versions = table.read(list(sample))
-    versions[versions % 2**36 == 0] = 0  # The version of an id that has no row does not survive a restore.
-    try:
-        counts = list(table.client.table_stats(table.name))
-    except embank.Denied:
-        counts = None
+    versions[~is_stored(versions)] = 0  # The version of an id that has no row does not survive a restore.
+    counts = list(table.client.table_stats(table.name))
     digest = hashlib.sha256(values.tobytes() + versions.tobytes()).hexdigest()[:32]
     origin = origins(table.client)[table.name]
     return Fingerprint(table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest)
+
+
+def is_stored(versions: Versions) -> NDArray[np.bool_]:
+    """Which of the ids that were read with these versions have a row."""
+    stored: NDArray[np.bool_] = versions % 2**36 != 0
+    return stored
 
 
 def origins(client: embank.Client) -> dict[str, list[int]]:

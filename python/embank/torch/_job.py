@@ -31,6 +31,8 @@ class Membership:
     """
 
     job: Job
+    shares_evenly: bool
+    """Whether all ranks have the same number of tables that are not theirs alone."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self._tables, self._synchronous = ranks, tables, synchronous
@@ -58,6 +60,9 @@ class Membership:
             )
         return self.job
 
+    def is_shared(self, table: Table) -> bool:
+        return self._users[table.name] > 1
+
     def _check_tables(self) -> None:
         if len({table.client for table in self._tables}) > 1:
             raise ValueError(
@@ -72,7 +77,8 @@ class Membership:
         tables = frozenset(table.name for table in self._tables)
         identity = cache_identity(client.cache) if self._may_share else ranks.rank
         offers = ranks.gather(_Offer(ranks.rank, uuid.uuid4().hex, (identity, tables), first_step))
-        users = Counter(table for offer in offers for table in offer.cache[1])
+        users = self._users = Counter(table for offer in offers for table in offer.cache[1])
+        self.shares_evenly = len({sum(users[table] > 1 for table in it.cache[1]) for it in offers}) == 1
         # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
         sharing = [it for it in offers if any(users[table] > 1 for table in it.cache[1])]
         own = offers[ranks.rank]
@@ -126,6 +132,16 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
     return end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+
+
+def refuse_declared_jobs(tables: Sequence[Table]) -> None:
+    """A restored table is a new one, which would be outside the job."""
+    for table in tables:
+        if table.job and table.job not in _OF_OPTIMIZERS:
+            raise ValueError(
+                f"the table {table.name!r} cannot be rolled back inside the job {table.job.name!r}. Roll "
+                "back first, and then declare a job with a new name."
+            )
 
 
 def flush_before_read(tables: Sequence[Table]) -> None:

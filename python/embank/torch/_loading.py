@@ -1,43 +1,184 @@
-"""Puts the rows of a state dict back in a small converted table, as early stopping does at its end."""
+"""Takes a small converted table's rows for a state dict, and puts them back, as early stopping does."""
 
 from __future__ import annotations
 
-import torch
-from torch import Tensor, nn
+import sys
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from types import FrameType
+from weakref import WeakKeyDictionary
 
+import torch
+from torch import Tensor
+
+from embank import Job
 from embank._batch import as_weights
 from embank.torch._fingerprint import RowsMismatch
+from embank.torch._job import Membership
+from embank.torch._past import Past, past_of
 from embank.torch._weight import Weight
+
+_DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
+
+
+@dataclass
+class _HandedOut:
+    """Rows that ``state_dict()`` has given out, and the table's ``past`` up to then."""
+
+    past: Past
+    changes: int
+    checksum: int
+
+
+_HANDED_OUT: WeakKeyDictionary[torch.UntypedStorage, _HandedOut] = WeakKeyDictionary()
+
+
+def note_handed_out(weight: Weight, rows: Tensor) -> None:
+    """PyTorch's state dicts hold the live tensors. Rows cannot be, so it must show when they fall behind."""
+    if not rows.is_meta:
+        past = past_of(weight.table)
+        _HANDED_OUT[rows.untyped_storage()] = _HandedOut(past, past.changes, _checksum(rows))
+
+
+def is_called_by(function: str) -> bool:
+    """Whether this function behind PyTorch's ``get_state_dict`` or ``set_state_dict`` is among the callers.
+
+    They assume that a module's keys are the names of its parameters, and have no hook for one whose are not.
+    """
+    frame: FrameType | None = sys._getframe() if _DISTRIBUTED_STATE_DICT in sys.modules else None
+    while frame:
+        if frame.f_code.co_name == function and frame.f_globals.get("__name__") == _DISTRIBUTED_STATE_DICT:
+            return True
+        frame = frame.f_back
+    return False
 
 
 def load_rows(weight: Weight, rows: Tensor) -> None:
     """Gives the weight's table these ``rows``. In a job every rank calls it, and the first rank's count."""
-    table, membership = weight.table, weight.owner()._gradients.membership
+    table, gradients = weight.table, weight.owner()._gradients
     for owner in weight.owners:
         owner._calls.ready.clear()  # Rows that were fetched ahead are about to be out of date.
-        padding = owner.padding_idx if isinstance(owner, nn.Embedding) else None
-        if padding is not None and rows[padding].any():  # PyTorch returns the padding's row as it is.
-            owner._pads_with_zeros = False
-    if membership is None or membership.job.closed:
-        return _overwrite(weight, rows)
     # No host may still hold a gradient, which would land on the new rows, nor keep a copy of the old ones.
-    ranks = membership.ranks
-    ranks.on_all(membership.job.drain)
+    if gradients.membership and not gradients.membership.job.closed:
+        written = _load_on_ranks(weight, rows, gradients.membership)
+    elif table.job and gradients.has_optimizer and table.job.hosts * table.job.trainers > 1:
+        written = _load_in_declared_job(weight, rows, table.job)
+    else:
+        written = _prepare(weight, rows)()
+    past_of(table).note_load(written)
+    if rows.untyped_storage() in _HANDED_OUT:
+        note_handed_out(weight, rows)
+    weight.follow_padding()
+
+
+def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
+    table, ranks, job = weight.table, membership.ranks, membership.job
+    if not membership.is_shared(table):
+        # The other ranks have other tables, and perhaps not as many, so they cannot be met for each.
+        if job.hosts * job.trainers == 1:
+            job.drain()
+        table.flush()
+        return _prepare(weight, rows)()
+    if not membership.shares_evenly:
+        raise ValueError(
+            f"the ranks share different numbers of tables, such as {table.name!r}, so load_state_dict() "
+            "cannot have them meet for each. Load before making embank.torch.Optimizer, or use "
+            "embank.torch.save and resume."
+        )
+    ranks.on_all(job.drain)
     is_first = ranks.gather(table.name).index(table.name) == ranks.rank
-    ranks.on_all(lambda: _overwrite(weight, rows) if is_first else table.overwrite([], []))
+    writes: list[Callable[[], int]] = []
+    written = [0]
+
+    def prepare() -> None:
+        if is_first or _has_fallen_behind(rows):
+            writes.append(_prepare(weight, rows))
+
+    def write() -> None:
+        if is_first:
+            written[0] = writes[0]()
+
+    ranks.on_all(prepare)
+    ranks.on_all(write)
+    ranks.on_all(lambda: table.overwrite([], []))
+    return sum(count for name, count in ranks.gather((table.name, written[0])) if name == table.name)
 
 
-def _overwrite(weight: Weight, rows: Tensor) -> None:
-    """Writes only the rows that differ.
+def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
+    """Its trainers have no process group, so they meet in empty steps."""
+    if job.hosts > 1 and not job.synchronous:
+        raise ValueError(
+            f"the hosts of the job {job.name!r} run freely, so gradients that they hold would land on the "
+            f"rows that load_state_dict() gives {weight.table.name!r}. Load before declaring the job, or "
+            "after all of them have closed it."
+        )
+
+    def meet() -> None:
+        job.step()
+        job.drain()
+
+    job.drain()
+    meet()
+    try:
+        write, count = _prepare(weight, rows), len(_differing(weight, rows)[0])
+    finally:
+        meet()  # Nobody writes before all have looked.
+    try:
+        if job.host == job.trainer == 0:
+            write()
+    finally:
+        meet()
+    weight.table.overwrite([], [])
+    return count
+
+
+def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
+    """Raises if ``rows`` must not be loaded. The result writes those that differ, and counts them.
 
     So loading a table's own state changes nothing: it raises no version, stores no row that was never
     updated, and does not round the table to the dtype of the model.
     """
-    table, now = weight.table, weight.read()
-    ids = torch.nonzero((rows.to(now) != now).any(dim=1)).flatten().cpu()
+    table = weight.table
+    ids, has_rows_beyond = _differing(weight, rows)
+    if has_rows_beyond and (len(ids) or not past_of(table).is_just_restored):
+        raise RowsMismatch(
+            f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "
+            "leave as they are now. Keep such a model with embank.torch.save and resume. To set these rows "
+            "and keep the others, use table.overwrite, and load the dense weights inside "
+            "`with embank.torch.accept_current_rows():`."
+        )
     if len(ids) and not weight.owner()._value.is_checked:
         raise RowsMismatch(
             f"this copy of a model shares the live rows of {table.name!r}, so loading other rows would "
             "change the original too. Load them into the original, or into a model that is not converted."
         )
-    table.overwrite(ids.numpy(), as_weights(rows[ids]))
+    if len(ids) and _has_fallen_behind(rows):
+        raise RowsMismatch(
+            "this state dict was not copied, so its dense weights have followed the model, as they always do "
+            f"in PyTorch, while its rows for {table.name!r} are those of when it was taken. To keep a model, "
+            "take copy.deepcopy(model.state_dict())."
+        )
+
+    def write() -> int:
+        table.overwrite(ids.numpy(), as_weights(rows[ids]))
+        return len(ids)
+
+    return write
+
+
+def _differing(weight: Weight, rows: Tensor) -> tuple[Tensor, bool]:
+    """The ids at which the table is not as in ``rows``, and whether it has rows beyond them."""
+    now, has_rows_beyond = weight.read_and_look_beyond()
+    return torch.nonzero((rows.to(now) != now).any(dim=1)).flatten().cpu(), has_rows_beyond
+
+
+def _has_fallen_behind(rows: Tensor) -> bool:
+    """Whether ``state_dict()`` gave out this very tensor, and its table has changed since but it has not."""
+    given = _HANDED_OUT.get(rows.untyped_storage())
+    return given is not None and given.changes != given.past.changes and given.checksum == _checksum(rows)
+
+
+def _checksum(rows: Tensor) -> int:
+    """A tensor's version would miss what is written through ``data`` or NumPy."""
+    return zlib.crc32(rows.cpu().contiguous().view(torch.uint8).numpy().data)

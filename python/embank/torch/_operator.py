@@ -34,6 +34,7 @@ def traceable_lookup(
 
     ``bags`` are the offsets and ``include_last_offset``, if they are to be checked.
     """
+    module._refuse_export()
     offsets, include_last_offset = bags or (None, None)
     training, dim = module._is_training_call(), module.tables[0].dim
     rows, is_padding, _ = _lookup(

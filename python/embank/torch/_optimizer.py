@@ -21,6 +21,7 @@ from embank.torch._gradients import RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
+from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import gather, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
@@ -127,6 +128,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             end_earlier_jobs(self.tables, self._ranks)
         for module in self._owners:
             module._gradients.membership = self._membership
+            module._follow_rows()  # Until now any one rank may have loaded them.
 
     @property
     def job(self) -> Job | None:
@@ -186,17 +188,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self.dense.add_param_group(param_group)
         self._adopt(self.dense)
 
+    def state_dict(self) -> dict[str, Any]:
+        """That of ``dense``, and each table's group. The rows' own state stays on the cluster."""
+        return state_of(self)
+
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        groups, tables = state_dict["param_groups"], len(self._by_table)
-        saved = [group for group in groups if "table" in group]
-        if len(saved) != tables or (self.dense is None and len(groups) != tables):
-            raise ValueError(
-                f"the state dict's parameter groups are not those of this optimizer of {tables} tables"
-            )
-        if self.dense is not None:
-            self.dense.load_state_dict({"state": state_dict["state"], "param_groups": groups[:-tables]})
-        for ours, theirs in zip(self._table_groups(), saved, strict=True):
-            ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
+        """If the rows' own state is not the one that goes with it, :meth:`step` raises ``RowsMismatch``."""
+        load_state(self, state_dict)
 
     def drain(self) -> None:
         """Returns once every update so far is acknowledged. Every rank must call it.
@@ -317,6 +315,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
+        before_push(tables)
         updates = list(zip(tables, batches, download(gradients, divisor), strict=True))
         if job := self._job_on(client):
             job.step(updates, lr=rates)

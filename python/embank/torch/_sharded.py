@@ -5,9 +5,12 @@ from __future__ import annotations
 import sys
 from typing import Any
 
-import torch
+import torch.distributed as dist
 from torch import Tensor, nn
+from torch.optim import Optimizer
 from torch.utils._pytree import tree_map
+
+from embank.torch._ranks import Ranks
 
 
 def is_sharded(value: object) -> bool:
@@ -34,12 +37,35 @@ def gather(state: Any, keep: bool) -> Any:
         tensor = value.full_tensor()
         return tensor.cpu() if keep else None
 
-    return tree_map(whole, state)
+    gathered = tree_map(whole, state)
+    _copy_metadata(state, gathered)
+    return gathered
+
+
+def _copy_metadata(state: Any, copy: Any) -> None:
+    """A module's state dict has its modules' versions in an attribute, which ``tree_map`` leaves behind."""
+    if state is not copy and isinstance(state, dict | list | tuple):
+        if hasattr(state, "_metadata"):
+            copy._metadata = state._metadata
+        for key in state if isinstance(state, dict) else range(len(state)):
+            _copy_metadata(state[key], copy[key])
+
+
+def consolidate(stateful: Any, ranks: Ranks) -> bool:
+    """Brings the state of a ``ZeroRedundancyOptimizer`` to the first rank, and says whether it is one."""
+    optimizer = (getattr(stateful, "dense", None) or stateful) if isinstance(stateful, Optimizer) else None
+    if not _is_instance(optimizer, "torch.distributed.optim", "ZeroRedundancyOptimizer"):
+        return False
+    zero: Any = optimizer
+    first = dist.get_global_rank(ranks.group, 0) if ranks.group else 0
+    if first in dist.get_process_group_ranks(zero.process_group):
+        zero.consolidate_state_dict(dist.get_group_rank(zero.process_group, first))
+    return True
 
 
 def shard_for(target: Any, saved: Any) -> Any:
     """``saved``, a whole state dict, with its tensors sharded as ``target``'s. Every rank must call it."""
-    if not isinstance(target, torch.optim.Optimizer):
+    if not isinstance(target, Optimizer):
         return _shard_like(saved, target.state_dict())
     # A new optimizer has no state yet, but each of its tensors will be sharded as its parameter is.
     numbers = [number for group in saved["param_groups"] for number in group["params"]]

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from embank import Table
-from embank._batch import Values
+from embank._batch import Values, Versions
 from embank.torch._job import flush_before_read
 from embank.torch._lookup import Lookup
 
@@ -27,15 +27,15 @@ class Snapshot:
         self._table, self._size = table, size
         self._period = _Period(None, 0.0)
 
-    def read(self) -> Values:
+    def read(self) -> tuple[Values, Versions]:
         """Reads the rows afresh."""
         flush_before_read([self._table])
-        return self._table.read(np.arange(self._size))[0]
+        return self._table.read(np.arange(self._size))
 
     def take(self) -> Values:
         """The rows that are kept, or else new ones. They must not be changed."""
         if (rows := (period := self._current()).rows) is None:
-            rows = self.read()
+            rows = self.read()[0]
             if self._may_keep():
                 self._period = _Period(period.state, self._expiry(), rows)
         return rows

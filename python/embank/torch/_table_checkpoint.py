@@ -5,14 +5,16 @@ from __future__ import annotations
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any
 
 import torch.distributed as dist
 from torch import nn
 
-from embank import Checkpoint, Table, list_checkpoints
+from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
 from embank.torch._fingerprint import RowsMismatch
-from embank.torch._job import end_jobs
+from embank.torch._job import end_jobs, refuse_declared_jobs
+from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, table_modules
 
@@ -44,6 +46,8 @@ def save_tables(
         ranks.on_all(lambda: client.flush(tables))
         checkpoint = ranks.on_first(lambda: client.checkpoint(location))
     assert checkpoint is not None
+    for table in tables:
+        past_of(table).has_checkpoint = True
     step = first_step_of(modules)
     return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint), "step": step}
 
@@ -57,28 +61,56 @@ def restore_tables(
     Load the model's state dict afterwards, which checks that the rows are its own. Other workers of these
     tables, such as survivors of a crashed job, get an error. Other tables and their workers are left alone.
 
+    A table's ``staleness``, ``retention`` and rate are the saved ones, unless this client has named others.
+
     Raises:
-        RowsMismatch: The checkpoint lacks one of the tables, or another has taken its place.
+        RowsMismatch: The checkpoint lacks one of the tables, or another has taken its place. Or a table was
+            saved with another optimizer or initialiser than this client has named. The cluster is as it was.
+        ValueError: A table is in a job that you have declared. Declare it afterwards.
     """
     modules, ranks = table_modules(model), Ranks(group)
-    client = _tables_of(modules)[0].client
+    tables = _tables_of(modules)
+    client, url, wanted = tables[0].client, saved["url"], saved["checkpoint"]
     # A rank may have tables of its own.
-    names = set().union(*ranks.gather({table.name for table in _tables_of(modules)}))
+    names = set().union(*ranks.gather({table.name for table in tables}))
+    found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
+    if missing := names - found.keys():
+        raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
+    changes: dict[str, dict[str, Any]] = {}
+
+    def check() -> None:
+        refuse_declared_jobs(tables)
+        now = {it.name: it for it in client.tables()}
+        for table in tables:
+            changes[table.name] = _named_changes(table, now.get(table.name, table.info), found[table.name])
 
     def restore() -> None:
-        url, wanted = saved["url"], saved["checkpoint"]
-        found = next((it for it in list_checkpoints(url) if it.id == wanted), None)
-        if found and _details(found) != saved["details"]:
-            raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after the model was saved")
-        if found and (missing := names - found.tables.keys()):
-            raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
         # With nobody else to spare, a new history is the surest way to shut out the old workers.
-        is_alone = found and names == found.tables.keys() | {it.name for it in client.tables()}
+        is_alone = names == found.keys() | {it.name for it in client.tables()}
         client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
 
+    def keep_named_settings() -> None:
+        for name, settings in changes.items():
+            if settings:
+                client.table(name, **settings)
+        for table in tables:
+            table._lr = table.optimizer.lr if "optimizer" in table._named else None
+            past_of(table).note_restore()
+
+    ranks.on_all(check)
     with between_jobs(modules, rolls_back=True):
         ranks.on_first(restore)
+        ranks.on_all(keep_named_settings)
         ranks.on_all(lambda: reopen(modules, saved))
+
+
+def find_checkpoint(saved: Mapping[str, Any]) -> dict[str, TableInfo]:
+    """The tables of the checkpoint that :func:`save_tables` named. Raises unless it is still there."""
+    url, wanted = saved["url"], saved["checkpoint"]
+    summary, tables = _native.checkpoint_tables(url, _checkpoints.check_id(wanted) or 0)
+    if _details(_checkpoints.parse(summary)) != saved["details"]:
+        raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after the model was saved")
+    return {it.name: it for it in tables}
 
 
 def reopen(modules: Sequence[TableModule], saved: Mapping[str, Any]) -> None:
@@ -87,6 +119,29 @@ def reopen(modules: Sequence[TableModule], saved: Mapping[str, Any]) -> None:
         module._gradients.clear()
         for table in module.tables:
             table.reopen()
+    for module in modules:
+        module._follow_rows()
+
+
+def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, Any]:
+    """The settings that the script has named and a restore would undo. Raises for those that are fixed."""
+    named = table._named
+    fixed: dict[str, Any] = {"dim": table.dim}
+    if "optimizer" in named:
+        fixed["optimizer"] = replace(table.info.optimizer, lr=saved.optimizer.lr)
+    if "init" in named:
+        is_seedless = getattr(named["init"], "seed", 0) is None and hasattr(table.init, "seed")
+        seed: Any = {"seed": getattr(saved.init, "seed", None)} if is_seedless else {}
+        fixed["init"] = replace(table.init, **seed)
+    for key, value in fixed.items():
+        if value != getattr(saved, key):
+            raise RowsMismatch(
+                f"the table {table.name!r} was opened with {key}={getattr(table, key)}, but saved with "
+                f"{getattr(saved, key)}, and that cannot change. Open it as it was saved. To train its rows "
+                "in another way, restore it with Client.restore, export it and import it again."
+            )
+    keys = named.keys() & {"staleness", "retention"}
+    return {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
 
 
 def _tables_of(modules: Iterable[TableModule]) -> list[Table]:

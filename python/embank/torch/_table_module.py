@@ -27,6 +27,7 @@ MAX_BATCHES_AHEAD = 32
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
 _KEYS = count()
+_is_exporting = getattr(torch.compiler, "is_exporting", lambda: False)  # Older versions lack it.
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
@@ -110,6 +111,7 @@ class TableModule(nn.Module):
             for table, saved in zip(self.tables, fingerprints, strict=True):
                 check(table, saved)
             self._calls.recent = [Batch(saved.sample) for saved in fingerprints]
+            self._follow_rows()
         self._pickled_with = []
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
@@ -167,6 +169,9 @@ class TableModule(nn.Module):
         twin._value.is_checked = False  # Its owner knows that it shares the rows, and may average the rest.
         return twin
 
+    def _follow_rows(self) -> None:
+        """Called when the table may have got other rows than this module has seen."""
+
     def _register(self) -> None:
         self._key = next(_KEYS)
         MODULES[self._key] = self
@@ -177,6 +182,7 @@ class TableModule(nn.Module):
 
     def _pull(self, ids: list[Ids]) -> list[Rows]:
         """The rows of these ids, for each table."""
+        self._refuse_export()
         anchor, with_grad = self.anchor, torch.is_grad_enabled()
         call = self._call_for(key_of(ids), self.training and with_grad, with_grad and anchor.requires_grad)
         return [Rows(self, anchor, call, number) for number in range(len(ids))]
@@ -224,6 +230,15 @@ class TableModule(nn.Module):
             raise WeightError(
                 f"a hook on the parameter that stands in for the rows of {names} would never see their "
                 f"gradient. Register it on the module's output. {_anchor.LEAVE_IT_OUT}"
+            )
+
+    def _refuse_export(self) -> None:
+        """A program that is written to a file would hold no rows, or only those of its example's ids."""
+        if _is_exporting() or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
+            raise WeightError(
+                f"an exported or traced program would not hold the rows of {self._gradients.names}. Give the "
+                "model PyTorch's own modules back with embank.torch.revert first, or serve the rows from "
+                "Client.export."
             )
 
     def _is_training_call(self) -> bool:
@@ -285,6 +300,11 @@ class _Calls(threading.local):
     def expect(self, call: Call) -> None:
         with self._lock:
             self._expected.append(call)
+
+    def forget_upcoming(self) -> None:
+        self.ready.clear()
+        with self._lock:
+            self._expected.clear()
 
     def take_expected(self, key: Key) -> Call | None:
         with self._lock:

@@ -16,7 +16,10 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map
 
 from embank import Table
+from embank._batch import Values
 from embank.torch._anchor import MOVE_THE_PENALTY, WeightError, is_about_layout, name_of
+from embank.torch._fingerprint import is_stored
+from embank.torch._job import flush_before_read
 from embank.torch._snapshot import Snapshot
 
 _LEAVE_DENSE = "leave the table dense: convert(..., include=lambda name, module: name != ...)"
@@ -68,12 +71,42 @@ class Weight(nn.Parameter):
 
     def read(self, *, may_reuse: bool = False) -> Tensor:
         """The rows as evaluation would see them, on the module's device and in its dtype."""
-        owner = self.owner()
-        owner._before_lookup(training=False)
+        self.owner()._before_lookup(training=False)
         is_reused = may_reuse and self.may_keep_rows()
-        rows = torch.from_numpy(self.snapshot.take().copy() if is_reused else self.snapshot.read())
-        if owner._pads_with_zeros and owner.padding_idx is not None and isinstance(owner, nn.Embedding):
-            rows[owner.padding_idx] = 0
+        return self._as_weight(self.snapshot.take().copy() if is_reused else self.snapshot.read()[0])
+
+    def read_and_look_beyond(self) -> tuple[Tensor, bool]:
+        """As :meth:`read`, and whether the table also has rows from ``num_embeddings`` on."""
+        table = self.table
+        self.owner()._before_lookup(training=False)
+        self.follow_padding()
+        flush_before_read([table])
+        # Counted before and after, since others may be adding or removing rows meanwhile.
+        rows = table.client.table_stats(table.name)[0]
+        values, versions = self.snapshot.read()
+        found = np.count_nonzero(is_stored(versions))
+        return self._as_weight(values), bool(found < rows and found < table.client.table_stats(table.name)[0])
+
+    def follow_padding(self) -> None:
+        """PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
+
+        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it.
+        """
+        owners = list(self.owners)
+        for owner in owners:
+            if isinstance(owner, nn.Embedding) and owner.padding_idx is not None:
+                values, versions = self.table.read([owner.padding_idx])
+                is_trained = any(it.padding_idx != owner.padding_idx for it in owners)
+                is_zero = not (is_trained or (is_stored(versions).any() and values.any()))
+                if is_zero != owner._pads_with_zeros:
+                    owner._pads_with_zeros = is_zero  # type: ignore[assignment]
+                    owner._calls.forget_upcoming()  # type: ignore[operator,union-attr]
+
+    def _as_weight(self, values: Values) -> Tensor:
+        owner, rows = self.owner(), torch.from_numpy(values)
+        for it in self.owners:
+            if it._pads_with_zeros and it.padding_idx is not None and isinstance(it, nn.Embedding):
+                rows[it.padding_idx] = 0
         return rows.to(owner.anchor.device, owner.anchor.dtype)
 
     @classmethod

@@ -139,19 +139,20 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     loop {
         coordinator.placement.lock().tick(host::now());
         tokio::select! {
-            () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
-            link = listeners.links.accept() => {
-                let coordinator = coordinator.clone();
-                tokio::spawn(async move {
-                    let peer = link.peer;
-                    let ended = match link.role {
-                        Role::Node => servers::serve_connection(&coordinator, link).await,
-                        Role::Worker | Role::Operator => callers::serve_connection(&coordinator, link).await,
-                    };
-                    tracing::debug!(%peer, ?ended, "a connection ended");
-                });
-            }
-        }
+                   () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
+                   link = listeners.links.accept() => {
+                       let coordinator = coordinator.clone();
+                       tokio::spawn(async move {
+                           let peer = link.peer;
+                           let ended = match link.role {
+                               Role::Node => servers::serve_connection(&coordinator, link).await,
+                               Role::Worker | Role::Operator => callers::serve_connection(&coordinator, link).await,
+        Role::Counter => Ok(()), // Only servers have rows to count.
+                           };
+                           tracing::debug!(%peer, ?ended, "a connection ended");
+                       });
+                   }
+               }
     }
 }
 

@@ -211,7 +211,7 @@ async fn accept(server: Arc<Server>, mut listener: Listener) {
             let (peer, role) = (link.peer, link.role);
             let ended = match role {
                 Role::Worker => workers::serve_connection(&server, link).await,
-                Role::Operator => operators::serve_connection(&server, link).await,
+                Role::Operator | Role::Counter => operators::serve_connection(&server, link).await,
                 Role::Node => peers::serve_connection(&server, link).await,
             };
             match ended {

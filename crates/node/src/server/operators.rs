@@ -1,4 +1,4 @@
-//! An operator's connection to a server.
+//! An operator's connection to a server, and that of a worker who only counts a table's rows.
 
 use std::sync::Arc;
 
@@ -9,19 +9,26 @@ use embank_shard::{LogEntry, Shard};
 use embank_wire::control::{ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
-use embank_wire::{ClusterId, Refusal, RemovalCause};
+use embank_wire::{ClusterId, Refusal, RemovalCause, Role};
 use tokio::runtime::Handle;
 
 use super::Server;
 use super::hosted::HostedReplica;
 
+/// Ample for [`ServerCall::TableStats`].
+const MAX_COUNTER_FRAME_BYTES: usize = 1 << 10;
+
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
+    let limit = if link.role == Role::Operator { MAX_BODY_BYTES } else { MAX_COUNTER_FRAME_BYTES };
     loop {
-        let frame = server.buffers.receive(&mut link.receiver, MAX_BODY_BYTES).await?;
-        let call = read_message(&frame.body)?;
+        let frame = server.buffers.receive(&mut link.receiver, limit).await?;
+        let call: ServerCall = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);
         let outcome = match call {
+            _ if link.role != Role::Operator && call.role() != link.role => {
+                Err(Refusal::Invalid("this call needs the operator's token".into()))
+            }
             ServerCall::TableStats { cluster, shard, table } => {
                 table_stats(server, cluster, shard, table).await
             }

@@ -1,0 +1,22 @@
+# `load_state_dict()` did not drain a declared job
+
+## How it showed
+
+Gradients that hosts held landed on the rows that had just been loaded.
+
+## The cause
+
+The load knew only the job that the optimizer had declared.
+
+## The fix
+
+The trainers of a synchronous job drain it and meet in empty steps, between which the first one writes. Hosts that run freely cannot meet,
+so there it raises.
+
+## What it cost
+
+Three empty steps and four drains for each table.
+
+## The test
+
+In `tests/pytorch/test_state_dicts.py`, `test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows`.

@@ -1,0 +1,25 @@
+# PyTorch's usual resume restarted the rows' optimizer state
+
+## How it showed
+
+The state dicts of the model and the optimizer loaded on a new cluster, and Adagrad's sums began at zero.
+
+## The cause
+
+The optimizer's state dict said nothing about the tables.
+
+## The fix
+
+The group of each table whose rule has a state carries its fingerprint. Unless the table has that state or `restore_tables` is called, the
+next `step()` raises `RowsMismatch` before it pushes. The load itself cannot raise, since `torch.distributed.checkpoint` loads the optimizer
+before the tables are restored. The fingerprint follows the name in `table`, because a new key would keep earlier distributed checkpoints
+from loading.
+
+## What it cost
+
+`Optimizer.state_dict()` now calls every shard. Earlier state dicts have no fingerprint, and load unchecked.
+
+## The test
+
+In `tests/pytorch/test_state_dicts.py`, `test_no_step_is_taken_without_the_rows_own_state`, and the three after it for what must not be
+refused.

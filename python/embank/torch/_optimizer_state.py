@@ -1,0 +1,126 @@
+"""The state dict of ``embank.torch.Optimizer``: that of its dense optimizer, and a group for each table.
+
+The rows' own state, such as Adagrad's sums, is on the shards and only a checkpoint carries it. So a table's
+group says which rows it belongs with, and no step is taken on others. That is not asked as early as the
+load, since ``torch.distributed.checkpoint`` loads the optimizer before the tables can be restored.
+"""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+from dataclasses import asdict
+from typing import TYPE_CHECKING, Any
+
+import embank
+from embank import Table
+from embank.torch import _fingerprint
+from embank.torch._fingerprint import Fingerprint, RowsMismatch
+from embank.torch._past import past_of
+
+if TYPE_CHECKING:
+    from embank.torch._optimizer import Optimizer
+
+
+def state_of(optimizer: Optimizer) -> dict[str, Any]:
+    for hook in optimizer._optimizer_state_dict_pre_hooks.values():
+        hook(optimizer)
+    state = {"state": {}} if optimizer.dense is None else optimizer.dense.state_dict()
+    groups = list(state.get("param_groups", ()))
+    first = sum(len(group["params"]) for group in groups)
+    for group, label in zip(optimizer._table_groups(), _labels(optimizer), strict=True):
+        numbers = list(range(first, first := first + len(group["params"])))
+        groups.append(group | {"params": numbers, "table": label})
+    state = state | {"param_groups": groups}
+    for after in optimizer._optimizer_state_dict_post_hooks.values():
+        state = after(optimizer, state) or state
+    return state
+
+
+def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
+    state = dict(state)
+    for hook in optimizer._optimizer_load_state_dict_pre_hooks.values():
+        state = hook(optimizer, state) or state
+    saved = [group for group in state["param_groups"] if "table" in group]
+    others = [group for group in state["param_groups"] if "table" not in group]
+    if len(saved) != len(optimizer.tables) or (optimizer.dense is None and others):
+        raise ValueError(
+            "the state dict's parameter groups are not those of this optimizer of "
+            f"{len(optimizer.tables)} tables"
+        )
+    if optimizer.dense is not None:
+        del state["param_groups"]
+        optimizer.dense.load_state_dict(state | {"param_groups": others} if others else state)
+        optimizer._adopt(optimizer.dense)
+    for table, ours, theirs in zip(optimizer.tables, optimizer._table_groups(), saved, strict=True):
+        ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
+        past, (_, _, rows) = past_of(table), theirs["table"].partition(" ")
+        past.awaited = None
+        if rows and _fingerprint.current_check() and not past.is_just_restored:
+            fields, is_fresh = json.loads(rows)
+            past.awaited = Fingerprint(**fields), is_fresh
+            _look_for_awaited(table)
+    for after in optimizer._optimizer_load_state_dict_post_hooks.values():
+        after(optimizer)
+
+
+def before_push(tables: Sequence[Table]) -> None:
+    """Raises if one of these tables would step from another state than the one that was loaded."""
+    for table in tables:
+        past = past_of(table)
+        if past.awaited and (now := _look_for_awaited(table)):
+            raise RowsMismatch(
+                f"the optimizer's state dict does not hold the rows' {type(table.optimizer).__name__} state, "
+                f"which is on the cluster. It belongs with {past.awaited[0]}, but the model has {now}, so "
+                "training would not go on from where it was saved. Resume with embank.torch.save and resume, "
+                "or with save_tables and restore_tables, which Lightning takes in on_save_checkpoint and "
+                "on_load_checkpoint. To go on with the state that the rows have now, load the optimizer "
+                "inside `with embank.torch.accept_current_rows():`."
+            )
+        past.note_step()
+
+
+def _labels(optimizer: Optimizer) -> list[str]:
+    """Each table's name and, after a space, its rows.
+
+    They get no key of their own, because ``torch.distributed.checkpoint`` refuses to load a checkpoint that
+    lacks one, as those of earlier versions would.
+    """
+    recent = {
+        table.name: batch
+        for module in optimizer._table_modules
+        for table, batch in zip(module.tables, module._calls.recent, strict=True)
+    }
+
+    def label(table: Table) -> str:
+        if isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_saved_apart():
+            return table.name
+        now = _fingerprint.take_if_readable(table, recent[table.name])
+        rows, is_fresh = past_of(table).awaited or (now, _is_fresh(table, now))
+        return f"{table.name} {json.dumps([asdict(rows), is_fresh])}"
+
+    return [label(table) for table in optimizer.tables]
+
+
+def _look_for_awaited(table: Table) -> Fingerprint | None:
+    """Ends the wait if the table has the state that was to be loaded. Otherwise returns what it has."""
+    past = past_of(table)
+    assert past.awaited
+    saved, was_fresh = past.awaited
+    now = _fingerprint.take_afresh(table, saved)
+    has_not_stepped = saved.origin == now.origin and _updates(saved) == _updates(now)
+    # A load can give rows the very values and versions that steps gave them, but never their state.
+    is_restored = _fingerprint.is_same(saved, now) and not past.overwritten
+    if has_not_stepped or is_restored or (was_fresh and _is_fresh(table, now)):
+        past.awaited = None
+        return None
+    return now
+
+
+def _is_fresh(table: Table, rows: Fingerprint) -> bool:
+    """Whether no row has taken a step."""
+    return _updates(rows) == past_of(table).overwritten
+
+
+def _updates(rows: Fingerprint) -> int | None:
+    return rows.counts[1] if rows.counts else None

@@ -1,0 +1,52 @@
+"""What this process has done to each table, which a state dict cannot say and its loader needs to know."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from weakref import WeakKeyDictionary
+
+from embank import Client, Table
+from embank.torch._fingerprint import Fingerprint
+
+
+@dataclass
+class Past:
+    """It is shared by all the handles that one client has of one table."""
+
+    changes: int = 0
+    """Rises with every step, load and roll-back."""
+    has_stepped: bool = False
+    has_checkpoint: bool = False
+    """Whether ``save_tables`` or ``restore_tables`` has had the table."""
+    is_just_restored: bool = False
+    """Whether ``restore_tables`` came after the last step."""
+    overwritten: int = 0
+    """The rows that loads have set. The shards count each as an update, though no optimizer has stepped."""
+    awaited: tuple[Fingerprint, bool] | None = None
+    """Rows whose optimizer's state was to be loaded, and is not on the cluster yet, and if it is fresh."""
+
+    def note_step(self) -> None:
+        self.changes += 1
+        self.has_stepped, self.is_just_restored = True, False
+
+    def note_load(self, rows: int) -> None:
+        self.changes += bool(rows)
+        self.overwritten += rows
+
+    def note_restore(self) -> None:
+        self.changes += 1
+        self.has_checkpoint = self.is_just_restored = True
+        self.overwritten, self.awaited = 0, None
+
+
+_PASTS: WeakKeyDictionary[Client, dict[str, Past]] = WeakKeyDictionary()
+
+
+def past_of(table: Table) -> Past:
+    pasts = _PASTS.setdefault(table.client, {})
+    return pasts.get(table.name) or pasts.setdefault(table.name, Past())
+
+
+def forget_past(table: Table) -> None:
+    """For a table that has taken another's name."""
+    _PASTS.get(table.client, {}).pop(table.name, None)

@@ -1,0 +1,114 @@
+"""The files of ``embank.torch.save``: one writer at a time, and each file whole and durable or absent."""
+
+from __future__ import annotations
+
+import errno
+import fcntl
+import io
+import os
+import time
+import uuid
+import zipfile
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import IO, Any
+
+import torch
+
+import embank
+
+_LOCK_FILE = "save.lock"
+_UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
+
+
+@contextmanager
+def locked(folder: Path, timeout: float) -> Iterator[None]:
+    """Makes the folder, and keeps other saves out of it if its file system has locks."""
+    folder.mkdir(parents=True, exist_ok=True)
+    for parent in folder.resolve().parents:  # Whoever made these folders, a power cut must not take them.
+        with suppress(PermissionError):
+            _sync_folder(parent)
+    deadline = time.monotonic() + timeout
+    with (folder / _LOCK_FILE).open("ab") as file:
+        while not _try_to_lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            if time.monotonic() > deadline:
+                raise embank.CheckpointLocked(
+                    f"another process is saving to {folder}. Try again once it has finished, or give each "
+                    "job a folder of its own.",
+                    url=str(folder),
+                    holder="unknown",
+                )
+            time.sleep(0.02)
+        try:
+            yield
+        finally:
+            _try_to_lock(file, fcntl.LOCK_UN)  # Closing is not enough if a child was forked meanwhile.
+
+
+def replace_file(path: Path, write: Callable[[IO[bytes]], object], check: Callable[[Path], object]) -> None:
+    """Puts what ``write`` writes in the place of ``path``, unless ``check`` raises for it."""
+    for abandoned in path.parent.glob(f"{path.stem}*.partial"):
+        abandoned.unlink(missing_ok=True)
+    unfinished = path.with_suffix(f".{uuid.uuid4().hex}.partial")
+    try:
+        with unfinished.open("wb") as file:
+            write(file)
+            file.flush()
+            os.fsync(file.fileno())
+        check(unfinished)
+        unfinished.replace(path)
+    finally:
+        unfinished.unlink(missing_ok=True)
+    _sync_folder(path.parent)
+
+
+def write_with_checksums(contents: dict[str, Any], file: IO[bytes]) -> None:
+    before = torch.serialization.get_crc32_options()
+    torch.serialization.set_crc32_options(True)
+    try:
+        torch.save(contents, file)
+    finally:
+        torch.serialization.set_crc32_options(before)
+
+
+def read_checked(path: Path) -> bytes | None:
+    """The bytes of a file of ``torch.save``, whose checksums ``torch.load`` ignores, or ``None``."""
+    try:
+        contents = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    try:
+        with zipfile.ZipFile(io.BytesIO(contents)) as archive:
+            # Earlier versions wrote none after `set_crc32_options(False)`.
+            has_checksums = any(it.CRC for it in archive.infolist())
+            problem = has_checksums and (part := archive.testzip()) and f"{part} fails its checksum"
+    except MemoryError:
+        raise
+    except Exception as error:  # A damaged header can raise nearly anything.
+        problem = str(error)
+    if problem:
+        raise embank.FileDamaged(f"{path} is damaged: {problem}. Resume from another save.", path=str(path))
+    return contents
+
+
+def _try_to_lock(file: IO[bytes], operation: int) -> bool:
+    try:
+        fcntl.flock(file, operation)
+    except BlockingIOError:
+        return False
+    except OSError as error:
+        if error.errno not in _UNSUPPORTED:
+            raise
+    return True
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in (*_UNSUPPORTED, errno.EROFS):
+            raise
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,247 @@
+"""A save that returns can be resumed, whole and under the settings that the script names."""
+
+import errno
+import fcntl
+import os
+import pickle
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
+import torch
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.optim import ZeroRedundancyOptimizer
+from torch.nn.parallel import DistributedDataParallel
+
+import embank
+import embank.torch
+from embank.torch import Optimizer, RowsMismatch, convert, resume, save
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+SAVED = {
+    "optimizer": embank.Adagrad(0.1),
+    "init": embank.Normal(0, 0.1, seed=3),
+    "staleness": embank.Staleness(slack=0.5),
+    "retention": embank.Retention(ttl=30 * 86400),
+}
+
+
+def state_of(client, **settings):
+    return {"model": embank.torch.Embedding(client.table("ads", 4, **settings))}
+
+
+class Meanwhile:
+    """Does something in the middle of a save, once the tables are written."""
+
+    def __init__(self, action):
+        self.action = action
+
+    def state_dict(self):
+        self.action()
+        return {}
+
+
+def test_a_second_save_waits_for_the_first(client, tmp_path, monkeypatch):
+    second, has_got_far, flock = [], threading.Event(), fcntl.flock
+
+    def flock_and_tell(*arguments):
+        try:
+            flock(*arguments)
+        except BlockingIOError:
+            has_got_far.set()
+            raise
+
+    def start_the_second():
+        second.append(pool.submit(save, tmp_path, state_of(other) | {"step": 2}))
+        second[0].add_done_callback(lambda _: has_got_far.set())
+        assert has_got_far.wait(60)
+
+    monkeypatch.setattr(fcntl, "flock", flock_and_tell)
+    with embank.connect(client.address) as other, ThreadPoolExecutor(1) as pool:
+        save(tmp_path, state_of(client) | {"step": 1, "slow": Meanwhile(start_the_second)})
+        second[0].result()
+    assert resume(tmp_path, state_of(client), tables="roll back") == {"step": 2}
+
+
+def test_a_save_that_is_overtaken_where_there_are_no_locks_fails_and_leaves_the_other(
+    client, tmp_path, monkeypatch
+):
+    def unsupported(*_arguments):
+        raise OSError(errno.ENOSYS, "no locks here")
+
+    monkeypatch.setattr(fcntl, "flock", unsupported)
+    state = state_of(client)
+    with pytest.raises(embank.CheckpointNotFound):
+        save(tmp_path, state | {"step": 1, "slow": Meanwhile(partial(save, tmp_path, state | {"step": 2}))})
+    assert resume(tmp_path, state, tables="roll back") == {"step": 2}
+    assert not list(tmp_path.glob("*.partial"))
+
+
+def test_a_save_does_not_prune_its_own_checkpoint_for_a_later_one(client, tmp_path):
+    state = state_of(client)
+    save(tmp_path, state | {"slow": Meanwhile(partial(client.checkpoint, tmp_path / "tables"))})
+    assert resume(tmp_path, state, tables="roll back") == {}
+
+
+def test_a_save_syncs_every_folder_that_leads_to_it(client, tmp_path, monkeypatch):
+    synced, fsync = set(), os.fsync
+    monkeypatch.setattr(os, "fsync", lambda it: (synced.add(os.fstat(it).st_ino), fsync(it)))
+    save(tmp_path / "runs/ads", state_of(client), tables_url=str(tmp_path / "tables"))
+    assert {(tmp_path / it).stat().st_ino for it in ("", "runs", "runs/ads", "runs/ads/dense.pt")} <= synced
+
+
+class Versioned(nn.Linear):
+    _version = 2
+
+    def _load_from_state_dict(self, state, prefix, metadata, *rest):
+        self.loaded_version = metadata.get("version")
+        super()._load_from_state_dict(state, prefix, metadata, *rest)
+
+
+def test_a_save_keeps_the_versions_of_modules(client, tmp_path):
+    model = nn.Sequential(state_of(client)["model"], Versioned(4, 1))
+    save(tmp_path, {"model": model})
+    resume(tmp_path, {"model": model}, tables="roll back")
+    assert model[1].loaded_version == 2
+
+
+@pytest.mark.parametrize("wants_checksums", [True, False])
+def test_a_damaged_dense_file_is_refused_before_anything_is_loaded(client, tmp_path, wants_checksums):
+    state = state_of(client) | {"top": nn.Linear(100, 100)}
+    torch.serialization.set_crc32_options(wants_checksums)
+    try:
+        save(tmp_path, state)
+        assert torch.serialization.get_crc32_options() == wants_checksums
+    finally:
+        torch.serialization.set_crc32_options(True)
+    file, weight, history = tmp_path / "dense.pt", state["top"].weight.clone(), client.status()["history"]
+    sound = file.read_bytes()
+    middle = sound.index(weight.detach().numpy().tobytes()) + 20_000
+    for damaged in sound[:middle] + bytes(8) + sound[middle + 8 :], sound[:middle], b"":
+        file.write_bytes(damaged)
+        with pytest.raises(embank.FileDamaged, match=r"dense\.pt"):
+            resume(tmp_path, state, tables="roll back")
+    assert torch.equal(state["top"].weight, weight) and client.status()["history"] == history
+
+
+def test_a_dense_file_that_was_written_without_checksums_still_loads(client, tmp_path):
+    save(tmp_path, state_of(client) | {"step": 3})
+    torch.serialization.set_crc32_options(False)
+    try:
+        torch.save(torch.load(tmp_path / "dense.pt"), tmp_path / "dense.pt")
+    finally:
+        torch.serialization.set_crc32_options(True)
+    assert resume(tmp_path, state_of(client), tables="roll back") == {"step": 3}
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """The save of another cluster."""
+    with embank.local() as earlier:
+        save(tmp_path, state_of(earlier, **SAVED))
+    return tmp_path
+
+
+@pytest.mark.parametrize(
+    "named",
+    [
+        {"staleness": embank.Staleness(slack=0), "init": embank.Normal(0, 0.1)},
+        {"retention": embank.Retention(), "optimizer": embank.Adagrad(0.05)},
+    ],
+    ids=["staleness", "retention and rate"],
+)
+def test_a_roll_back_keeps_the_settings_that_the_script_names_and_brings_back_the_others(
+    client, folder, named
+):
+    with suppress(KeyError):  # By another handle than the model's, as after `convert`.
+        client.table("ads", 4, retention=named["retention"], optimizer=named["optimizer"])
+    state = state_of(client, **{key: it for key, it in named.items() if key != "retention"})
+    for _ in range(2):
+        resume(folder, state, tables="roll back")
+        table, [info] = state["model"].table, client.tables()
+        found = {"optimizer": table.optimizer, "staleness": info.staleness, "retention": info.retention}
+        assert found | {"init": info.init} == SAVED | named | {"init": SAVED["init"]}
+        assert table.info == info
+
+
+def test_a_table_that_is_sent_to_a_worker_remembers_what_was_named(client, folder):
+    table = pickle.loads(pickle.dumps(client.table("ads", 4, staleness=embank.Staleness(slack=0))))
+    with table.client:
+        resume(folder, {"model": embank.torch.Embedding(table)}, tables="roll back")
+    assert client.tables()[0].slack == 0
+
+
+@pytest.mark.parametrize(
+    "named",
+    [
+        {"optimizer": embank.Adam()},
+        {"optimizer": embank.Adagrad(0.1, weight_decay=0.1)},
+        {"init": embank.Zeros()},
+    ],
+    ids=["rule", "decay", "init"],
+)
+def test_a_roll_back_refuses_another_optimizer_or_initialiser_and_leaves_the_cluster(client, folder, named):
+    state = state_of(client, **named)
+    before = client.status()["tables"]
+    with pytest.raises(RowsMismatch, match=r"was opened with .* but saved with"):
+        resume(folder, state, tables="roll back")
+    assert client.status()["tables"] == before
+
+
+def test_a_roll_back_inside_a_declared_job_is_refused_and_works_before_it(client, folder):
+    state = state_of(client)
+    before = client.status()["tables"]
+    with client.job("first", state["model"].tables), pytest.raises(ValueError, match="Roll back first"):
+        resume(folder, state, tables="roll back")
+    assert client.status()["tables"] == before
+    resume(folder, state, tables="roll back")
+    with client.job("second", state["model"].tables):
+        resume(folder, state, tables="keep going")
+
+
+def resume_under_zero(folder: Path, table, rank):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(8, 4), nn.Linear(4, 4), nn.Linear(4, 1))
+    wrapped = DistributedDataParallel(convert(model, table.client, optimizer=embank.Adagrad(0.1)))
+
+    def new_optimizer():
+        dense = ZeroRedundancyOptimizer(list(model.parameters()), torch.optim.Adam, lr=0.1)
+        return Optimizer(model, dense=dense)
+
+    def train(optimizer):
+        for step in range(3):
+            optimizer.zero_grad()
+            (wrapped(torch.tensor([step, 4 + rank])) - 1).square().mean().backward()
+            optimizer.step()
+        return model(torch.arange(8)).detach()
+
+    train(first := new_optimizer())
+    first.dense.consolidate_state_dict(0)
+    entries = len(first.state_dict()["state"]) if rank == 0 else None
+    train(first)  # What was consolidated is now out of date.
+    save(folder, {"model": model, "optimizer": first})
+    expected = train(first)
+    resume(folder, {"model": model, "optimizer": (second := new_optimizer())}, tables="roll back")
+    return entries, train(second), expected
+
+
+def test_the_state_of_a_sharded_optimizer_is_saved_whole(client, tmp_path):
+    results = on_ranks(2, partial(resume_under_zero, tmp_path / "run"), client.table("unused", 1), tmp_path)
+    assert results[0][0] == 5
+    for _, found, expected in results:
+        torch.testing.assert_close(found, expected)
+
+
+def test_the_hooks_of_both_optimizers_see_their_state_dicts(client):
+    model = nn.Sequential(state_of(client)["model"], nn.Linear(4, 1))
+    optimizer, seen = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1)), {}
+    for key, it in ("inner", optimizer.dense), ("outer", optimizer):
+        it.register_state_dict_post_hook(lambda _, state, key=key: state | {key: len(state["param_groups"])})
+        it.register_load_state_dict_pre_hook(lambda _, state, key=key: seen.update({key: state[key]}))
+    optimizer.load_state_dict(optimizer.state_dict())
+    assert seen == {"inner": 1, "outer": 2}

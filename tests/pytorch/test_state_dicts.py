@@ -1,0 +1,374 @@
+"""PyTorch's own ways to keep a model either bring back all that was kept, or raise before any harm."""
+
+import io
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.checkpoint.state_dict import (
+    StateDictOptions,
+    get_state_dict,
+    set_model_state_dict,
+    set_optimizer_state_dict,
+)
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+import embank
+import embank.torch
+from embank.torch import Optimizer, RowsMismatch, WeightError, accept_current_rows, convert
+from harness import Cluster
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+ROWS, FAR, ADAGRAD = 30, 10**12, embank.Adagrad(0.1, eps=1e-3)
+IDS = torch.arange(ROWS)
+HOLDING = embank.Staleness(adaptive=False)
+
+
+def plain(seed=0, **options):
+    torch.manual_seed(seed)
+    return nn.Sequential(nn.Embedding(ROWS, 4, **options), nn.Linear(4, 1))
+
+
+def start(client, model=None, **options):
+    model = convert(model or plain(), client, **{"optimizer": ADAGRAD, "if_exists": "keep"} | options)
+    return model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
+
+
+def train(model, optimizer, ids=IDS, steps=3):
+    for _ in range(steps):
+        optimizer.zero_grad()
+        (model(ids) - 1).square().mean().backward()
+        optimizer.step()
+    return model(ids).detach()
+
+
+def kept(*objects):
+    torch.save([it.state_dict() for it in objects], file := io.BytesIO())
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
+
+
+@pytest.fixture
+def new_cluster():
+    with embank.local() as client:
+        yield client
+
+
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+def test_a_state_dict_does_not_pass_for_whole_if_the_table_has_ids_beyond_its_size(
+    client, new_cluster, device
+):
+    model, optimizer = start(client, plain(device=device))
+    train(model, optimizer, IDS[:5] + FAR)
+    with embank.connect(client.address) as later:  # It has not seen those ids.
+        reader = convert(plain(device=device), later, if_exists="keep")
+        with pytest.warns(RuntimeWarning, match="beyond num_embeddings"):
+            [state] = kept(reader)
+    model.load_state_dict(state)
+    with pytest.raises(RowsMismatch):
+        start(new_cluster)[0].load_state_dict(state)
+    train(model, optimizer, IDS[:5] + FAR)
+    with pytest.raises(RowsMismatch):
+        model.load_state_dict(state)
+
+
+def test_an_earlier_state_is_not_loaded_beside_later_rows_beyond_its_size(client):
+    model, optimizer = start(client)
+    [best] = kept(model)
+    ids = torch.cat([IDS, IDS + FAR])
+    last = train(model, optimizer, ids)
+    with pytest.raises(RowsMismatch, match="rows beyond"):
+        model.load_state_dict(best)
+    assert torch.equal(model(ids), last)
+
+
+def test_revert_does_not_leave_rows_behind_unasked(client):
+    model, optimizer = start(client)
+    train(model, optimizer, IDS + FAR)
+    with pytest.raises(RowsMismatch, match="beyond num_embeddings"):
+        embank.torch.revert(model)
+    train(model, optimizer)
+    with accept_current_rows():
+        assert type(embank.torch.revert(model)[0]) is nn.Embedding
+
+
+@pytest.mark.parametrize("steps", [1, 3])  # After one, a load gives the rows even the same versions.
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)], ids=["model first", "optimizer first"])
+def test_no_step_is_taken_without_the_rows_own_state(client, new_cluster, steps, order):
+    first, second = start(client), start(new_cluster)
+    expected, states = train(*first, steps=steps), kept(*first)
+    for number in order:
+        second[number].load_state_dict(states[number])
+    for _ in range(2):
+        with pytest.raises(RowsMismatch, match=r"Adagrad state.*on_load_checkpoint"):
+            train(*second)
+    assert torch.equal(second[0](IDS), expected)
+    with accept_current_rows():
+        second[1].load_state_dict(states[1])
+    train(*second)
+
+
+@pytest.mark.parametrize("how", ["same table", "restored", "no state", "no step yet"])
+def test_the_usual_resume_works_wherever_the_rows_have_the_saved_state(client, new_cluster, tmp_path, how):
+    rule = embank.Sgd(0.1) if how == "no state" else ADAGRAD
+    first = start(client, optimizer=rule)
+    train(*first, steps=0 if how == "no step yet" else 3)
+    states = kept(*first)
+    if how == "restored":
+        client.checkpoint(tmp_path)
+        new_cluster.restore(tmp_path)
+    second = start(client if how == "same table" else new_cluster, plain(seed=1), optimizer=rule)
+    for it, state in zip(second, states, strict=True):
+        it.load_state_dict(state)
+    twin = plain()
+    of_rows = partial(torch.optim.Adagrad, eps=1e-3) if rule is ADAGRAD else torch.optim.SGD
+    optimizers = of_rows(twin[0].parameters(), 0.1), torch.optim.SGD(twin[1].parameters(), 0.1)
+    for _ in range(3 if how == "no step yet" else 6):
+        twin.zero_grad()
+        (twin(IDS) - 1).square().mean().backward()
+        for it in optimizers:
+            it.step()
+    torch.testing.assert_close(train(*second), twin(IDS))
+
+
+@pytest.mark.parametrize("restores_first", [True, False])
+def test_an_optimizers_state_from_before_the_drain_goes_with_restored_tables(
+    client, tmp_path, restores_first
+):
+    """Lightning takes it before its hook saves the tables, when hosts may still hold gradients."""
+    model, optimizer = start(client)
+    [state] = kept(optimizer)
+    train(model, optimizer)
+    tables, [weights] = embank.torch.save_tables(model, tmp_path), kept(model)
+    expected = train(model, optimizer)
+    loads = [partial(optimizer.load_state_dict, state), partial(embank.torch.restore_tables, model, tables)]
+    for load in loads[:: -1 if restores_first else 1]:
+        load()
+    model.load_state_dict(weights)
+    assert torch.equal(train(model, optimizer), expected)
+
+
+def test_an_optimizers_state_has_no_other_keys_than_in_earlier_checkpoints(client):
+    """`torch.distributed.checkpoint` would refuse those."""
+    optimizer = Optimizer(start(client)[0])
+    [group] = optimizer.state_dict()["param_groups"]
+    assert group.keys() == optimizer.param_groups[0].keys()
+    optimizer.load_state_dict({"state": {}, "param_groups": [group | {"table": "0", "lr": 0.5}]})
+    assert optimizer.param_groups[0]["lr"] == 0.5
+
+
+def test_a_workers_token_tells_of_training_on_rows_that_no_sample_covers(tmp_path):
+    tokens = {"EMBANK_TOKEN": "the operator's", "EMBANK_WORKER_TOKEN": "a worker's"}
+    with (
+        Cluster(tmp_path, 1, 2, env=tokens) as cluster,
+        embank.connect(cluster.address, token="a worker's") as client,
+    ):
+        model = embank.torch.Embedding(client.table("ads", 4))
+        train(model, optimizer := Optimizer(model), IDS + 100)
+        [state] = kept(model)
+        model.load_state_dict(state)
+        train(model, optimizer, IDS + 200)
+        with pytest.raises(RowsMismatch):
+            model.load_state_dict(state)
+        with pytest.raises(embank.Denied):  # The connection that has counted is good for nothing else.
+            model.table.delete([100])
+
+
+@pytest.mark.parametrize("keep", [dict, lambda state: {key: it.detach().cpu() for key, it in state.items()}])
+def test_a_state_that_was_not_copied_does_not_pair_old_rows_with_new_dense_weights(client, keep):
+    model, optimizer = start(client)
+    state = keep(model.state_dict())
+    model.load_state_dict(state)
+    last = train(model, optimizer)
+    with pytest.raises(RowsMismatch, match="deepcopy"):
+        model.load_state_dict(state)
+    assert torch.equal(model(IDS), last)
+    state["0.weight"].data.fill_(1)  # As a loader does, which brings the dense weights too.
+    model.load_state_dict(state)
+    assert model[0](IDS).eq(1).all()
+
+
+def distributed_checkpoints(folder, table, rank):
+    """The guide's recipe, under each wrapper. Returns the outputs with and without the resume."""
+    shard = partial(fully_shard, mesh=init_device_mesh("cpu", (2,)))
+    cases = {
+        "ddp": (DistributedDataParallel, {}, 0),
+        "far": (DistributedDataParallel, {}, FAR),
+        "large": (DistributedDataParallel, {}, 0),
+        "compiled": (partial(torch.compile, backend="eager"), {"strict": False}, 0),
+        "full": (shard, {"full_state_dict": True}, 0),
+        "broadcast": (shard, {"full_state_dict": True, "broadcast_from_rank0": True}, 0),
+    }
+    return {
+        name: _distributed_checkpoint(folder / name, table.client, wrap, options, IDS + first)
+        for name, (wrap, options, first) in cases.items()
+    }
+
+
+def _distributed_checkpoint(folder, client, wrap, options, ids):
+    def run(seed):
+        small = {"small_table_bytes": 0} if folder.name == "large" else {}
+        model = wrap(convert(plain(seed), client, optimizer=ADAGRAD, if_exists="replace", **small))
+        return model, torch.optim.Adam(model.parameters(), 0.1), Optimizer(model)
+
+    def go_on():
+        for _ in range(2):
+            dense.zero_grad()
+            (model(ids) - 1).square().mean().backward()
+            dense.step()
+            sparse.step()
+        dense.zero_grad()
+        return model(ids).detach()
+
+    def state(tables):
+        model_state, dense_state = get_state_dict(model, dense, options=how)
+        return {"tables": tables, "model": model_state, "dense": dense_state, "sparse": sparse}
+
+    how, (model, dense, sparse) = StateDictOptions(**options), run(0)
+    go_on()
+    dcp.save(state(embank.torch.save_tables(model, folder / "tables")), checkpoint_id=folder)
+    expected = go_on()
+    sparse.drain()
+    model, dense, sparse = run(1)
+    dcp.load(saved := state({"url": "", "checkpoint": 0, "details": "", "step": 0}), checkpoint_id=folder)
+    embank.torch.restore_tables(model, saved["tables"])
+    is_sent = how.broadcast_from_rank0 and torch.distributed.get_rank() > 0
+    set_model_state_dict(model, {} if is_sent else saved["model"], options=how)
+    set_optimizer_state_dict(model, dense, saved["dense"], options=how)
+    found = go_on()
+    sparse.drain()
+    return found, expected
+
+
+def test_a_distributed_checkpoint_loads_small_tables_under_any_wrapper(client, tmp_path):
+    for results in on_ranks(
+        2, partial(distributed_checkpoints, tmp_path), client.table("unused", 1), tmp_path
+    ):
+        for name, (found, expected) in results.items():
+            torch.testing.assert_close(found, expected, msg=name)
+
+
+def load_unequal_models(table, rank):
+    """Rank 1 has a table more. They share none, and then one."""
+    loaded = []
+    for shares in False, True:
+        model = nn.ModuleList(nn.Embedding(ROWS, 4) for _ in range(2 + rank))
+        convert(model[shares:], table.client, prefix=f"{shares}.{rank}.")
+        if shares:
+            convert(model[0], table.client, prefix="shared")
+        optimizer, [best] = Optimizer(model, average=False), kept(model)
+        for _ in range(3):
+            sum(it(IDS).sum() for it in model).backward()
+            optimizer.step()
+        model.load_state_dict(best)
+        optimizer.drain()
+        loaded.append((model.state_dict(), best))
+    return loaded
+
+
+def test_ranks_with_different_numbers_of_tables_load_their_states(client, tmp_path):
+    for loaded in on_ranks(2, load_unequal_models, client.table("unused", 1), tmp_path):
+        for found, best in loaded:
+            torch.testing.assert_close(found, best, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("synchronous", [True, False])
+def test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows(client, synchronous):
+    best = plain(seed=1).state_dict()
+
+    def host(number, model):
+        table = model[0].table
+        with table.client.job("run", [table], host=number, hosts=2, synchronous=synchronous):
+            train(model, optimizer := Optimizer(model), steps=6)
+            with nullcontext() if synchronous else pytest.raises(ValueError, match="run freely"):
+                model.load_state_dict(best)
+            served = model[0](IDS).detach()
+            optimizer.drain()
+            return served, model.state_dict()["0.weight"]
+
+    exact = embank.CacheConfig(wire="f32")
+    with (
+        embank.connect(client.address, cache=exact) as first,
+        embank.connect(client.address, cache=exact) as second,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        options = {"optimizer": ADAGRAD, "staleness": HOLDING, "if_exists": "keep"}
+        for found in pool.map(host, range(2), [convert(plain(), it, **options) for it in (first, second)]):
+            assert [torch.equal(it, best["0.weight"]) for it in found] == [synchronous] * 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="gradients that a crashed job's survivors hold land on rows that load_state_dict() has loaded",
+)
+def test_no_gradient_of_an_earlier_attempt_lands_on_loaded_rows(client):
+    best = plain(seed=1).state_dict()
+
+    def host(number, model):
+        job = model[0].table.client.job("first attempt", model[0].tables, host=number, hosts=2)
+        train(model, Optimizer(model), steps=6)
+        return job
+
+    with (
+        embank.connect(client.address) as first,
+        embank.connect(client.address) as second,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        options = {"optimizer": ADAGRAD, "staleness": HOLDING, "if_exists": "keep"}
+        jobs = list(pool.map(host, range(2), [convert(plain(), it, **options) for it in (first, second)]))
+        restarted = convert(plain(), client, **options)
+        restarted.load_state_dict(best)
+        for job in jobs:  # As a survivor's agent does, once it has given up on the others.
+            with suppress(embank.UpdatesLost):
+                job.close()
+    assert torch.equal(restarted.state_dict()["0.weight"], best["0.weight"])
+
+
+def with_padding_of_ones():
+    model = plain(padding_idx=1)
+    nn.init.ones_(model[0].weight[1].detach())
+    return model
+
+
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+@pytest.mark.parametrize("way", ["restart", "resume"])
+def test_a_padding_row_that_is_not_zero_outlives_the_program(client, new_cluster, tmp_path, device, way):
+    model, _ = start(client, plain(padding_idx=1, device=device))
+    assert not model[0](IDS)[1].any()
+    model.load_state_dict(with_padding_of_ones().state_dict())
+    embank.torch.save(tmp_path, {"model": model})
+    later, _ = start(client if way == "restart" else new_cluster, plain(padding_idx=1, device=device))
+    if way == "resume":
+        embank.torch.resume(tmp_path, {"model": later}, tables="roll back")
+    assert torch.equal(later[0](IDS), with_padding_of_ones()[0](IDS))
+
+
+def test_batches_that_were_prefetched_see_a_loaded_padding_row(client):
+    (model, _), loaded = start(client, plain(padding_idx=1)), with_padding_of_ones()
+    for step, ids in enumerate(embank.torch.prefetch([IDS] * 6, {model[0]: lambda batch: batch})):
+        if step == 2:
+            model.load_state_dict(loaded.state_dict())
+        assert model[0](ids)[1].tolist() == [step >= 2] * 4
+
+
+def test_a_tied_table_from_the_meta_device_shows_the_padding_row_that_its_other_module_trains(client):
+    model = nn.ModuleList([nn.Embedding(ROWS, 4, 1, device="meta"), nn.Embedding(ROWS, 4, device="meta")])
+    model[1].weight = model[0].weight
+    train(convert(model, client)[1], Optimizer(model))
+    assert torch.equal(model[0](IDS), model[1](IDS))
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_program_is_not_exported_without_its_rows(client, strict):
+    model, _ = start(client)
+    with pytest.raises((WeightError, torch._dynamo.exc.TorchDynamoException), match="revert"):
+        torch.export.export(model.eval(), (IDS,), strict=strict)
+    torch.export.export(embank.torch.revert(model), (IDS,), strict=strict)
