@@ -12,6 +12,7 @@ use crate::staleness::Staleness;
 use crate::activity::WorkerReport;
 use crate::cluster::{Catalog, ClusterId, History, LogIndex, Routes, ServerId, TableInfo};
 use crate::error::{Cause, Error};
+use crate::hello::Role;
 use crate::status::Status;
 pub use crate::transfer::TableStats;
 use crate::transfer::{TransferReply, TransferRequest};
@@ -136,6 +137,11 @@ impl ServerCall {
     pub const MAX_DELETED_IDS: usize = 1 << 14;
     /// The most abandoned deletions that one names.
     pub const MAX_ABANDONED: usize = 256;
+
+    /// The least role that may make this call.
+    pub fn role(&self) -> Role {
+        if matches!(self, Self::TableStats { .. }) { Role::Counter } else { Role::Operator }
+    }
 }
 
 number! {
