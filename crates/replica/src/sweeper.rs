@@ -14,8 +14,8 @@ use crate::Core;
 use crate::primary::Primary;
 use crate::service_time::ServiceTime;
 
-/// A row outlives its table's `ttl` by up to one part in this many.
-const SWEEPS_A_TTL: u32 = 8;
+/// A row outlives its table's `ttl` by up to one part in this many, and by as much again for updates that are being held.
+const SWEEPS_A_TTL: u32 = 16;
 /// The pause between two slices of a sweep, in which the shard serves its hosts.
 const SLICE_PAUSE: Duration = Duration::from_millis(2);
 /// A busy shard compares its tables with their limits this often.
@@ -60,7 +60,7 @@ impl Sweeper {
             Stage::Idle if is_due && !time.is_pending(core) => self.plan(time, primary, core),
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) {
-                    true => Stage::Walking(shard.begin_sweep(table)),
+                    true => Stage::Walking(shard.begin_sweep(table).allowing_for_held_updates()),
                     false => Stage::Idle,
                 }
             }

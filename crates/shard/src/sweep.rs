@@ -44,8 +44,19 @@ pub struct Sweep {
     /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
     threshold: Option<Uselessness>,
     to_evict: u64,
+    /// No row expires until so long after its `ttl`.
+    grace_ms: u64,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
+}
+
+impl Sweep {
+    /// Spares the rows for which a worker may be holding an update that was made in time.
+    #[must_use]
+    pub fn allowing_for_held_updates(self) -> Self {
+        let grace = self.settings.0.longest_hold().unwrap_or_default();
+        Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), ..self }
+    }
 }
 
 /// The higher, the sooner a row goes. The second part breaks ties: it is how many entries ago the row changed. The third is
@@ -92,14 +103,14 @@ impl Shard {
             .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
         let settings = (table.retention, table.staleness);
-        Sweep { table: id, settings, cursor, began, threshold, to_evict, expired, evicted }
+        Sweep { table: id, settings, cursor, began, threshold, to_evict, grace_ms: 0, expired, evicted }
     }
 
     /// Looks at the next slice of the rows.
     pub fn advance_sweep(&self, sweep: &mut Sweep) -> SweepState {
         let Some(table) = self.swept_table(sweep) else { return SweepState::Done };
         let (ages, ttl) = (self.ages(sweep.table), self.time_to_live(sweep.table));
-        let Sweep { began, threshold, .. } = *sweep;
+        let Sweep { began, threshold, grace_ms, .. } = *sweep;
         let ttl_ms = ttl.and_then(|ttl| ttl.as_millis().try_into().ok()).unwrap_or(u64::MAX);
         let ShardTable { spec, staleness, retention, push_stats, .. } = table;
         let calendar = Calendar::new(spec, staleness, retention, &push_stats.history);
@@ -107,7 +118,7 @@ impl Shard {
         let is_idle = |row: &RowHeader| ages.idle_ms(row).0 > ttl_ms;
         let has_expired = |row: &RowHeader| {
             let held_ms = if calendar.may_be_held(RowUsage::of(row)) { held_ms } else { 0 };
-            ttl.is_some() && ages.idle_ms(row).0 > ttl_ms.saturating_add(held_ms)
+            ttl.is_some() && ages.idle_ms(row).0 > ttl_ms.saturating_add(held_ms.max(grace_ms))
         };
         let is_useless =
             |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, ages, began, row) >= it);

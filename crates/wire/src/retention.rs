@@ -22,6 +22,7 @@ impl Retention {
     const MAX_MIN_COUNT: u32 = 1_000_000;
     /// A shard looks through a table several times in each `ttl`.
     const MIN_TTL_SECONDS: f64 = 0.1;
+    const HOLDS_A_TTL: u32 = 16;
 
     /// Whether it keeps all rows for ever.
     pub fn keeps_all(&self) -> bool {
@@ -36,6 +37,12 @@ impl Retention {
     /// The `ttl`, unless there is none or it is longer than any clock.
     pub fn time_to_live(&self) -> Option<Duration> {
         Duration::try_from_secs_f64(self.ttl?).ok()
+    }
+
+    /// For how long a worker that goes by the clock may hold an update. A row is kept that much longer than its `ttl`,
+    /// since an update that was made in time may still be on its way.
+    pub fn longest_hold(&self) -> Option<Duration> {
+        self.time_to_live().map(|ttl| ttl / Self::HOLDS_A_TTL)
     }
 
     /// Refuses settings under which a table would keep nothing.

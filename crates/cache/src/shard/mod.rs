@@ -255,8 +255,8 @@ impl ShardCache {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
                 // A row in use must not expire because its updates are being held.
-                if let Some(ttl) = known.retention.time_to_live() {
-                    self.flush_timer.shorten(ttl / 2);
+                if let Some(longest_hold) = known.retention.longest_hold() {
+                    self.flush_timer.shorten(longest_hold);
                 }
             }
         }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use embank_cache::CacheConfig;
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_wire::Staleness;
+use embank_shard::LogEntry;
+use embank_wire::{Catalog, Retention, Staleness, TableInfo};
 
 use crate::rig::{ROWWISE, Rig, SGD, SHARDS, batch, fixed, uncached};
 
@@ -124,5 +125,19 @@ fn caches_that_join_a_table_which_one_has_trained_alone_hold_nothing_back() {
     }
     for stats in rig.workers.iter().map(|worker| worker.stats()) {
         assert!(stats.foreign_writes > 0 && stats.updates_pending() == 0, "{stats:?}");
+    }
+}
+
+#[test]
+fn under_a_ttl_no_update_is_held_for_longer_than_its_shard_allows_for() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let retention = Retention { ttl: Some(32.0), ..Retention::default() };
+    let tables = vec![TableInfo { retention, ..rig.table.clone() }];
+    let catalog = Catalog { revision: 2, last_table: rig.table.id, tables, ..Catalog::default() };
+    (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone())).unwrap());
+    for steps in 1..20 {
+        rig.step(0, &batch(0..100));
+        rig.wait(retention.longest_hold().unwrap());
+        assert!((0..100).all(|id| rig.truth(RowId(id)).1 == Version(steps)));
     }
 }

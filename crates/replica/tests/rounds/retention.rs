@@ -74,6 +74,21 @@ fn workers_have_time_to_hear_of_a_new_ttl_and_to_send_what_they_hold() {
 }
 
 #[test]
+fn a_row_waits_for_an_update_that_may_be_held_and_is_still_only_about_an_eighth_late() {
+    for start in 0..10 {
+        let mut cluster = Cluster::new();
+        cluster.set_retention(Some(320.0), None);
+        cluster.update(100..101, 1);
+        cluster.wait(start * 4 * SECOND);
+        cluster.update(7..8, 1);
+        cluster.wait(339 * SECOND);
+        assert_eq!(cluster.row().1, -1.0);
+        cluster.wait(23 * SECOND);
+        assert_eq!(cluster.rows(), 0);
+    }
+}
+
+#[test]
 fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_use() {
     let mut cluster = Cluster::new();
     cluster.update(0..1000, 8);

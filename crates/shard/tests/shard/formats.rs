@@ -3,7 +3,8 @@
 use embank_rows::{
     Format, Init, KeptGradient, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Uses, Version,
 };
-use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
+use embank_shard::{Deletion, LogEntry, Round, RowBlockBuilder, RowHeader};
+use embank_wire::control::{DeletionId, DeletionTicket};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
     Catalog, Forecast, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder,
@@ -138,6 +139,19 @@ fn each_kind_of_entry_keeps_its_bytes() {
     let written: Vec<_> = entries().iter().map(hex).collect();
     assert_eq!(written, Vec::from_iter(include_str!("entries.hex").lines()));
     entries().iter().for_each(|entry| assert_eq!(LogEntry::decode(&entry.encode()).as_ref(), Ok(entry)));
+}
+
+#[test]
+fn a_deletion_and_a_round_under_the_present_rules_keep_their_bytes() {
+    let ticket = DeletionTicket { id: DeletionId(4), history: History(5), position: LogIndex(6) };
+    let (ids, candidates, abandoned) = (vec![RowId(2)], vec![RowId(3)], vec![DeletionId(7)]);
+    let deletion = LogEntry::Delete(Deletion { table: TableId(1), ids, candidates, ticket, abandoned });
+    let entries = [deletion, LogEntry::Round(Round::new(Some(Step(8)), 9, Vec::new()))];
+    let hex = |entry: &LogEntry| entry.encode().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    assert_eq!(
+        entries.each_ref().map(hex),
+        ["0b5b080110021803230804100518062428075c0c", "0b430808100928013801440c"]
+    );
 }
 
 #[test]
