@@ -133,4 +133,6 @@ pub(crate) enum Report {
     Full(Full),
     /// The job cannot go on, for this reason.
     Broken(String),
+    /// Within this history, the shard has lost updates that it had acknowledged.
+    GoneBack(History),
 }

@@ -130,7 +130,7 @@ impl Group {
     /// Takes the cluster's current history, which ends all tables of an older one.
     pub fn handle_history(&mut self, history: History) {
         if history > self.tables.history {
-            self.end_history();
+            self.end_history(Error::HistoryChanged);
             self.tables.history = history;
         }
     }
@@ -162,8 +162,17 @@ impl Group {
                 self.discard_early_rows(table);
                 self.has_news = true;
             }
-            Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
-            Report::HistoryOver(_) => {}
+            Report::HistoryOver(history) if history == self.tables.history => {
+                self.end_history(Error::HistoryChanged)
+            }
+            Report::GoneBack(history) if history == self.tables.history => {
+                let why = format!(
+                    "shard {shard} has lost updates that it had acknowledged, as when both of its disks are put back to \
+                     an earlier state: restore a checkpoint, or connect again to go on without them"
+                );
+                self.end_history(Cause::Other(why).into());
+            }
+            Report::HistoryOver(_) | Report::GoneBack(_) => {}
             Report::Waiting(round) => self.steps.handle_waiting(shard, round),
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
@@ -449,11 +458,11 @@ impl Group {
         }
     }
 
-    fn end_history(&mut self) {
-        let Some(tables) = self.tables.end_history() else { return };
+    fn end_history(&mut self, reason: Error) {
+        let Some(tables) = self.tables.end_history(&reason) else { return };
         self.out.send(Order::EndHistory);
         if self.config.job.is_some() {
-            self.end_job_with(Time::default(), Error::HistoryChanged);
+            self.end_job_with(Time::default(), reason);
         }
         tables.into_iter().for_each(|table| self.forget_batches(table));
     }

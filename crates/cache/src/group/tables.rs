@@ -140,10 +140,10 @@ impl Tables {
     }
 
     /// Returns the tables that were still usable, unless there is nothing to end.
-    pub fn end_history(&mut self) -> Option<Vec<Handle>> {
+    pub fn end_history(&mut self, reason: &Error) -> Option<Vec<Handle>> {
         let usable = self.all.iter_mut().filter(|it| it.failure.is_none());
         let fail = |it: &mut OpenTable| {
-            it.failure = Some(Error::HistoryChanged);
+            it.failure = Some(reason.clone());
             it.table.handle
         };
         std::mem::take(&mut self.is_history_in_use).then(|| usable.map(fail).collect())

@@ -114,6 +114,9 @@ impl ShardCache {
         state.now = now;
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
+        if state.stream.take_gone_back() {
+            state.reports.add(Report::GoneBack(self.history));
+        }
         // The other hosts may have closed that round or not, so a step that is queued must not begin another.
         if state.mode == Mode::Synchronous && state.stream.pushes.lost_part.is_some() {
             self.leaves_at = Some(now);

@@ -95,6 +95,11 @@ impl Stream {
         None
     }
 
+    /// Whether the shard has shown, since this was last asked, that it has lost some of what it had committed.
+    pub fn take_gone_back(&mut self) -> bool {
+        std::mem::take(&mut self.pushes.has_gone_back)
+    }
+
     /// The connection behind the shard has changed, so all that is unanswered is sent again.
     pub fn handle_link(&mut self, is_connected: bool) {
         self.is_connected = is_connected;

@@ -19,6 +19,9 @@ use crate::config::Handle;
 /// push in doubt. A new one costs a round trip.
 const LONGEST_IDLE: Duration = Duration::from_secs(20);
 
+/// A late refusal may tell of a gap before the oldest push. This many in a row are a reason to ask the shard.
+const MAX_GAPS: u32 = 4;
+
 /// A push before it has a writer and a sequence number.
 #[derive(Default)]
 pub(crate) struct Outgoing {
@@ -76,6 +79,14 @@ pub(crate) struct Pushes {
     has_repeated_part: bool,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
+    /// How many of that writer's pushes were acknowledged.
+    retired_acknowledged: Sequence,
+    /// The last writer that was opened. The next is named by a later entry of the log.
+    last_writer: Option<WriterId>,
+    /// How often in a row the shard has said that it lacks a push which it has acknowledged.
+    gaps: u32,
+    /// The shard has shown that it lacks some of what it had committed, until that is reported.
+    pub(super) has_gone_back: bool,
     backoff: Backoff,
     /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded shard would
     /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
@@ -90,10 +101,10 @@ enum WriterState {
     Absent,
     Opening,
     Open(WriterId),
-    /// The pushes that the shard turns out not to have will be reported as refused.
+    /// The pushes that the shard turns out not to have will be reported as refused, or with no `reason` sent again.
     Closing {
         id: WriterId,
-        reason: Error,
+        reason: Option<Error>,
         is_sent: bool,
     },
 }
@@ -165,7 +176,7 @@ impl Pushes {
     /// Gives up on a shard that has forgotten all writers.
     pub fn end_history(&mut self) {
         self.give_up(&Error::HistoryChanged);
-        self.retired = None;
+        (self.retired, self.last_writer) = (None, None);
     }
 
     /// Whether the shard may still take a writer of this host's for open.
@@ -175,6 +186,11 @@ impl Pushes {
 
     pub(super) fn incarnation(&self) -> Incarnation {
         Incarnation { ended: self.ended, writer: self.id() }
+    }
+
+    /// How many of the present writer's pushes are acknowledged.
+    pub(super) fn acknowledged(&self) -> Sequence {
+        self.acknowledged
     }
 
     /// The sequence number that a read names to be answered after the first `count` pushes, once those are sent.
@@ -232,6 +248,7 @@ impl Pushes {
     pub(super) fn handle_opened(&mut self, now: Time, request: RequestId, id: WriterId) {
         // A late answer to an earlier request may name a writer that has been used already.
         if self.id().is_none() && request == RequestId(self.ended) {
+            self.has_gone_back |= self.last_writer.replace(id).is_some_and(|last| id <= last);
             self.state = WriterState::Open(id);
             self.made_progress(now);
         }
@@ -258,13 +275,15 @@ impl Pushes {
     }
 
     pub(super) fn handle_closed(&mut self, now: Time, id: WriterId, applied: Sequence) {
-        self.retired.take_if(|retired| retired.0 == id);
+        let is_retired = self.retired.take_if(|retired| retired.0 == id).is_some();
+        self.has_gone_back |= is_retired && applied < self.retired_acknowledged;
         if self.id() != Some(id) {
             return;
         }
+        self.has_gone_back |= applied < self.acknowledged;
         self.handle_applied(now, id, applied);
         // A writer that merely expired loses nothing: its pushes go again under the next.
-        if let WriterState::Closing { reason, .. } = std::mem::take(&mut self.state) {
+        if let WriterState::Closing { reason: Some(reason), .. } = std::mem::take(&mut self.state) {
             self.settle(self.queue.len(), &Fate::Refused(reason));
         }
         self.end();
@@ -301,13 +320,15 @@ impl Pushes {
             Refusal::Invalid(_) => true,
             _ => false,
         };
+        let is_oldest = matches!(subject, Subject::Push(_, sequence) if sequence == self.acknowledged.next());
+        self.gaps += u32::from(is_oldest && *refusal == Refusal::Gap);
         self.rewind();
         self.window = Some(1);
         self.backoff.refused(now);
         match self.state {
             // An earlier copy of the push may yet be applied. Only closing the writer rules that out.
-            WriterState::Open(id) if is_final => {
-                self.state = WriterState::Closing { id, reason, is_sent: false }
+            WriterState::Open(id) if is_final || self.gaps >= MAX_GAPS => {
+                self.state = WriterState::Closing { id, reason: is_final.then_some(reason), is_sent: false }
             }
             WriterState::Absent if is_final => self.give_up(&reason),
             _ => {}
@@ -363,13 +384,13 @@ impl Pushes {
     /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.
     fn retire(&mut self) {
         if let Some(id) = self.id().filter(|_| self.queue.is_empty()) {
-            self.retired = Some((id, false));
+            (self.retired, self.retired_acknowledged) = (Some((id, false)), self.acknowledged);
             self.end();
         }
     }
 
     fn made_progress(&mut self, now: Time) {
-        self.last_answer = now;
+        (self.last_answer, self.gaps) = (now, 0);
         let is_awaiting = self.sent > 0 || matches!(self.state, WriterState::Closing { .. });
         let sent = self.queue.iter().take(self.sent).flat_map(|push| &push.blocks);
         self.backoff.answered(now, is_awaiting.then(|| sent.map(|block| block.push.rows.bytes()).sum()));
@@ -403,6 +424,6 @@ impl Pushes {
         self.state = WriterState::Absent;
         self.ended += 1;
         (self.acknowledged, self.sent, self.ever_sent) = (Sequence(0), 0, 0);
-        (self.backoff, self.full_since) = Default::default();
+        (self.backoff, self.full_since, self.gaps) = Default::default();
     }
 }

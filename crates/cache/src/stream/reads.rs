@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use embank_rows::number;
 use embank_wire::{
-    InForecast, LogIndex, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, TableRead, Time, WantedRows,
+    InForecast, LogIndex, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, Sequence, TableRead, Time,
+    WantedRows,
 };
 
 use super::backoff::Backoff;
@@ -76,6 +77,9 @@ struct Attempt {
     id: RequestId,
     sent_at: Time,
     writer: Incarnation,
+    /// No answer can be from earlier in the log, or hold fewer of the writer's pushes.
+    position: LogIndex,
+    acknowledged: Sequence,
 }
 
 impl Reads {
@@ -137,7 +141,13 @@ impl Reads {
         let (after, pending) = unsent.find_map(|it| Some((pushes.sequence_of(it.question.after)?, it)))?;
         self.last_request = self.last_request.next();
         let (id, writer) = (self.last_request, pushes.incarnation());
-        pending.attempt = Some(Attempt { id, sent_at: now, writer });
+        pending.attempt = Some(Attempt {
+            id,
+            sent_at: now,
+            writer,
+            position: self.position,
+            acknowledged: pushes.acknowledged(),
+        });
         let Question { kind, confirm, ref sections, answer_bytes, .. } = pending.question;
         self.backoff.sent(now, answer_bytes);
         let tables = sections.iter().map(|Section { table, rows, .. }| TableRead {
@@ -158,6 +168,7 @@ impl Reads {
     ) -> Option<(Question, Time)> {
         let i = self.position_of(rows.id)?;
         let attempt = self.pending[i].attempt.take()?;
+        pushes.has_gone_back |= rows.position < attempt.position || rows.applied < attempt.acknowledged;
         // An earlier read may have been lost, and answers to later ones must not put off its retry for ever.
         if !self.pending.iter().filter_map(|it| it.attempt).any(|earlier| earlier.id < attempt.id) {
             self.handle_waiting(now);

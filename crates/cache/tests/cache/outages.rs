@@ -296,3 +296,34 @@ fn a_stalled_shard_takes_only_so_many_updates() {
     rig.holds_pushes = false;
     rig.flush(0);
 }
+
+#[test]
+fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
+    let row = batch([1]);
+    let trained = |steps| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached(), uncached()]);
+        for _ in 0..steps {
+            rig.step(0, &row);
+            rig.flush(0);
+        }
+        rig
+    };
+    // After a long outage the worker takes a new writer. Another may have made the log as long as it was.
+    for (outage_s, is_log_regrown, begins_with_read) in
+        [(30, true, false), (0, true, false), (0, true, true), (0, false, true)]
+    {
+        let mut rig = trained(10);
+        rig.shards = trained(5).shards;
+        rig.wait(Duration::from_secs(outage_s));
+        for _ in 0..if is_log_regrown { 20 } else { 0 } {
+            rig.update(1, &row);
+            rig.flush(1);
+        }
+        if !begins_with_read {
+            rig.try_update(0, &row);
+            rig.wait(Duration::from_secs(10));
+        }
+        let Some(Err(error)) = rig.try_lookup(0, &row) else { panic!("the loss goes unnoticed") };
+        assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
+    }
+}
