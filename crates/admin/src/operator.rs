@@ -87,7 +87,7 @@ impl Operator {
 
     /// Restarts a lost shard from its best remaining copy, in a new history.
     pub fn accept_loss(&self, shard: ShardId) -> Result<AcceptedLoss> {
-        match self.control.call(Call::AcceptLoss { shard })? {
+        match self.control.call(Call::AcceptLoss { shard, token: embank_link::random() })? {
             Answer::LossAccepted(loss) => Ok(loss),
             other => Err(unexpected(other)),
         }

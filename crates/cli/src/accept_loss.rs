@@ -14,6 +14,9 @@ use crate::print_line;
 /// use `embank forget` on the other instead: that needs no new history.
 /// If no copy remains, the shard starts empty.
 ///
+/// It is refused while a server with a copy is still starting. If the machines of both holders are silent, they
+/// may still be serving trainers: make sure that they are off, and say so with `embank forget` first.
+///
 /// This begins a new history: every running worker gets an error and has to be started again. If you have
 /// a checkpoint, restore it afterwards, so that all shards are from the same moment.
 #[derive(clap::Args)]

@@ -58,7 +58,11 @@ fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
             .find(|entry| entry.id == server)
             .map(|entry| (entry.state, entry.replicas))
         {
-            None | Some((ServerCondition::Drained, _)) => break,
+            Some((ServerCondition::Drained, _)) if status.trouble.is_none() => break,
+            // A drained server is forgotten as soon as it is silent, even if it has the only second copy of a shard.
+            None if status.redundant && status.trouble.is_none() => break,
+            None => progress
+                .set_message("the server is gone: waiting until every shard has two copies without it"),
             Some((ServerCondition::Up, _)) if progress.length() > Some(0) => bail!("the drain was undone"),
             Some((ServerCondition::Up, _)) => {}
             Some((_, left)) => {

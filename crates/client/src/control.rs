@@ -1,11 +1,13 @@
 //! Calls that are off the data path: to any coordinator that answers, or to a shard's primary.
 //!
 //! All of them are safe to repeat, so each is retried until it is answered or the timeout ends.
+//! No one coordinator speaks for all: one that fails the handshake, or cannot read the map, is passed over.
 
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fmt::Debug;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use embank_link::Link;
 use embank_rows::{RowId, ShardId, TableSpec};
@@ -26,12 +28,18 @@ use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server may have real work to do before it answers.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a client whose token one coordinator has refused waits for those that do not answer.
+const DENIAL_GRACE: Duration = Duration::from_secs(3);
 
 /// Makes blocking control calls on a cluster. Any number of threads may share one.
 pub struct ControlClient {
     coordinators: Vec<String>,
     /// The index in `coordinators`, modulo their number, of the one to try next.
     preferred: AtomicUsize,
+    /// Whether any coordinator has ever let this client in, which shows that its token and its authority are right.
+    was_admitted: AtomicBool,
+    /// When a coordinator first refused its token.
+    token_refused: Mutex<Option<Instant>>,
     options: Options,
     /// Forgotten whenever a call on a server fails.
     known_routes: Mutex<Option<Routes>>,
@@ -46,6 +54,8 @@ impl ControlClient {
         Ok(Self {
             coordinators: options::coordinators(address)?,
             preferred: AtomicUsize::new(0),
+            was_admitted: AtomicBool::new(false),
+            token_refused: Mutex::default(),
             options,
             known_routes: Mutex::default(),
             idle: Mutex::default(),
@@ -65,12 +75,12 @@ impl ControlClient {
 
     /// Makes any call on a coordinator. The answers that say no come back as errors.
     pub fn call(&self, call: Call) -> Result<Answer> {
-        self.retry(None, async || self.try_coordinator(&call).await)
+        self.retry(None, async |attempt| self.try_coordinators(&call, attempt).await)
     }
 
     /// Makes any call on the primary of `shard`. The answers that say no come back as errors.
     pub fn call_primary(&self, shard: ShardId, call: ServerCall) -> Result<ServerAnswer> {
-        self.retry(Some(shard), async || self.try_primary(shard, &call).await)
+        self.retry(Some(shard), async |attempt| self.try_primary(shard, &call, attempt).await)
     }
 
     /// The cluster as a coordinator sees it.
@@ -83,7 +93,7 @@ impl ControlClient {
 
     /// Where the shards are served now.
     pub fn routes(&self) -> Result<Routes> {
-        self.retry(None, async || self.try_routes().await)
+        self.retry(None, async |attempt| self.try_routes(attempt).await)
     }
 
     /// Creates the table unless it exists with this `spec`, and sets whichever other settings are given.
@@ -114,7 +124,12 @@ impl ControlClient {
 
     /// Deletes the table called `name`, and returns what it was.
     pub fn drop_table(&self, name: &str) -> Result<TableInfo> {
-        let table = self.table(name)?;
+        // An old map would name a table that has been replaced, and dropping that does nothing.
+        let table = match self.call(Call::Catalog)? {
+            Answer::Catalog(catalog) => catalog.tables.into_iter().find(|table| table.name == name),
+            other => return Err(unexpected(other)),
+        };
+        let table = table.ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
         self.call(Call::DropTable { table: table.id })?;
         Ok(table)
     }
@@ -141,27 +156,25 @@ impl ControlClient {
     }
 
     /// Repeats `attempt`, on `shard` or else on a coordinator, for as long as it is unavailable.
-    fn retry<T>(&self, shard: Option<ShardId>, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
-        let attempt_timeout = if shard.is_some() { SERVER_TIMEOUT } else { COORDINATOR_TIMEOUT };
-        let mut trouble = format!("no answer from {}", self.coordinators.join(", "));
+    fn retry<T>(&self, shard: Option<ShardId>, attempt: impl AsyncFn(&Attempts) -> Result<T>) -> Result<T> {
+        let so_far = Attempts::default();
         let attempts = async {
-            let mut failures = 0;
             loop {
-                let tried = self.preferred.load(Relaxed);
-                match timeout(attempt_timeout * (failures + 1), attempt()).await {
-                    Ok(Err(Error::Unavailable(outage))) => trouble = outage.detail,
+                let patience = shard.map_or(Duration::MAX, |_| so_far.patience(SERVER_TIMEOUT));
+                match timeout(patience, attempt(&so_far)).await {
+                    Ok(Err(Error::Unavailable(outage))) => *so_far.trouble.borrow_mut() = Some(outage.detail),
                     Ok(settled) => return settled,
                     Err(_silence) => {}
                 }
-                self.preferred.store(tried + 1, Relaxed);
+                self.preferred.fetch_add(1, Relaxed);
                 *self.known_routes.lock() = None;
-                failures += 1;
-                sleep(backoff(failures)).await;
+                so_far.failures.set(so_far.failures.get() + 1);
+                sleep(backoff(so_far.failures.get())).await;
             }
         };
         let ended = {
             let mut attempts = std::pin::pin!(attempts);
-            let began = std::time::Instant::now();
+            let began = Instant::now();
             loop {
                 // Outside the runtime, since a signal handler may well make calls of its own.
                 let slice = async { timeout(INTERRUPT_CHECK_INTERVAL, &mut attempts).await };
@@ -174,33 +187,103 @@ impl ControlClient {
             }
         };
         ended.unwrap_or_else(|| {
-            Err(timed_out(self.options.timeout, Outage { shards: Vec::from_iter(shard), detail: trouble }))
+            if let Some(why) = so_far.denial.take().filter(|_| !self.was_admitted.load(Relaxed)) {
+                return Err(Error::Denied(why));
+            }
+            let detail = so_far.trouble.take().unwrap_or_else(|| self.silence());
+            Err(timed_out(self.options.timeout, Outage { shards: Vec::from_iter(shard), detail }))
         })
     }
 
-    async fn try_coordinator(&self, call: &Call) -> Result<Answer> {
-        let address = &self.coordinators[self.preferred.load(Relaxed) % self.coordinators.len()];
-        let role = if call.is_open_to_workers() { Role::Worker } else { Role::Operator };
-        match exchange(address, &mut self.connect(address, role).await?, call).await? {
-            Answer::Refused(why) => Err(Error::Refused(why)),
-            Answer::Denied(why) => Err(Error::Denied(why)),
-            Answer::Unavailable(why) => Err(Error::unavailable(format!("{address}: {why}"))),
-            answer => Ok(answer),
+    /// Asks each coordinator in turn. An answer that may be out of date is taken only if none has a better one.
+    async fn try_coordinators(&self, call: &Call, so_far: &Attempts) -> Result<Answer> {
+        let (first, count) = (self.preferred.load(Relaxed), self.coordinators.len());
+        let (mut old, mut warnings) = (Vec::new(), Vec::new());
+        let (mut denials, mut has_answer) = (0, false);
+        for at in (first..first + count).map(|at| at % count) {
+            let address = &self.coordinators[at];
+            // With an answer in hand, the call must not end in a timeout.
+            let spare =
+                if old.is_empty() { Duration::MAX } else { self.options.timeout / (2 * count as u32) };
+            let patience = so_far.patience(COORDINATOR_TIMEOUT).min(spare);
+            let Ok(answer) = timeout(patience, self.try_coordinator(address, call)).await else { continue };
+            let trouble = match answer {
+                Ok(Answer::Refused(why)) => return Err(Error::Refused(why)),
+                Ok(Answer::Denied(why)) => return Err(Error::Denied(why)),
+                Ok(Answer::Unavailable(why)) => {
+                    has_answer = true;
+                    *so_far.trouble.borrow_mut() = Some(format!("{address}: {why}"));
+                    continue;
+                }
+                Ok(mut answer) => {
+                    if let Some((revision, why)) = doubt(&answer) {
+                        warnings
+                            .extend(why.map(|why| format!("Coordinator {address} is in trouble: {why}.")));
+                        old.push((revision, answer));
+                        continue;
+                    }
+                    if let Answer::Status(status) = &mut answer {
+                        status.warnings.append(&mut warnings);
+                    }
+                    self.preferred.store(at, Relaxed);
+                    return Ok(answer);
+                }
+                Err(Error::Denied(why)) => {
+                    denials += 1;
+                    so_far.denial.borrow_mut().insert(why).clone()
+                }
+                Err(Error::Unavailable(outage)) => outage.detail,
+                Err(other) => return Err(other),
+            };
+            // What a coordinator has said tells more than that another one is dead.
+            if !has_answer {
+                *so_far.trouble.borrow_mut() = Some(trouble);
+            }
+        }
+        let is_token_wrong = !self.was_admitted.load(Relaxed)
+            && self.token_refused.lock().is_some_and(|at| at.elapsed() >= DENIAL_GRACE);
+        match old.into_iter().max_by_key(|(revision, _)| *revision) {
+            Some((_, Answer::OldTable(table, routes))) => Ok(Answer::Table(table, routes)),
+            Some((_, answer)) => Ok(answer),
+            None if denials == count || (denials > 0 && is_token_wrong) => {
+                Err(Error::Denied(so_far.denial.take().unwrap_or_default()))
+            }
+            None => Err(Error::unavailable(so_far.trouble.take().unwrap_or_else(|| self.silence()))),
         }
     }
 
-    async fn try_routes(&self) -> Result<Routes> {
-        match self.try_coordinator(&Call::Watch).await? {
+    async fn try_coordinator(&self, address: &str, call: &Call) -> Result<Answer> {
+        let role = if call.is_open_to_workers() { Role::Worker } else { Role::Operator };
+        let link = embank_link::connect(address, &self.options.security, role).await;
+        if link.as_ref().is_err_and(embank_link::Error::is_token_refused) {
+            self.token_refused.lock().get_or_insert_with(Instant::now);
+        }
+        let mut link = link.map_err(|error| link_error(address, error))?;
+        self.was_admitted.store(true, Relaxed);
+        exchange(address, &mut link, call).await
+    }
+
+    fn silence(&self) -> String {
+        format!("no answer from {}", self.coordinators.join(", "))
+    }
+
+    async fn try_routes(&self, so_far: &Attempts) -> Result<Routes> {
+        match self.try_coordinators(&Call::Watch, so_far).await? {
             Answer::Routes(routes) => Ok(self.known_routes.lock().insert(routes).clone()),
             other => Err(unexpected(other)),
         }
     }
 
-    async fn try_primary(&self, shard: ShardId, call: &ServerCall) -> Result<ServerAnswer> {
+    async fn try_primary(
+        &self,
+        shard: ShardId,
+        call: &ServerCall,
+        so_far: &Attempts,
+    ) -> Result<ServerAnswer> {
         let known = self.known_routes.lock().clone();
         let routes = match known {
             Some(routes) => routes,
-            None => self.try_routes().await?,
+            None => self.try_routes(so_far).await?,
         };
         let address = routes
             .address(shard)
@@ -223,6 +306,31 @@ impl ControlClient {
         embank_link::connect(address, &self.options.security, role)
             .await
             .map_err(|error| link_error(address, error))
+    }
+}
+
+/// How one call has fared so far.
+#[derive(Default)]
+struct Attempts {
+    failures: Cell<u32>,
+    /// Why the last attempt failed.
+    trouble: RefCell<Option<String>>,
+    /// Why the last handshake with a coordinator that failed did so.
+    denial: RefCell<Option<String>>,
+}
+
+impl Attempts {
+    fn patience(&self, at_first: Duration) -> Duration {
+        at_first * (self.failures.get() + 1)
+    }
+}
+
+/// The revision of the map behind an answer that may be out of date, and why it may be.
+fn doubt(answer: &Answer) -> Option<(u64, Option<&str>)> {
+    match answer {
+        Answer::OldTable(_, routes) => Some((routes.revision, None)),
+        Answer::Status(status) => status.trouble.as_deref().map(|why| (status.revision, Some(why))),
+        _ => None,
     }
 }
 

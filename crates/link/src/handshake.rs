@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embank_wire::frame::{self, HEADER_BYTES, Header};
 use embank_wire::{Hello, Malformed, Role, Welcome};
@@ -64,6 +64,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
         (true, None) => return Err(Error::Denied("it uses TLS: name its authority in EMBANK_TLS_CA".into())),
         (false, Some(_)) => return Err(Error::Denied("it does not use TLS, and this process does".into())),
     };
+    let opened = Instant::now();
     sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
         Welcome::Accepted => {
@@ -72,7 +73,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
                 Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
                 Role::Operator => set_socket_options(&socket, KEEPALIVE, None)?,
             }
-            Ok(Link { sender, receiver, role, peer })
+            Ok(Link { sender, receiver, role, peer, opened })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
@@ -98,9 +99,10 @@ async fn handshake_as_server(
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
     let welcome = security.authenticate(&hello);
+    let opened = Instant::now();
     sender.send(&welcome).await?;
     match welcome {
-        Welcome::Accepted => Ok(Link { sender, receiver, role: hello.role, peer }),
+        Welcome::Accepted => Ok(Link { sender, receiver, role: hello.role, peer, opened }),
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
 }

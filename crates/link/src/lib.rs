@@ -19,6 +19,7 @@ mod security;
 mod tls;
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use embank_wire::{Malformed, Role};
 
@@ -39,6 +40,8 @@ pub struct Link {
     pub role: Role,
     /// The other end.
     pub peer: SocketAddr,
+    /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.
+    pub opened: Instant,
 }
 
 /// Checks that `text` is one `host:port`, and returns it without the spaces around it.
@@ -71,4 +74,11 @@ pub enum Error {
     /// The network failed, or the handshake took too long.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether the node passed this side's checks, and then refused its token.
+    pub fn is_token_refused(&self) -> bool {
+        matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.ends_with(it)))
+    }
 }

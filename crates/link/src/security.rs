@@ -96,12 +96,13 @@ impl Security {
     pub(crate) fn authenticate(&self, hello: &Hello) -> Welcome {
         let is_operator = self.token.is_none() || is_same(&self.token, &hello.token);
         let is_worker = is_same(&self.worker_token, &hello.token);
+        let [too_weak, missing, wrong] = TOKEN_REFUSALS;
         let why = match (is_operator, is_worker) {
             (true, _) => return Welcome::Accepted,
             (_, true) if hello.role == Role::Worker => return Welcome::Accepted,
-            (_, true) => "this needs the operator's token, and the workers' token was given",
-            _ if hello.token.0.is_empty() => "the cluster needs a token: set EMBANK_TOKEN",
-            _ => "the token is wrong",
+            (_, true) => too_weak,
+            _ if hello.token.0.is_empty() => missing,
+            _ => wrong,
         };
         Welcome::Denied(why.into())
     }
@@ -113,6 +114,13 @@ impl std::fmt::Debug for Security {
         f.debug_struct("Security").field("token", &token).field("tls", &tls).finish_non_exhaustive()
     }
 }
+
+/// All that a node says when it refuses a token.
+pub(crate) const TOKEN_REFUSALS: [&str; 3] = [
+    "this needs the operator's token, and the workers' token was given",
+    "the cluster needs a token: set EMBANK_TOKEN",
+    "the token is wrong",
+];
 
 /// Takes as long wherever the tokens first differ.
 fn is_same(expected: &Option<Secret>, given: &Secret) -> bool {

@@ -26,6 +26,9 @@ pub(crate) struct Join {
     /// The newest map that it has, which shows whether the coordinator's is old or was lost.
     #[serde(deserialize_with = "embank_wire::strict")]
     pub newest_map: Option<Arc<ClusterMap>>,
+    /// If there are any, this asks for nothing. It says that the server is still reading its copies of these shards,
+    /// and is repeated for as long as it is answered with `true`.
+    pub opening: Vec<ShardId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

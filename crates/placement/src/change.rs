@@ -1,9 +1,10 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
+//! [`crate::Coordinator::change_asked_at`] keeps an earlier attempt that comes late from undoing what has followed.
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Epoch, Full, Retention, ServerId, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
-use crate::map::{ClusterMap, Member, Pair, ServerState};
+use crate::map::{ClusterMap, Incarnation, Member, Pair, RetentionChange, ServerState};
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
 
@@ -28,10 +29,15 @@ pub enum Change {
     AcceptLoss { shard: ShardId },
 }
 
-pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Cause> {
-    match change {
+pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Error> {
+    let made = match change {
         Change::OpenTable { name, spec, staleness, retention } => {
-            open_table(&mut map.catalog, name, spec, *staleness, *retention)
+            let before = map.catalog.named(name).map(|table| table.retention);
+            open_table(&mut map.catalog, name, spec, *staleness, *retention)?;
+            if before.zip(*retention).is_some_and(|(before, given)| before != given) {
+                map.retention_change = RetentionChange { catalog: map.catalog.revision, is_pending: true };
+            }
+            Ok(())
         }
         Change::DropTable { name } => {
             if let Some(id) =
@@ -44,9 +50,13 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
         }
         Change::ReplaceCatalog(catalog) => replace_catalog(&mut map.catalog, catalog),
         Change::Drain { server, drained } => drain(map, *server, *drained),
-        Change::Forget { server } => forget(map, *server),
-        Change::AcceptLoss { shard } => accept_loss(map, monitor, *shard),
-    }
+        Change::Forget { server } => forget(map, monitor, *server),
+        Change::AcceptLoss { shard } => {
+            check_lost(map, monitor, *shard)?;
+            accept_loss(map, monitor, *shard)
+        }
+    };
+    Ok(made?)
 }
 
 fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Cause> {
@@ -127,8 +137,13 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
 }
 
 fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Cause> {
-    if map.retired.iter().any(|retired| retired.server == server) {
-        map.retired.retain(|retired| drained || retired.server != server);
+    if let Some(retired) = map.retired.iter_mut().find(|retired| retired.server == server) {
+        // No run has this number, so whichever returns is in service. The entry stays for a repeat of this call.
+        let no_run = Incarnation(0);
+        ensure(!drained || retired.incarnation != no_run, || format!("there is no server {server}"))?;
+        if !drained {
+            retired.incarnation = no_run;
+        }
         return Ok(());
     }
     let others: Vec<ServerId> = (map.servers.iter())
@@ -145,12 +160,18 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Ca
     Ok(())
 }
 
-fn forget(map: &mut ClusterMap, server: ServerId) -> Result<(), Cause> {
+fn forget(map: &mut ClusterMap, monitor: &Monitor, server: ServerId) -> Result<(), Cause> {
+    ensure(monitor.starting().all(|(starting, _)| starting != server), || {
+        format!("server {server} is not dead: it has started, and is reading its disk")
+    })?;
     let Some(entry) = map.servers.get_mut(&server) else {
         let is_gone = map.retired.iter().any(|retired| retired.server == server);
         return ensure(is_gone, || format!("there is no server {server}"));
     };
-    ensure(entry.state == ServerState::Dead, || format!("server {server} is not dead: drain it instead"))?;
+    let is_heard = monitor.reports().any(|report| report.member.server == server);
+    ensure(entry.state == ServerState::Dead && !is_heard, || {
+        format!("server {server} is not dead: drain it instead")
+    })?;
     (entry.drained, entry.forgotten) = (true, true);
     Ok(())
 }
@@ -162,7 +183,39 @@ pub(crate) fn is_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> bo
     map.placement(shard)
         .active
         .is_some_and(|pair| !pair.members().any(|member| monitor.is_server_overdue(map, member.server)))
+        && !monitor.starting().any(|(_, shards)| shards.contains(&shard))
         && !monitor.eligible(map, shard).into_iter().any(can_get_rows)
+}
+
+/// Fails unless the shard is lost, and every server that runs has told what it has of it.
+fn check_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Error> {
+    ensure(shard.0 < map.settings.shards, || format!("there is no shard {shard}"))?;
+    if let Some((server, _)) = monitor.starting().find(|(_, shards)| shards.contains(&shard)) {
+        let why = format!(
+            "shard {shard} is not lost: server {server} has a copy, and is still reading its disk. Wait for it, or stop it"
+        );
+        return Err(Cause::Other(why).into());
+    }
+    ensure(is_lost(map, monitor, shard), || {
+        format!("shard {shard} is not lost: a server holds all of it, or has not been silent for long")
+    })?;
+    let is_holder =
+        |server| map.placement(shard).active.iter().flat_map(Pair::members).any(|it| it.server == server);
+    let unsettled = monitor.reports().filter(|report| {
+        // A holder that is back with an empty disk vouches for its partner's, but only once it has seen the map.
+        !map.is_running(report.member)
+            || (is_holder(report.member.server)
+                && report.revision < map.revision
+                && !monitor.is_failing(report.member))
+    });
+    let overdue = map.servers.keys().copied().filter(|&server| monitor.is_server_overdue(map, server));
+    match unsettled.map(|report| report.member.server).chain(overdue).next() {
+        Some(server) => {
+            Err(Error::unavailable(format!("it is not yet known what server {server} has of shard {shard}")))
+        }
+        None if monitor.has_listened() => Ok(()),
+        None => Err(Error::unavailable("the coordinator has only just begun to listen to the servers")),
+    }
 }
 
 /// Whether `retiring` has rows that `primary`'s log carries on from. They may be the same server.
@@ -173,13 +226,8 @@ fn has_rows_for(monitor: &Monitor, shard: ShardId, retiring: Member, primary: Me
 }
 
 fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Cause> {
-    ensure(shard.0 < map.settings.shards, || format!("there is no shard {shard}"))?;
-    ensure(is_lost(map, monitor, shard), || {
-        format!("shard {shard} is not lost: a server holds all of it, or has not been silent for long")
-    })?;
     let copy = |member: &Member| monitor.replica(*member, shard);
     let mut members: Vec<Member> = monitor.reports().map(|report| report.member).collect();
-    members.retain(|&member| map.is_running(member));
     members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
 
     // The newest log that has rows to go with it, its own or a partner's.

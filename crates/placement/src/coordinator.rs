@@ -17,10 +17,11 @@ use embank_wire::{Error, ServerId, Time};
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
 use crate::lineage::Relation;
-use crate::map::{ClusterMap, CoordinatorId, Member, Placement, ServerState};
+use crate::map::{ClusterMap, CoordinatorId, Member, Pair, Placement, ServerState};
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::slow_disks::SlowDisk;
+use crate::spare_copies::SpareCopies;
 use crate::{balance, repair};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
@@ -32,6 +33,9 @@ const REVISIONS_SKIPPED: u64 = 1000;
 /// How many failure timeouts may pass before the map's record of what is committed is brought up to date.
 const COMMITTED_TIMEOUTS: u32 = 60;
 
+/// How many accepted losses the map remembers, for calls that are repeated.
+const MAX_ACCEPTED_LOSSES: usize = 64;
+
 /// Turns servers' reports and operators' changes into the next map.
 #[derive(Debug)]
 pub struct Coordinator {
@@ -39,6 +43,9 @@ pub struct Coordinator {
     map: Arc<ClusterMap>,
     store_reached: Time,
     monitor: Monitor,
+    spare_copies: SpareCopies,
+    /// When we first had a map with the present [`ClusterMap::amended`].
+    amended_at: Time,
     /// When that record is next worth a change of the map by itself.
     committed_due: Time,
     /// Enough servers have reported, none with a newer map, that ours is taken for the newest.
@@ -55,6 +62,8 @@ impl Coordinator {
             monitor: Monitor::new(map.settings.failure_timeout, now),
             committed_due: now + map.settings.failure_timeout * COMMITTED_TIMEOUTS,
             map,
+            spare_copies: SpareCopies::default(),
+            amended_at: now,
             store_reached: now,
             is_confirmed: false,
             unanimous_since: None,
@@ -76,6 +85,13 @@ impl Coordinator {
     pub fn handle_report(&mut self, now: Time, report: Report) {
         self.tick(now);
         self.monitor.handle_report(&self.map, report);
+    }
+
+    /// Notes that a server has started with copies of these `shards`, and cannot report until it has read them.
+    /// Returns whether it should go on saying so, several times a second.
+    pub fn handle_starting(&mut self, now: Time, member: Member, shards: Vec<ShardId>) -> bool {
+        self.tick(now);
+        self.monitor.handle_starting(member, shards)
     }
 
     /// Takes a server's ping, and returns whether to answer it. Pings keep a server whose reports are held up
@@ -107,6 +123,9 @@ impl Coordinator {
         if is_newer && map.cluster != self.map.cluster {
             *self = Self::new(self.id, map, now);
         } else if is_newer {
+            if map.amended != self.map.amended {
+                self.amended_at = now;
+            }
             self.map = map;
         }
         is_newer
@@ -138,6 +157,10 @@ impl Coordinator {
         if self.confirm(&next) {
             repair::repair(&mut next, &self.monitor);
             balance::balance(&mut next, &self.monitor);
+            self.spare_copies.review(now, &self.map, &mut next, &self.monitor);
+            if self.shard_with_old_retention().is_none() {
+                next.retention_change.is_pending = false;
+            }
             self.record_committed(now, &mut next);
         }
         self.propose(next)
@@ -149,6 +172,11 @@ impl Coordinator {
         self.tick(now);
         let mut next = ClusterMap::clone(&self.map);
         change::apply(&mut next, &self.monitor, change)?;
+        let is_creation =
+            matches!(change, Change::OpenTable { name, .. } if self.map.catalog.named(name).is_none());
+        if next != *self.map && !is_creation {
+            next.amended = self.map.revision + 1;
+        }
         if next.changes_shards_or_tables_of(&self.map) {
             // A loss is accepted exactly when the servers that could confirm the map are gone.
             let is_forced = matches!(change, Change::AcceptLoss { .. });
@@ -158,6 +186,88 @@ impl Coordinator {
             }
         }
         Ok(self.propose(next))
+    }
+
+    /// As [`Self::change`], for a call that its caller is known to have been waiting for at the time `asked`.
+    ///
+    /// It may since have given up, succeeded with another attempt, and had the change undone. So nothing is changed
+    /// if anything was amended after that time. A caller that is still there just asks again.
+    pub fn change_asked_at(
+        &mut self,
+        now: Time,
+        asked: Time,
+        change: &Change,
+    ) -> Result<Option<ClusterMap>, Error> {
+        match self.change(now, change)? {
+            Some(_) if asked < self.amended_at => {
+                Err(Error::unavailable("someone else changed the cluster while this call was on its way"))
+            }
+            next => Ok(next),
+        }
+    }
+
+    /// As [`Self::change_asked_at`], for an accepted loss. The map keeps the answer under the call's `token`.
+    pub fn accept_loss(
+        &mut self,
+        now: Time,
+        asked: Time,
+        shard: ShardId,
+        token: u64,
+    ) -> Result<(Option<ClusterMap>, AcceptedLoss), Error> {
+        if let Some(loss) = self.map.accepted_loss(token) {
+            return Ok((None, loss));
+        }
+        let next = self.change_asked_at(now, asked, &Change::AcceptLoss { shard })?;
+        let mut next = next.expect("an accepted loss starts a new history");
+        let loss = self.describe_loss(&next, shard);
+        next.accepted_losses.insert(0, (token, loss));
+        next.accepted_losses.truncate(MAX_ACCEPTED_LOSSES);
+        Ok((Some(next), loss))
+    }
+
+    /// The holders of `shard`, if all that is known of them is their silence. They may be serving workers even now.
+    pub fn silent_holders(&self, shard: ShardId) -> Option<Pair> {
+        let pair = self.monitor.pair_that_may_serve(&self.map, shard)?;
+        pair.members().all(|holder| self.monitor.report(holder).is_none()).then_some(pair)
+    }
+
+    /// A shard that may still be taking updates under a retention that has been changed.
+    ///
+    /// One that is down for certain does not count, since its next primary needs a later map.
+    pub fn shard_with_old_retention(&self) -> Option<ShardId> {
+        let change = Some(self.map.retention_change).filter(|change| change.is_pending)?;
+        self.shard_behind(change.catalog, |_| true)
+    }
+
+    /// A shard whose holders both run, and whose primary does not go by this `revision` of the catalog yet.
+    pub fn running_shard_without_catalog(&self, revision: u64) -> Option<ShardId> {
+        self.shard_behind(revision, |pair| pair.members().all(|holder| self.map.is_running(holder)))
+    }
+
+    /// Whether a primary has reported after `time`, and no server has a newer map than ours. A primary has seen every
+    /// change of retention that was confirmed, so this vouches for our map when the store cannot.
+    pub fn is_vouched_for_since(&self, time: Time) -> bool {
+        let mut pairs = self.map.shards.iter().flat_map(|placement| placement.active);
+        !self.is_behind() && pairs.any(|pair| self.monitor.report_since(pair.primary, time).is_some())
+    }
+
+    /// The servers that the map takes for running, though we have not heard them for so many failure timeouts.
+    pub fn missed_servers(&self, timeouts: u32) -> Vec<ServerId> {
+        let runs =
+            self.map.servers.iter().map(|(&server, it)| Member { server, incarnation: it.incarnation });
+        let missed = runs.filter(|&run| self.map.is_running(run) && self.monitor.is_missed(run, timeouts));
+        missed.map(|run| run.server).collect()
+    }
+
+    /// Whether the leader, which is another coordinator, has left a server in the map that we have missed for so
+    /// many failure timeouts.
+    pub fn is_failover_overdue(&self, timeouts: u32) -> bool {
+        self.map.leader.is_some_and(|it| it != self.id) && !self.missed_servers(timeouts).is_empty()
+    }
+
+    /// Whether `server` reports that it has no copy of any shard.
+    pub fn is_empty(&self, server: ServerId) -> bool {
+        self.monitor.reports().any(|report| report.member.server == server && report.replicas.is_empty())
     }
 
     /// Fails unless [`Self::map`] is the newest that any server has, those in `without` apart.
@@ -217,7 +327,7 @@ impl Coordinator {
     }
 
     /// What `shard` starts again from in `next`, which accepts its loss and has not been published yet.
-    pub fn describe_loss(&self, next: &ClusterMap, shard: ShardId) -> AcceptedLoss {
+    fn describe_loss(&self, next: &ClusterMap, shard: ShardId) -> AcceptedLoss {
         let placement = next.placement(shard);
         let primary = placement.newest().filter(|_| !placement.from_scratch).map(|pair| pair.primary);
         let copy = primary.and_then(|it| Some((it.server, self.monitor.replica(it, shard)?.tip.index)));
@@ -251,6 +361,17 @@ impl Coordinator {
         !self.is_behind() && change::is_lost(&self.map, &self.monitor, shard)
     }
 
+    fn shard_behind(&self, revision: u64, counts: impl Fn(Pair) -> bool) -> Option<ShardId> {
+        self.map.placements().map(|(shard, _)| shard).find(|&shard| {
+            let has_it = |pair: &Pair| {
+                self.monitor.replica(pair.primary, shard).is_some_and(|it| it.catalog >= revision)
+            };
+            let is_behind =
+                self.map.placement(shard).active.is_some_and(|pair| !has_it(&pair) && counts(pair));
+            is_behind && self.monitor.pair_that_may_serve(&self.map, shard).is_some()
+        })
+    }
+
     fn record_committed(&mut self, now: Time, next: &mut ClusterMap) {
         if now >= self.committed_due || *next != *self.map {
             self.committed_due = now + next.settings.failure_timeout * COMMITTED_TIMEOUTS;
@@ -259,7 +380,8 @@ impl Coordinator {
         }
     }
 
-    fn check_not_behind(&self) -> Result<(), Error> {
+    /// Fails if [`Self::is_behind`].
+    pub fn check_not_behind(&self) -> Result<(), Error> {
         if self.is_behind() {
             Err(Error::unavailable("a newer map is on its way from a server"))
         } else {

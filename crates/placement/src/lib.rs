@@ -23,13 +23,14 @@ mod report;
 mod reporter;
 mod server_maps;
 mod slow_disks;
+mod spare_copies;
 
 pub use change::Change;
 pub use coordinator::Coordinator;
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,
-    Placement, Position, ServerEntry, ServerState,
+    Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;

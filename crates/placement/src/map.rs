@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::ShardId;
+use embank_wire::control::AcceptedLoss;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -34,16 +35,31 @@ pub struct ClusterMap {
     pub committed: Vec<Position>,
     /// The tables, and the number of the history.
     pub catalog: Catalog,
+    /// The last revision in which a caller changed something that was there. Creating a table does not count.
+    pub amended: u64,
+    /// The last change to any table's retention.
+    pub retention_change: RetentionChange,
+    /// The latest losses to be accepted, each with its call's token, so that a repeat gets the same answer.
+    pub accepted_losses: Vec<(u64, AcceptedLoss)>,
 }
 
-/// What is fixed for the life of a cluster.
+/// A change of retention. Under the old one a shard would drop updates, or remove rows, that the new one keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionChange {
+    /// The catalog that made it. A primary that has seen this writes nothing under an older one.
+    pub catalog: u64,
+    /// Some primary may not have seen it yet.
+    pub is_pending: bool,
+}
+
+/// What is fixed for the life of a cluster, except that `min_copies` rises once it has grown to two machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     /// How many shards there are.
     pub shards: u32,
     /// How many servers to wait for before placing the shards.
     pub initial_servers: u32,
-    /// 2, or 1 to let a primary go on alone while no other machine can be its backup.
+    /// 2, or 1 to let a primary go on alone until its shard has had two whole copies.
     pub min_copies: u8,
     /// What an acknowledgement waits for.
     pub durability: Durability,
@@ -101,6 +117,8 @@ pub struct ServerEntry {
     pub drained: bool,
     /// An operator has said that it will never return, so no shard waits for it.
     pub forgotten: bool,
+    /// The shards whose copies this run may delete, since both of their holders have just vouched for better ones.
+    pub spare: Vec<ShardId>,
 }
 
 /// Where a server is.
@@ -139,7 +157,7 @@ pub struct Placement {
     pub forming: Option<Pair>,
     /// A third copy that catches up in the background, in order to take a holder's place.
     pub learner: Option<Learner>,
-    /// Both holders have the rows and have caught up with the log, so that copies elsewhere may be deleted.
+    /// Both holders have the rows and have caught up with the log, or did when they last reported.
     pub fully_replicated: bool,
     /// The backup has no room for the rows, so it takes only the log.
     pub lacks_room: bool,
@@ -210,6 +228,9 @@ impl ClusterMap {
             shards: vec![Placement::default(); settings.shards as usize],
             committed: vec![Position::default(); settings.shards as usize],
             catalog: Catalog::default(),
+            amended: 0,
+            retention_change: RetentionChange::default(),
+            accepted_losses: Vec::new(),
         }
     }
 
@@ -226,6 +247,19 @@ impl ClusterMap {
     /// Whether `server` should have a replica of `shard`.
     pub fn names(&self, shard: ShardId, server: ServerId) -> bool {
         self.placement(shard).members().any(|member| member.server == server)
+    }
+
+    /// Whether that run of a server may delete its copy of `shard`.
+    pub fn is_spare(&self, shard: ShardId, member: Member) -> bool {
+        let entry = self.servers.get(&member.server).filter(|_| self.is_running(member));
+        entry.is_some_and(|entry| entry.spare.contains(&shard))
+            && self.placement(shard).fully_replicated
+            && !self.names(shard, member.server)
+    }
+
+    /// What the call with this `token` was answered, if it has accepted a loss.
+    pub fn accepted_loss(&self, token: u64) -> Option<AcceptedLoss> {
+        self.accepted_losses.iter().find(|(its, _)| token != 0 && *its == token).map(|&(_, loss)| loss)
     }
 
     /// Whether that run of a server is still going, as far as the map knows.
@@ -265,10 +299,13 @@ impl ClusterMap {
         holders.filter(|&member| self.is_running(member)).map(|member| member.server).collect()
     }
 
-    /// Whether every shard serves, with all its copies whole.
+    /// Whether every shard serves, with all its copies whole. One copy will do only in a cluster of one machine.
     pub fn is_redundant(&self) -> bool {
+        let mut machines = self.servers.values().map(|entry| &entry.contact.machine);
+        let is_one_machine = machines.next().is_none_or(|first| machines.all(|other| other == first));
         self.shards.iter().all(|placement| {
             placement.fully_replicated
+                && (is_one_machine || placement.active.is_some_and(|pair| pair.backup.is_some()))
                 && placement.active.iter().flat_map(Pair::members).all(|m| self.is_running(m))
         })
     }
@@ -403,6 +440,11 @@ impl Placement {
     pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
         let pair = self.newest().into_iter().flat_map(|pair| pair.members());
         pair.chain(self.learner.map(|learner| learner.member))
+    }
+
+    /// Whether the holders are two, and both have had all of it.
+    pub(crate) fn has_had_two_copies(&self) -> bool {
+        self.fully_replicated && self.active.is_some_and(|pair| pair.backup.is_some())
     }
 
     /// The backup, if it has no room for the rows.

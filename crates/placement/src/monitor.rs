@@ -18,6 +18,9 @@ const MAX_RETIRED: usize = 256;
 /// its lease has to run out anyway, and it shows whether the whole cluster is being stopped.
 const CRASH_DELAY_SHARE: u32 = 20;
 
+/// A server that said it was starting is waited for this long, or for a failure timeout if that is longer.
+const STARTING_SILENCE: Duration = Duration::from_secs(2);
+
 // The rest are in failure timeouts.
 /// When most servers fall silent at once, the fault is more likely ours: wait this long instead.
 const MASS_SILENCE_TIMEOUTS: u32 = 5;
@@ -32,6 +35,8 @@ const BROKEN_LINK_TIMEOUTS: u32 = 10;
 pub(crate) struct Monitor {
     timeout: Duration,
     servers: BTreeMap<ServerId, LastReport>,
+    /// The runs that are reading their disks and cannot report yet: when each last said so, and of which shards.
+    starting: BTreeMap<Member, (Time, Vec<ShardId>)>,
     /// When a primary last complained of a follower that we could hear. The lower member comes first.
     broken_links: BTreeMap<(Member, Member), Time>,
     /// The highest commit reported for each shard.
@@ -64,10 +69,11 @@ struct LastReport {
 
 impl Monitor {
     pub fn new(timeout: Duration, now: Time) -> Self {
-        let (servers, broken_links, known_committed) = Default::default();
+        let (servers, starting, broken_links, known_committed) = Default::default();
         Self {
             timeout,
             servers,
+            starting,
             broken_links,
             known_committed,
             slow_disks: SlowDisks::new(timeout),
@@ -84,6 +90,17 @@ impl Monitor {
         }
         self.now = now;
         self.broken_links.retain(|_, at| now < *at + self.timeout * BROKEN_LINK_TIMEOUTS);
+        let silence = self.timeout.max(STARTING_SILENCE);
+        self.starting.retain(|_, (at, _)| now < self.listening_since.max(*at) + silence);
+    }
+
+    /// Returns whether that run has yet to report.
+    pub fn handle_starting(&mut self, member: Member, shards: Vec<ShardId>) -> bool {
+        let has_reported = self.servers.get(&member.server).is_some_and(|it| it.report.member == member);
+        if !has_reported {
+            self.starting.insert(member, (self.now, shards));
+        }
+        !has_reported
     }
 
     pub fn stand_by(&mut self) {
@@ -95,6 +112,7 @@ impl Monitor {
         if previous.is_some_and(|heard| heard.report.sequence >= report.sequence) {
             return;
         }
+        self.starting.remove(&report.member);
         let pinged = previous.map(|heard| heard.pinged).unwrap_or_default();
         let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
         let is_stuck =
@@ -147,6 +165,7 @@ impl Monitor {
 
     /// Brings the map's list of servers up to date.
     pub fn update_servers(&mut self, map: &mut ClusterMap) {
+        map.servers.values_mut().for_each(|entry| entry.spare.clear());
         for report in self.reports() {
             let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
             let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained)
@@ -155,7 +174,7 @@ impl Monitor {
             let (incarnation, contact) = (report.member.incarnation, report.contact.clone());
             map.servers.insert(
                 report.member.server,
-                ServerEntry { incarnation, contact, state, drained, forgotten: false },
+                ServerEntry { incarnation, contact, state, drained, forgotten: false, spare: Vec::new() },
             );
         }
 
@@ -195,6 +214,43 @@ impl Monitor {
     pub fn report(&self, member: Member) -> Option<&Report> {
         let heard = self.servers.get(&member.server)?;
         (heard.report.member == member && self.is_fresh(heard)).then_some(&heard.report)
+    }
+
+    /// The same, if it came after `time`.
+    pub fn report_since(&self, member: Member, time: Time) -> Option<&Report> {
+        self.report(member).filter(|_| self.servers[&member.server].at > time)
+    }
+
+    /// The servers that are reading their disks, each with the shards that it has found there.
+    pub fn starting(&self) -> impl Iterator<Item = (ServerId, &[ShardId])> {
+        self.starting.iter().map(|(member, (_, shards))| (member.server, shards.as_slice()))
+    }
+
+    /// Whether we have run for long enough to have heard every server that tries to reach us.
+    pub fn has_listened(&self) -> bool {
+        self.now >= self.listening_since + self.timeout
+    }
+
+    /// Whether that run has crashed or fallen silent, whatever the map says.
+    pub fn is_missed(&self, member: Member, timeouts: u32) -> bool {
+        self.report(member).is_none() && self.is_silent_for(member.server, self.timeout * timeouts)
+    }
+
+    /// The active pair of `shard`, unless something shows that it can commit no more. Silence does not: a pair that
+    /// is cut off from the coordinators serves on.
+    pub fn pair_that_may_serve(&self, map: &ClusterMap, shard: ShardId) -> Option<Pair> {
+        let pair = map.placement(shard).active?;
+        let has_left = |holder: Member| {
+            let (entry, heard) = (&map.servers[&holder.server], self.servers.get(&holder.server));
+            let has_its_address =
+                |it: &Report| it.member != holder && it.contact.address == entry.contact.address;
+            entry.forgotten
+                || entry.incarnation != holder.incarnation
+                || heard.is_some_and(|it| it.report.member == holder && self.has_crashed(it))
+                || self.replica(holder, shard).is_some_and(|it| it.epoch > pair.epoch)
+                || (entry.state == ServerState::Dead && self.reports().any(has_its_address))
+        };
+        (!pair.members().any(has_left)).then_some(pair)
     }
 
     /// Whether it is neither heard nor declared dead: we have just started, or the silence is suspect.

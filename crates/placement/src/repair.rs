@@ -7,7 +7,7 @@ use embank_rows::ShardId;
 
 use crate::balance::Load;
 use crate::free_space::FreeSpace;
-use crate::map::{ClusterMap, Member, Pair};
+use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::Monitor;
 use crate::report::{FollowerStatus, RowsHeld};
 
@@ -38,6 +38,10 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
             map.shards[index].lacks_room = lacks_room;
             (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
         }
+    }
+    // A cluster that began with one server acknowledges nothing with one copy, once it has had two.
+    if map.shards.iter().all(Placement::has_had_two_copies) {
+        map.settings.min_copies = 2;
     }
 }
 
@@ -127,7 +131,11 @@ fn cheapest_pair(
             // It acknowledges nothing, so it may share a machine with the retiring replica that it needs.
             Some(backup) if rows == RowsHeld::Missing => backup != primary && backup_needs == Needs::Log,
             Some(backup) => map.are_apart(primary.server, backup.server),
-            None => rows != RowsHeld::Missing && map.settings.min_copies < 2,
+            None => {
+                rows != RowsHeld::Missing
+                    && map.settings.min_copies < 2
+                    && !map.placement(shard).has_had_two_copies()
+            }
         };
         is_possible.then(|| Cost {
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),

@@ -85,6 +85,8 @@ pub struct ReplicaReport {
     pub ran_at: Time,
     /// How long its oldest outstanding sync had been waited for by then.
     pub sync_wait: Duration,
+    /// From a primary: it writes nothing more under a catalog that is older than this revision.
+    pub catalog: u64,
 }
 
 /// How much of a shard's rows a replica has.
@@ -127,6 +129,7 @@ impl ReplicaReport {
 
 /// The part of a report that a coordinator may be waiting for: all but the log's steady growth.
 pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
-    let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, .. } = *report;
-    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some())
+    let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, catalog, .. } =
+        *report;
+    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some(), catalog)
 }

@@ -82,6 +82,7 @@ impl Cluster {
                 disk_stalled: false,
                 rebuild: None,
                 ran_at: self.now,
+                catalog: self.map().catalog.revision,
                 sync_wait: Duration::from_secs(self.slow.contains(&server).into()),
                 backup: leads.then_some(FollowerStatus::CaughtUp),
                 learner: placement
@@ -340,4 +341,39 @@ fn a_server_obeys_only_rising_maps_that_know_of_its_run() {
     (entry.incarnation, entry.state) = (restarted.incarnation, ServerState::Up);
     map.revision += 1;
     assert!(obeys(&map) && !obeys(&map));
+}
+
+#[test]
+fn a_repeated_acceptance_of_a_loss_gets_the_first_answer_and_accepts_no_later_loss() {
+    let mut cluster = Cluster::new(1, 9, 1);
+    let lose_holders = |cluster: &mut Cluster| {
+        cluster.map().in_sync(ShardId(0)).iter().for_each(|holder| _ = cluster.servers.remove(&holder.0));
+        cluster.run(3);
+    };
+    let accept = |cluster: &mut Cluster, token| {
+        cluster.coordinator.accept_loss(cluster.now, cluster.now, ShardId(0), token).unwrap()
+    };
+    lose_holders(&mut cluster);
+    let (next, loss) = accept(&mut cluster, 7);
+    // Another coordinator has only the map to go by.
+    cluster.coordinator = Coordinator::new(CoordinatorId(1), Arc::new(next.unwrap()), cluster.now);
+    assert_eq!(accept(&mut cluster, 7), (None, loss));
+    cluster.run(3);
+    lose_holders(&mut cluster);
+    assert_eq!(accept(&mut cluster, 7), (None, loss));
+    assert!(accept(&mut cluster, 8).0.is_some());
+}
+
+#[test]
+fn undoing_the_drain_of_a_server_that_has_stopped_can_be_repeated() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    let drain = |drained| Change::Drain { server: ServerId(2), drained };
+    cluster.change(drain(true)).unwrap();
+    cluster.run(5);
+    cluster.servers.remove(&2);
+    cluster.run(2);
+    assert_eq!((cluster.change(drain(false)), cluster.change(drain(false))), (Ok(true), Ok(false)));
+    cluster.servers.insert(2, 2);
+    cluster.run(10);
+    assert_eq!(cluster.spread(2), (4, 4));
 }

@@ -186,7 +186,7 @@ impl Replica {
         if placement.log_only_backup() == Some(core.me) {
             core.state.abandon_copy(&mut core.out);
         }
-        if placement.fully_replicated && !map.names(core.out.shard, core.me.server) {
+        if map.is_spare(core.out.shard, core.me) {
             core.out.push(Output::Retire);
         }
     }
@@ -345,6 +345,7 @@ impl Replica {
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
+            catalog: if let Role::Primary(_, service) = &self.role { service.oldest_catalog() } else { 0 },
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -23,6 +23,8 @@ pub(crate) struct WorkerService {
     /// The map's catalog, and the last revision of it that we logged.
     catalog: Catalog,
     catalog_logged: u64,
+    /// The revision of the last change of retention. It is ahead of `catalog` until our server has saved its map.
+    retention_changed: u64,
     writes: Writes,
     reads: Reads,
 }
@@ -30,16 +32,23 @@ pub(crate) struct WorkerService {
 impl WorkerService {
     pub fn new(map: &ClusterMap) -> Self {
         let (writes, reads) = Default::default();
-        Self { cluster: map.cluster, catalog: map.catalog.clone(), catalog_logged: 0, writes, reads }
+        let (catalog, retention_changed) = (map.catalog.clone(), map.retention_change.catalog);
+        Self { cluster: map.cluster, catalog, catalog_logged: 0, retention_changed, writes, reads }
     }
 
     pub fn handle_map(&mut self, map: &ClusterMap, out: &mut Outbox) {
+        self.retention_changed = map.retention_change.catalog;
         if map.catalog.revision > self.catalog.revision {
             if map.catalog.history != self.catalog.history {
                 self.writes.end_history(out);
             }
             self.catalog = map.catalog.clone();
         }
+    }
+
+    /// Nothing more is written under a catalog that is older than this revision.
+    pub fn oldest_catalog(&self) -> u64 {
+        self.catalog.revision.max(self.retention_changed)
     }
 
     /// Sends everyone who waits to the next primary.
@@ -82,12 +91,14 @@ impl WorkerService {
     pub fn advance(&mut self, primary: &mut Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
-            if shard.catalog().revision >= self.catalog.revision {
+            if shard.catalog().revision >= self.oldest_catalog() {
                 self.writes.sweep(primary, core);
                 self.writes.advance_rounds(primary, core);
                 // Reads before plain pushes: they keep a worker waiting, and no write admitted now could change them.
                 self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
                 self.writes.admit(primary, core);
+            } else if shard.catalog().revision >= self.catalog.revision {
+                self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;

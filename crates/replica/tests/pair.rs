@@ -92,6 +92,7 @@ impl Pair {
                     state: ServerState::Up,
                     drained: false,
                     forgotten: false,
+                    spare: Vec::new(),
                 },
             );
         }

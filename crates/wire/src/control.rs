@@ -46,8 +46,8 @@ pub enum Call {
     /// Stops waiting for a dead server that will never return.
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history:
-    /// [`Answer::LossAccepted`].
-    AcceptLoss { shard: ShardId },
+    /// [`Answer::LossAccepted`]. A repeat has the same random `token`, and gets the same answer.
+    AcceptLoss { shard: ShardId, token: u64 },
     /// For [`Answer::Catalog`].
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
@@ -88,7 +88,7 @@ pub enum Answer {
     LossAccepted(AcceptedLoss),
     /// Whether the store needed it. If not, it was left as it was.
     MapRewritten(bool),
-    /// The change is stored in the map.
+    /// The change is stored in the map. If it is to a table, the shards that run go by it.
     Done,
     /// The call cannot succeed as it stands, and changed nothing.
     Refused(Cause),
@@ -96,6 +96,8 @@ pub enum Answer {
     Denied(String),
     /// Try again, with another coordinator if there is one. The change may have been stored.
     Unavailable(String),
+    /// As [`Self::Table`], from a coordinator that cannot read the map. Take it only if no other can.
+    OldTable(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
 }
 
 /// What a lost shard starts again from.

@@ -1,16 +1,20 @@
 //! A worker's or an operator's connection to the coordinator.
+//!
+//! An answer comes from a map that was read after the call arrived, or says that it does not. A change is confirmed
+//! only once the shards go by it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_link::Link;
+use embank_link::{Link, Receiver};
 use embank_placement::{Change, ClusterMap};
+use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::{Cause, Error, Role, Routes};
+use embank_wire::{Cause, Error, Role, Routes, Time};
 
-use super::Coordinator;
+use super::{Coordinator, servers};
 use crate::host;
 
 /// The status is wanted most when the store is in trouble.
@@ -20,11 +24,17 @@ const MAX_WORKER_FRAME_BYTES: usize = 64 << 10;
 /// A caller that does not take its answer in this time is disconnected, which frees the answer.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a call waits for news from the servers. Its caller then asks again, and knows what is missing.
+const SERVERS_TIMEOUT: Duration = Duration::from_millis(1500);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+    // The next call is sent after this, and nothing more is known of its age.
+    let mut invited = link.opened;
     loop {
         let limit = if link.role == Role::Worker { MAX_WORKER_FRAME_BYTES } else { MAX_BODY_BYTES };
         let call: Call = link.receiver.receive_at_most(limit).await?;
+        let asked = Time(host::now().0.saturating_sub(invited.elapsed().as_nanos() as u64));
         let answer = match call {
             _ if link.role == Role::Worker && !call.is_open_to_workers() => {
                 Answer::Denied("this call needs the operator's token".into())
@@ -36,28 +46,54 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             }
             Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
-            call => change(coordinator, call, &link).await.unwrap_or_else(Answer::from),
+            call => {
+                if !call.is_open_to_workers() && call != Call::Catalog {
+                    tracing::info!(peer = %link.peer, ?call, "an operator asks");
+                }
+                tokio::select! {
+                    biased;
+                    gone = hung_up(&mut link.receiver) => return Err(gone.into()),
+                    answer = change(coordinator, call, asked) => answer.unwrap_or_else(Answer::from),
+                }
+            }
         };
         link.sender.queue(&answer)?;
         drop(answer);
+        invited = Instant::now();
         tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     }
 }
 
-/// Reads the map first, or a caller that asks two coordinators in turn could see time run backwards.
-async fn refresh(coordinator: &Coordinator) {
-    if coordinator.is_current() {
-        let _ = tokio::time::timeout(STORE_TIMEOUT, coordinator.jobs.change(|_| None)).await;
+/// Returns once the caller has gone, after which its call must not be carried out.
+async fn hung_up(receiver: &mut Receiver) -> embank_link::Error {
+    match receiver.next_body_bytes(MAX_BODY_BYTES).await {
+        Ok(_next_call) => std::future::pending().await,
+        Err(error) => error,
     }
 }
 
-/// A map that no server has confirmed may be an old one, or stand in for one that was lost.
+/// Reads the map first, or a caller that asks two coordinators in turn could see time run backwards.
+/// Returns whether that worked.
+async fn refresh(coordinator: &Coordinator) -> bool {
+    coordinator.is_current()
+        && tokio::time::timeout(STORE_TIMEOUT, coordinator.jobs.read()).await.is_ok_and(|read| read.is_ok())
+}
+
 async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, Error> {
-    refresh(coordinator).await;
+    let find = |map: &ClusterMap| map.catalog.tables.iter().find(|table| table.name == name).cloned();
+    if !refresh(coordinator).await {
+        let map = coordinator.map();
+        if let Some(table) = find(&map) {
+            coordinator.placement.lock().check_not_behind()?;
+            return Ok(Answer::OldTable(table.into(), map.routes()));
+        }
+        coordinator.jobs.read().await?;
+    }
     let mut placement = coordinator.placement.lock();
     let map = placement.map().clone();
-    match map.catalog.tables.iter().find(|table| table.name == name) {
-        Some(table) => Ok(Answer::Table(table.clone().into(), map.routes())),
+    match find(&map) {
+        Some(table) => Ok(Answer::Table(table.into(), map.routes())),
+        // A map that no server has confirmed may be an old one, or stand in for one that was lost.
         None => placement.check_confirmed().and(Err(Cause::TableNotFound { table: name }.into())),
     }
 }
@@ -86,24 +122,116 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     }
 }
 
-async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<Answer, Error> {
-    if let Call::OpenTable { name, .. } = &call {
-        let map = match opened_as_it_stands(coordinator, &call) {
-            Some(map) => map,
-            None => coordinator.jobs.change(planner(call.clone())).await?,
-        };
-        let table = map.catalog.named(name).expect("the change has just made it");
-        return Ok(Answer::Table(table.clone().into(), map.routes()));
-    }
-    if call == Call::Catalog {
-        coordinator.placement.lock().check_confirmed()?;
-        return coordinator.jobs.change(planner(call)).await.map(|map| Answer::Catalog(map.catalog.clone()));
-    }
-    tracing::info!(peer = %link.peer, ?call, "an operator asks");
+async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<Answer, Error> {
     match call {
+        Call::OpenTable { ref name, staleness, retention, .. } => {
+            let old = opened_as_it_stands(coordinator, &call);
+            let (is_old, map) = match old {
+                Some(map) => (true, map),
+                None => (false, coordinator.jobs.change(asked, planner(call.clone())).await?),
+            };
+            let table = map.catalog.named(name).expect("the change has just made it");
+            if staleness.is_some() || retention.is_some() {
+                await_servers(coordinator, |placement| match is_old {
+                    true if placement.map().catalog.revision == map.catalog.revision
+                        && placement.is_vouched_for_since(asked) =>
+                    {
+                        Ok(())
+                    }
+                    true => {
+                        Err(Error::unavailable("it cannot read the map, and no server vouches for its copy"))
+                    }
+                    false => placement.check_confirmed().and(placement.check_not_behind()),
+                })
+                .await?;
+            }
+            if table.revision <= map.retention_change.catalog && retention.is_some() {
+                let what = "the table's retention is stored";
+                await_shards(coordinator, what, |placement| placement.shard_with_old_retention()).await?;
+            }
+            let answer = if is_old { Answer::OldTable } else { Answer::Table };
+            Ok(answer(table.clone().into(), map.routes()))
+        }
+        Call::Catalog => {
+            coordinator.placement.lock().check_confirmed()?;
+            Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
+        }
+        Call::DropTable { .. } => {
+            coordinator.jobs.change(asked, planner(call)).await?;
+            await_catalog(coordinator, "the table is dropped").await.map(|()| Answer::Done)
+        }
+        Call::AcceptLoss { shard, token } => {
+            coordinator.jobs.read().await?;
+            if coordinator.map().accepted_loss(token).is_none() {
+                check_stopped(coordinator, shard).await?;
+            }
+            let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
+            await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
+        }
         Call::RewriteMap { without } => coordinator.jobs.rewrite(without).await.map(Answer::MapRewritten),
-        Call::AcceptLoss { shard } => coordinator.jobs.accept_loss(shard).await.map(Answer::LossAccepted),
-        call => coordinator.jobs.change(planner(call)).await.map(|_| Answer::Done),
+        call => coordinator.jobs.change(asked, planner(call)).await.map(|_| Answer::Done),
+    }
+}
+
+/// Fails if the holders of `shard` may be running where the coordinators cannot hear them. They would go on
+/// acknowledging the updates of the workers on their side, all of which a new history throws away.
+async fn check_stopped(coordinator: &Coordinator, shard: ShardId) -> Result<(), Error> {
+    let (map, holders) = {
+        let mut placement = coordinator.placement.lock();
+        // Or the shard could become lost between this check and the change.
+        placement.change(host::now(), &Change::AcceptLoss { shard })?;
+        (placement.map().clone(), placement.silent_holders(shard))
+    };
+    let Some(pair) = holders else { return Ok(()) };
+    for holder in pair.members() {
+        let refuses = servers::refuses_connections(&map.servers[&holder.server].contact.address);
+        if tokio::time::timeout(SERVERS_TIMEOUT / 3, refuses).await == Ok(true) {
+            return Ok(());
+        }
+    }
+    let servers = Vec::from_iter(pair.members().map(|holder| holder.server.to_string())).join(" and ");
+    Err(Cause::Other(format!(
+        "the holders of shard {shard} (server {servers}) are silent, but may only be paused or cut off, and still be \
+         serving trainers: bring them back or, once you know that they are switched off, `embank forget` them and try again"
+    ))
+    .into())
+}
+
+/// Waits until the shards that run go by the present catalog. The others get it before they serve again.
+async fn await_catalog(coordinator: &Coordinator, what: &str) -> Result<(), Error> {
+    let revision = coordinator.map().catalog.revision;
+    await_shards(coordinator, what, |placement| placement.running_shard_without_catalog(revision)).await
+}
+
+/// Waits until no shard is `behind` with a change, of which `what` tells.
+async fn await_shards(
+    coordinator: &Coordinator,
+    what: &str,
+    behind: impl Fn(&embank_placement::Coordinator) -> Option<ShardId>,
+) -> Result<(), Error> {
+    await_servers(coordinator, |placement| match behind(placement) {
+        Some(shard) => {
+            Err(Error::unavailable(format!("{what}, but shard {shard} is not known to go by that yet")))
+        }
+        None => Ok(()),
+    })
+    .await
+}
+
+/// Repeats a `check` of the servers' reports until it passes, or for too long.
+async fn await_servers(
+    coordinator: &Coordinator,
+    check: impl Fn(&mut embank_placement::Coordinator) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (began, mut pause) = (Instant::now(), POLL_INTERVAL);
+    loop {
+        let outcome = check(&mut coordinator.placement.lock());
+        if outcome.is_ok() || began.elapsed() + pause >= SERVERS_TIMEOUT {
+            return outcome;
+        }
+        tokio::time::sleep(pause).await;
+        // Hundreds of workers may wait at once, on the thread that hears the servers.
+        pause = (pause * 2).min(SERVERS_TIMEOUT / 10);
     }
 }
 
@@ -112,7 +240,7 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<Clu
     let has_trouble = coordinator.trouble.lock().is_some() || !coordinator.is_current();
     let mut placement = coordinator.placement.lock();
     let map = placement.map().clone();
-    let change = planner(call.clone())(&map).filter(|_| has_trouble)?;
+    let change = planner(call.clone())(&map).filter(|_| has_trouble && !placement.is_behind())?;
     matches!(placement.change(host::now(), &change), Ok(None)).then_some(map)
 }
 

@@ -131,6 +131,11 @@ impl MapStore {
         self.swap(Stored { map: Arc::new(map), last_server: self.stored.last_server })
     }
 
+    /// Stores what is there already, to learn whether writes succeed. Returns false if another change came first.
+    pub fn touch(&mut self) -> Result<bool> {
+        self.swap(Stored { map: self.map().clone(), last_server: self.stored.last_server })
+    }
+
     /// Takes an id for a new server, unless another change came first.
     pub fn assign_server_id(&mut self) -> Result<Option<ServerId>> {
         let last_server = self.stored.last_server.next();

@@ -11,7 +11,7 @@ use anyhow::Result;
 use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Cause, Error, ServerId};
+use embank_wire::{Cause, Error, ServerId, Time};
 use tokio::sync::oneshot;
 
 use super::Coordinator;
@@ -23,6 +23,13 @@ use crate::host;
 const DECISION_INTERVAL: Duration = Duration::from_millis(10);
 /// Beyond this, callers are told to come back later.
 const MAX_JOBS: usize = 4096;
+/// A change is not made this long after it was asked for. Its caller has been told that it failed, or has asked again.
+const MAX_CALL_AGE: Duration = Duration::from_secs(15);
+/// While writes to the register fail, one is tried this often.
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A failover that has not come after this many failure timeouts is a reason to try a write, at most once a minute.
+const OVERDUE_TIMEOUTS: u32 = 2;
+const WRITE_TRIAL_INTERVAL: Duration = Duration::from_secs(60);
 
 type Job = Box<dyn FnOnce(&mut MapSync) + Send>;
 
@@ -35,22 +42,29 @@ impl Jobs {
         (Jobs(jobs), queue)
     }
 
+    /// The map, as the register had it at some moment after this call began.
+    pub async fn read(&self) -> Result<Arc<ClusterMap>, Error> {
+        self.submit(|map_sync| Ok(Some(map_sync.if_usable()?.store.map().clone()))).await
+    }
+
     /// Makes the change that `plan` finds for the newest map, if any, and returns a map that has it.
+    /// The caller is known to have been waiting at the time `asked`.
     pub async fn change(
         &self,
+        asked: Time,
         plan: impl Fn(&ClusterMap) -> Option<Change> + Send + 'static,
     ) -> Result<Arc<ClusterMap>, Error> {
-        self.submit(move |map_sync| map_sync.if_usable()?.change(&plan)).await
+        self.submit(move |map_sync| map_sync.if_usable()?.change(asked, &plan)).await
     }
 
     /// Takes an id for a new server.
     pub async fn assign_server_id(&self) -> Result<ServerId, Error> {
-        self.submit(|map_sync| map_sync.if_usable()?.with_store(MapStore::assign_server_id)).await
+        self.submit(|map_sync| map_sync.if_usable()?.write(MapStore::assign_server_id)).await
     }
 
     /// Restarts a lost shard from its best remaining copy.
-    pub async fn accept_loss(&self, shard: ShardId) -> Result<AcceptedLoss, Error> {
-        self.submit(move |map_sync| map_sync.if_usable()?.accept_loss(shard)).await
+    pub async fn accept_loss(&self, asked: Time, shard: ShardId, token: u64) -> Result<AcceptedLoss, Error> {
+        self.submit(move |map_sync| map_sync.if_usable()?.accept_loss(asked, shard, token)).await
     }
 
     /// Writes the newest map known into a store that has lost it, and returns whether that was needed.
@@ -64,19 +78,20 @@ impl Jobs {
         let _ = self.0.try_send(Box::new(|map_sync| map_sync.adopt(map)));
     }
 
-    /// Repeats `attempt` for as long as it loses races with other coordinators.
+    /// Repeats `attempt` for as long as it loses races with other coordinators, and someone waits for it.
     async fn submit<T: Send + 'static>(
         &self,
         attempt: impl Fn(&mut MapSync) -> Result<Option<T>, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let busy = || Error::unavailable("the coordinator has too many calls waiting");
         let (done, outcome) = oneshot::channel();
-        let until_done = move |map_sync: &mut MapSync| loop {
-            if let Some(value) = attempt(map_sync)? {
-                return Ok(value);
+        let job: Job = Box::new(move |map_sync| {
+            while !done.is_closed() {
+                if let Some(outcome) = attempt(map_sync).transpose() {
+                    return drop(done.send(outcome));
+                }
             }
-        };
-        let job: Job = Box::new(move |map_sync| drop(done.send(until_done(map_sync))));
+        });
         self.0.try_send(job).map_err(|_| busy())?;
         outcome.await.map_err(|_| busy())?
     }
@@ -85,12 +100,14 @@ impl Jobs {
 pub(super) struct MapSync {
     coordinator: Arc<Coordinator>,
     store: MapStore,
+    /// When a write was last made only to see whether it succeeds.
+    last_trial: Option<Instant>,
 }
 
 pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Receiver<Job>) -> Result<()> {
     std::thread::Builder::new()
         .name("map-sync".into())
-        .spawn(|| MapSync { coordinator, store }.run(queue))?;
+        .spawn(|| MapSync { coordinator, store, last_trial: None }.run(queue))?;
     Ok(())
 }
 
@@ -120,17 +137,44 @@ impl MapSync {
 
     fn decide(&mut self) -> Result<bool, Error> {
         let next = self.coordinator.placement.lock().decide(host::now());
-        next.map_or(Ok(false), |next| self.with_store(|store| store.replace(next)))
+        match next {
+            Some(next) => self.write(|store| store.replace(next)),
+            None if self.doubts_writes() => {
+                self.last_trial = Some(Instant::now());
+                self.write(MapStore::touch)
+            }
+            None => Ok(false),
+        }
+    }
+
+    /// Only a write shows whether writes succeed, and a standby has none of its own to make.
+    fn doubts_writes(&self) -> bool {
+        let waited = self.last_trial.map_or(Duration::MAX, |at| at.elapsed());
+        if self.coordinator.write_trouble.lock().is_some() {
+            return waited >= WRITE_RETRY_INTERVAL;
+        }
+        waited >= WRITE_TRIAL_INTERVAL
+            && self.coordinator.placement.lock().is_failover_overdue(OVERDUE_TIMEOUTS)
     }
 
     fn change(
         &mut self,
+        asked: Time,
         plan: &impl Fn(&ClusterMap) -> Option<Change>,
     ) -> Result<Option<Arc<ClusterMap>>, Error> {
-        let next = plan(self.store.map())
-            .map_or(Ok(None), |change| self.coordinator.placement.lock().change(host::now(), &change))?;
-        let is_stored = next.map_or(Ok(true), |next| self.with_store(|store| store.replace(next)))?;
-        Ok(is_stored.then(|| self.store.map().clone()))
+        let next = plan(self.store.map()).map_or(Ok(None), |change| {
+            self.coordinator.placement.lock().change_asked_at(host::now(), asked, &change)
+        })?;
+        Ok(self.store_change(asked, next)?.then(|| self.store.map().clone()))
+    }
+
+    /// Returns false if another change came first.
+    fn store_change(&mut self, asked: Time, next: Option<ClusterMap>) -> Result<bool, Error> {
+        let Some(next) = next else { return Ok(true) };
+        if host::now() - asked > MAX_CALL_AGE {
+            return Err(Error::unavailable("the call took too long to reach the map"));
+        }
+        self.write(|store| store.replace(next))
     }
 
     fn adopt(&mut self, map: Arc<ClusterMap>) {
@@ -139,15 +183,14 @@ impl MapSync {
         }
     }
 
-    fn accept_loss(&mut self, shard: ShardId) -> Result<Option<AcceptedLoss>, Error> {
-        let (next, loss) = {
-            let mut placement = self.coordinator.placement.lock();
-            let next = placement.change(host::now(), &Change::AcceptLoss { shard })?;
-            let next = next.expect("an accepted loss starts a new history");
-            let loss = placement.describe_loss(&next, shard);
-            (next, loss)
-        };
-        Ok(self.with_store(|store| store.replace(next))?.then_some(loss))
+    fn accept_loss(
+        &mut self,
+        asked: Time,
+        shard: ShardId,
+        token: u64,
+    ) -> Result<Option<AcceptedLoss>, Error> {
+        let (next, loss) = self.coordinator.placement.lock().accept_loss(host::now(), asked, shard, token)?;
+        Ok(self.store_change(asked, next)?.then_some(loss))
     }
 
     fn rewrite(&mut self, without: &[ServerId]) -> Result<bool, Error> {
@@ -162,7 +205,13 @@ impl MapSync {
                 .pop()
                 .map_or(Ok(false), |why| Err(Cause::Other(why).into()));
         }
-        self.with_store(|store| store.rewrite(|found| coordinator.placement.lock().map_to_rewrite(found)))
+        self.write(|store| store.rewrite(|found| coordinator.placement.lock().map_to_rewrite(found)))
+    }
+
+    fn write<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Error> {
+        let result = self.with_store(call);
+        *self.coordinator.write_trouble.lock() = result.as_ref().err().map(Error::to_string);
+        result
     }
 
     /// Uses the store, and then publishes either its map or its trouble.

@@ -75,6 +75,8 @@ struct Coordinator {
     jobs: Jobs,
     /// Why the register cannot be used, if it cannot.
     trouble: Mutex<Option<String>>,
+    /// Why the last write to it failed, if it did. A full register can still be read.
+    write_trouble: Mutex<Option<String>>,
     registrations: Mutex<HashMap<ServerId, servers::Registration>>,
     refusals: servers::Refusals,
     workers: workers::Workers,
@@ -101,7 +103,16 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     let endpoints = http::start(listeners.http)?;
     let (opened, store) = oneshot::channel();
     std::thread::spawn(move || opened.send(MapStore::open(register, settings.new_cluster)).is_ok());
-    let store = store.await??;
+    // Callers are sent on at once. Left in the queue, they would wait out their timeouts.
+    let hang_up = async {
+        loop {
+            drop(listeners.links.accept().await);
+        }
+    };
+    let store = tokio::select! {
+        store = store => store??,
+        never = hang_up => never,
+    };
 
     let map = store.map().clone();
     // The same after a restart, so that a coordinator that comes straight back still leads.
@@ -114,6 +125,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         map: watch::Sender::new(map.clone()),
         jobs,
         trouble: Mutex::default(),
+        write_trouble: Mutex::default(),
         registrations: Mutex::default(),
         refusals: servers::Refusals::default(),
         workers: workers::Workers::default(),

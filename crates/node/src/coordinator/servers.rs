@@ -56,6 +56,9 @@ impl Refusals {
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let silence_timeout = coordinator.map().settings.failure_timeout * SILENCE_TIMEOUTS;
     let join: Join = timeout(silence_timeout, link.receiver.receive()).await??;
+    if !join.opening.is_empty() {
+        return follow_start(coordinator, link, join, silence_timeout).await;
+    }
     let (identity, connection) = match admit(coordinator, &join).await {
         Ok(admitted) => admitted,
         Err(Error::Refused(why)) => {
@@ -76,15 +79,36 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
     Err(error)
 }
 
+/// Hears a server say that it is reading its disk, until it has reported.
+async fn follow_start(
+    coordinator: &Coordinator,
+    mut link: Link,
+    mut join: Join,
+    silence_timeout: Duration,
+) -> Result<()> {
+    loop {
+        let ours = join.identity.filter(|identity| identity.cluster == coordinator.map().cluster);
+        let goes_on = ours.is_none_or(|Identity { server, .. }| {
+            let member = Member { server, incarnation: join.incarnation };
+            coordinator.placement.lock().handle_starting(host::now(), member, join.opening)
+        });
+        timeout(silence_timeout, link.sender.send(&goes_on)).await??;
+        join = timeout(silence_timeout, link.receiver.receive()).await??;
+    }
+}
+
+/// Whether the machine at `address` says that nothing listens there.
+pub(super) async fn refuses_connections(address: &str) -> bool {
+    TcpStream::connect(address).await.is_err_and(|error| error.kind() == ConnectionRefused)
+}
+
 /// Dials a server whose connection has ended. A process that is dying may go on listening for a moment.
 async fn check_for_crash(coordinator: &Coordinator, member: Member) {
     let map = coordinator.map();
     let Some(entry) = map.servers.get(&member.server).filter(|_| map.is_running(member)) else { return };
     let until_refused = async {
         let mut pause = FIRST_DIAL_PAUSE;
-        while TcpStream::connect(&entry.contact.address).await.err().map(|error| error.kind())
-            != Some(ConnectionRefused)
-        {
+        while !refuses_connections(&entry.contact.address).await {
             sleep(pause).await;
             pause *= 2;
         }
@@ -103,7 +127,7 @@ async fn exchange_messages(
 ) -> Result<Infallible> {
     let mut maps = coordinator.map.subscribe();
     maps.mark_changed();
-    let mut heard = Instant::now();
+    let (mut heard, mut asked_for_map) = (Instant::now(), None);
     loop {
         let message = tokio::select! {
             biased;
@@ -123,8 +147,15 @@ async fn exchange_messages(
                 }
                 let mut placement = coordinator.placement.lock();
                 ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
+                let theirs = report.newest_map;
                 placement.handle_report(host::now(), report);
-                CoordinatorMessage::HeartbeatAck(placement.heartbeat_ack(host::now()))
+                let ack = placement.heartbeat_ack(host::now());
+                // Without the store we can catch up only through the servers, which answer an old map with their own.
+                let is_behind = !ack.reaches_store && theirs > placement.map().version();
+                if is_behind && asked_for_map.replace(theirs) != Some(theirs) {
+                    maps.mark_changed();
+                }
+                CoordinatorMessage::HeartbeatAck(ack)
             }
         };
         timeout(silence_timeout, link.sender.send(&message)).await??;

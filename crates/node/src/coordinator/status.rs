@@ -12,14 +12,22 @@ use super::{Coordinator, map_store};
 use crate::metrics::{MetricsPage, Observable};
 use embank_wire::size;
 
+/// No shard is called healthy if one of its holders has been silent for this many failure timeouts.
+const MISSED_TIMEOUTS: u32 = 2;
+
 impl Coordinator {
     pub(super) fn status(&self) -> Status {
-        let (map, shards) = {
+        let (map, shards, missed) = {
             let placement = self.placement.lock();
             let map = placement.map().clone();
-            let shards: Vec<_> = map.placements().map(|(shard, _)| shard_status(&placement, shard)).collect();
-            (map, shards)
+            let missed = placement.missed_servers(MISSED_TIMEOUTS);
+            let shards = map.placements().map(|(shard, _)| shard_status(&placement, shard, &missed));
+            let shards: Vec<_> = shards.collect();
+            (map, shards, missed)
         };
+        let missed = missed.iter().map(|server| {
+            format!("This coordinator does not hear server {server}, which has not been declared dead yet.")
+        });
         Status {
             cluster: map.cluster,
             revision: map.revision,
@@ -27,8 +35,13 @@ impl Coordinator {
             durability: map_store::durability(&map.settings),
             redundant: shards.iter().all(|shard| shard.state <= ShardCondition::Moving) && map.is_redundant(),
             trouble: self.readiness().err(),
-            warnings: [self.refusals.recent(), Vec::from_iter(self.room_warning()), self.disk_warnings()]
-                .concat(),
+            warnings: [
+                self.refusals.recent(),
+                Vec::from_iter(self.room_warning()),
+                self.disk_warnings(),
+                missed.collect(),
+            ]
+            .concat(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             shards,
             tables: map.catalog.tables.clone(),
@@ -79,7 +92,11 @@ impl Coordinator {
         };
         let replicas = count(&|shard, _| map.names(shard, id));
         // An old copy may be the only whole one until its successor has all the rows.
-        let is_needed = replicas > 0 || count(&|_, placement| !placement.fully_replicated) > 0;
+        let is_needed = || {
+            replicas > 0
+                || count(&|_, placement| !placement.fully_replicated) > 0
+                || !self.placement.lock().is_empty(id)
+        };
         let contact = entry.contact.clone();
         let (usage, round_times) =
             self.registrations.lock().get(&id).map(|it| (it.usage, it.round_times.clone())).unzip();
@@ -94,7 +111,7 @@ impl Coordinator {
                 ServerState::Dead => ServerCondition::Dead,
                 ServerState::Leaving => ServerCondition::Leaving,
                 ServerState::Up if !entry.drained => ServerCondition::Up,
-                ServerState::Up if is_needed => ServerCondition::Draining,
+                ServerState::Up if is_needed() => ServerCondition::Draining,
                 ServerState::Up => ServerCondition::Drained,
             },
             primaries: count(&|shard, _| map.primary(shard) == Some(id)),
@@ -105,7 +122,11 @@ impl Coordinator {
     }
 }
 
-fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> ShardStatus {
+fn shard_status(
+    coordinator: &embank_placement::Coordinator,
+    id: ShardId,
+    missed: &[ServerId],
+) -> ShardStatus {
     let map = coordinator.map();
     let placement = map.placement(id);
     let reports = coordinator.shard_reports(id);
@@ -117,6 +138,7 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
         && placement.active.is_some_and(|pair| {
             pair.members().all(|member| {
                 map.is_running(member)
+                    && !missed.contains(&member.server)
                     && !coordinator.has_restarted(member.server)
                     && !coordinator.is_hung(member)
             })
@@ -171,6 +193,8 @@ impl Observable for Coordinator {
             Err(trouble)
         } else if !self.is_current() {
             Err("the store that holds the map does not answer".into())
+        } else if let Some(trouble) = self.write_trouble.lock().clone() {
+            Err(trouble)
         } else if self.placement.lock().is_behind() {
             Err("a server has seen a newer map: if this lasts, the store has gone back in time".into())
         } else {

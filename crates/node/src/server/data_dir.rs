@@ -4,7 +4,7 @@
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! map            the newest cluster map that the server has seen
 //! shard-7/       one replica's log, extents and manifest
-//! orphan-7/      one that was found with no identity, and is kept only for an operator to look at
+//! orphan-7/      one that was found with no identity, and is kept only for an operator to look at. The next is orphan-7.2
 //! ```
 
 use std::net::SocketAddr;
@@ -47,8 +47,10 @@ impl DataDir {
     /// Locks the folder and reads it, but changes nothing.
     pub fn open(path: &Path, machine: Option<String>) -> Result<DataDir> {
         let is_ours = |name: &str| {
-            name.split('.').next() == Some(MAP_FILE)
-                || [REPLICA, RETIRED, ORPHAN].iter().any(|kind| number(name, kind).is_some())
+            let stem = name.split('.').next().unwrap_or(name);
+            stem == MAP_FILE
+                || number(stem, ORPHAN).is_some()
+                || [REPLICA, RETIRED].iter().any(|kind| number(name, kind).is_some())
         };
         let folder = LockedDir::open_knowing(path, FILE, is_ours)?;
         let found = match folder.read_either(FILE) {
@@ -138,14 +140,14 @@ impl DataDir {
     /// With no identity, nobody knows which cluster the replicas are of. The server joins as a new one.
     fn set_replicas_aside(&self) -> Result<()> {
         for shard in self.shards()? {
-            let orphan = self.path().join(format!("{ORPHAN}{shard}"));
+            // One that was set aside earlier is the operator's to delete.
+            let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!(".{number}")));
+            let mut names = suffixes.map(|suffix| self.path().join(format!("{ORPHAN}{shard}{suffix}")));
+            let orphan = names.find(|name| !name.exists()).expect("some name is free");
             tracing::error!(
                 ?orphan,
                 "the folder's identity was lost: a replica is set aside, and may be deleted"
             );
-            if orphan.exists() {
-                std::fs::remove_dir_all(&orphan)?;
-            }
             std::fs::rename(self.replica_path(shard), orphan)?;
         }
         Ok(std::fs::File::open(self.path())?.sync_all()?)
@@ -211,6 +213,18 @@ mod tests {
             ["192.0.2.1:1", "box:1", "127.0.0.1:1", "[::1]:1"].map(shared),
             [true, true, false, false]
         );
+    }
+
+    #[test]
+    fn a_replica_that_is_set_aside_never_replaces_an_earlier_one() {
+        let dir = tempfile::tempdir().unwrap();
+        for _ in 0..3 {
+            std::fs::create_dir(dir.path().join("shard-7")).unwrap();
+            let mut data_dir = DataDir::open(dir.path(), None).unwrap();
+            data_dir.record.identity = None;
+            data_dir.begin_run(IDENTITY).unwrap();
+        }
+        assert!(["orphan-7", "orphan-7.2", "orphan-7.3"].iter().all(|name| dir.path().join(name).exists()));
     }
 
     #[test]

@@ -133,12 +133,20 @@ pub async fn run(
     let (addresses, security) = (settings.addresses, settings.security.clone());
     let listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
     let endpoints = http::start(listeners.http)?;
+    let incarnation = Incarnation(embank_link::random());
+    let starting =
+        Join { identity: data_dir.identity(), incarnation, newest_map: None, opening: data_dir.shards()? };
+    reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, starting).await;
     ready(&listeners.address);
 
     // The folder stays as it is until a coordinator has agreed that it is this cluster's.
-    let incarnation = Incarnation(embank_link::random());
     let saved_map = data_dir.saved_map().map(Arc::new);
-    let join = Join { identity: data_dir.identity(), incarnation, newest_map: saved_map.clone() };
+    let join = Join {
+        identity: data_dir.identity(),
+        incarnation,
+        newest_map: saved_map.clone(),
+        opening: Vec::new(),
+    };
     let Joined { identity, shards } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),

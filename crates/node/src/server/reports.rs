@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use embank_link::{Error, Link, Security};
 use embank_placement::{ClusterMap, ClusterSettings, Member, Relation, Reporter};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -24,24 +25,81 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is dialled anew after this many failure timeouts of silence.
 const SILENCE_TIMEOUTS: u32 = 2;
+/// How long a start waits for the coordinators to hear of it.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a server whose token was refused waits for the coordinators that do not answer.
+const DENIAL_GRACE: Duration = Duration::from_secs(3);
+
+/// Tells every coordinator, until it has had this run's first report, that the folder's copies are on their way.
+/// Reading them can take minutes, in which nobody must give those shards up.
+///
+/// That runs on other `threads`, since this one waits for the disk meanwhile.
+pub(super) async fn say_starting(threads: &Handle, coordinators: &[String], security: &Security, join: Join) {
+    if join.identity.is_none() || join.opening.is_empty() {
+        return;
+    }
+    let (join, (untold, mut all_told)) = (Arc::new(join), mpsc::channel::<()>(1));
+    for address in coordinators.iter().cloned() {
+        let (security, join, mut untold) = (security.clone(), join.clone(), Some(untold.clone()));
+        threads.spawn(async move {
+            while repeat_start(&address, &security, &join, &mut untold).await.is_err() {
+                untold = None;
+                sleep(RETRY_DELAY).await;
+            }
+        });
+    }
+    drop(untold);
+    let _ = timeout(ANNOUNCEMENT_TIMEOUT, all_told.recv()).await;
+}
+
+async fn repeat_start(
+    address: &str,
+    security: &Security,
+    join: &Join,
+    untold: &mut Option<mpsc::Sender<()>>,
+) -> Result<()> {
+    let mut link = dial(address, security).await?;
+    loop {
+        link.sender.send(join).await?;
+        let goes_on: bool = timeout(Duration::from_secs(1), link.receiver.receive()).await??;
+        *untold = None;
+        if !goes_on {
+            return Ok(());
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
 
 /// Waits for any coordinator to confirm the server's identity or to give it one. A refusal is an error.
+///
+/// A failed handshake is one address's word only: its certificate may have expired, or a stranger have its port.
 pub(super) async fn first_contact(
     coordinators: &[String],
     security: &Security,
     join: &Join,
 ) -> Result<Joined> {
-    let mut warnings = Warnings::after(Duration::from_secs(2));
-    // One at a time, or each would give out an id.
-    for address in coordinators.iter().cycle() {
-        match join_at(address, security, join).await {
-            Ok((_, joined)) => return Ok(joined),
-            Err(Error::Denied(why)) => bail!(why),
-            Err(error) => warnings.make(address, &error.into()),
+    ensure!(!coordinators.is_empty(), "a server needs at least one coordinator");
+    let (mut warnings, began) = (Warnings::after(Duration::from_secs(2)), Instant::now());
+    loop {
+        let (mut denials, mut is_admitted) = (Vec::new(), false);
+        // One at a time, or each would give out an id.
+        for address in coordinators {
+            match join_at(address, security, join).await {
+                Ok(Ok((_, joined))) => return Ok(joined),
+                Ok(Err(why)) => bail!(why),
+                Err(error) => {
+                    warnings.make(address, &error);
+                    is_admitted |= matches!(error, Error::Closed);
+                    denials.extend(matches!(error, Error::Denied(_)).then_some(error));
+                }
+            }
+            sleep(RETRY_DELAY).await;
         }
-        sleep(RETRY_DELAY).await;
+        let is_token_wrong = !is_admitted && denials.iter().any(Error::is_token_refused);
+        if denials.len() == coordinators.len() || (is_token_wrong && began.elapsed() >= DENIAL_GRACE) {
+            bail!(denials.swap_remove(0));
+        }
     }
-    bail!("a server needs at least one coordinator")
 }
 
 /// Reports, and passes maps on to the replicas. Returns once a handover was asked for and is done.
@@ -161,8 +219,9 @@ async fn exchange_messages(
         identity: Some(server.identity),
         incarnation: server.member.incarnation,
         newest_map: newest(),
+        opening: Vec::new(),
     };
-    let (mut link, _) = join_at(address, &server.security, &join).await?;
+    let (mut link, _) = join_at(address, &server.security, &join).await?.map_err(|why| anyhow!(why))?;
     let mut silence_timeout = ClusterSettings::new(0, 0).failure_timeout * SILENCE_TIMEOUTS;
     let mut heard = Instant::now();
     heartbeats.mark_changed();
@@ -190,12 +249,17 @@ async fn exchange_messages(
     }
 }
 
-async fn join_at(address: &str, security: &Security, join: &Join) -> Result<(Link, Joined), Error> {
+/// The inner error is a coordinator's reason for refusing this server.
+async fn join_at(
+    address: &str,
+    security: &Security,
+    join: &Join,
+) -> Result<Result<(Link, Joined), String>, Error> {
     let mut link = dial(address, security).await?;
     link.sender.send(join).await?;
     match timeout(JOIN_TIMEOUT, link.receiver.receive()).await.map_err(std::io::Error::from)?? {
-        CoordinatorMessage::Joined(joined) => Ok((link, joined)),
-        CoordinatorMessage::Refused(why) => Err(Error::Denied(why)),
+        CoordinatorMessage::Joined(joined) => Ok(Ok((link, joined))),
+        CoordinatorMessage::Refused(why) => Ok(Err(why)),
         _ => Err(embank_wire::Malformed::Content("a message before the answer to a join").into()),
     }
 }
@@ -208,7 +272,7 @@ impl Warnings {
         Self(Instant::now() + grace)
     }
 
-    fn make(&mut self, coordinator: &str, error: &anyhow::Error) {
+    fn make(&mut self, coordinator: &str, error: &dyn std::fmt::Display) {
         if Instant::now() >= self.0 {
             tracing::warn!(coordinator, %error, "cannot reach a coordinator");
             *self = Self::after(WARNING_INTERVAL);

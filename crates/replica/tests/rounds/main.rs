@@ -67,7 +67,10 @@ impl Cluster {
         for Member { server, incarnation } in [0, 1].map(member) {
             let contact = Contact { machine: server.to_string(), ..Contact::default() };
             let (state, drained, forgotten) = (ServerState::Up, false, false);
-            map.servers.insert(server, ServerEntry { incarnation, contact, state, drained, forgotten });
+            map.servers.insert(
+                server,
+                ServerEntry { incarnation, contact, state, drained, forgotten, spare: Vec::new() },
+            );
         }
         let (links, now, replies, is_cut) = Default::default();
         let mut cluster = Self { replicas: [0, 1].map(open), links, map, primary: 1, now, replies, is_cut };

@@ -1,0 +1,23 @@
+# `accept-loss` emptied a shard and then said "not lost"
+
+## How it showed
+
+With a slow disk or a lost reply, the command exited with 1 and said that a server held all of the shard, which had just started empty.
+
+## The cause
+
+The call was repeated, and the repeat found the shard forming.
+
+## The fix
+
+The call has a random token. The map keeps the last 64 with their answers, so any coordinator answers a repeat as the first, and a late one
+accepts no later loss. Repeating `drain --undo` for a server that has stopped no longer fails either.
+
+## What it cost
+
+New fields in the call and in the map.
+
+## The test
+
+`test_an_accepted_loss_whose_answer_is_lost_is_still_reported` in `tests/cluster/test_control_calls.py`, and the last two in
+`crates/placement/tests/decisions.rs`.

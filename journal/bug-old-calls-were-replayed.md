@@ -1,0 +1,26 @@
+# A coordinator carried out old commands when it reached etcd
+
+## How it showed
+
+A drain that had been undone began again by itself. In the same way an attempt to open a table that was held up on its way undid a later
+change of retention, or brought back a dropped table.
+
+## The cause
+
+A coordinator that waited for etcd queued connections and read them later. More generally, nothing told a call whose caller had moved on
+from a new one.
+
+## The fix
+
+While it waits it hangs up. A call whose caller has gone is dropped, as is one that is 15 s old. And the map records the last revision in
+which a caller amended anything: a change is refused if that is newer than the call's connection. A caller that is still there asks again.
+
+## What it cost
+
+A new field in the map. Of two changes at the same moment, one takes a second attempt.
+
+## The test
+
+`test_a_coordinator_that_waited_for_etcd_replays_no_old_call` and `test_an_attempt_that_arrives_late_undoes_no_later_change` in
+`tests/cluster/test_control_calls.py`. `a_late_duplicate_undoes_no_later_change` in `testing/sim/tests/operator.rs`, and the `operator`
+mode.

@@ -1,0 +1,30 @@
+# A server that was brought back to rescue a shard deleted the last copy
+
+## How it showed
+
+A former holder was started after both present holders had died. It deleted its folder within a second, and `accept-loss` then started the
+shard empty. In a cluster that had grown from one server, stopping one of two and losing the other was enough.
+
+## The cause
+
+A replica retired whenever the map said `fully_replicated` and did not name it. That flag stays up when both holders die. A cluster founded
+with one server also kept `min_copies` at 1 for good, so a single copy counted as fully replicated.
+
+## The fix
+
+A server deletes only the copies that the map lists as spare for its present run. The leader lists one once both holders have reported whole
+rows after the copy was found unneeded, and have seen a map in which its server runs (`placement/src/spare_copies.rs`). `min_copies` rises
+to 2 once every shard has two whole copies, and one copy is `redundant` only in a cluster of one machine.
+
+The other places that delete rows were looked at too. A folder that had lost its identity a second time had its earlier `orphan-N` deleted,
+and now keeps both.
+
+## What it cost
+
+An old copy goes about one heartbeat later, and a move takes two more changes of the map. The map has a new field. A grown cluster no longer
+takes writes with one machine.
+
+## The test
+
+The first three in `testing/sim/tests/operator.rs`, and the simulator's `operator` mode.
+`a_replica_that_is_set_aside_never_replaces_an_earlier_one` in `crates/node`.
