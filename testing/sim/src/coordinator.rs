@@ -20,7 +20,10 @@ pub(crate) struct Process {
     clock: Clock,
     /// `None` until the map has been loaded.
     pub core: Option<Coordinator>,
-    pub changes: Vec<Change>,
+    /// Every call so far, with the time at which it was made.
+    calls: Vec<(Time, Change)>,
+    /// The call to make next. A duplicate has the time of its original, and a caller that waits asks anew.
+    call: Option<(Option<Time>, Change)>,
     /// An operator has asked for the map to be written back.
     pub should_rewrite: bool,
     /// What the store last answered with.
@@ -36,12 +39,22 @@ impl Process {
             number,
             clock: Clock::new(env),
             core: None,
-            changes: Vec::new(),
+            calls: Vec::new(),
+            call: None,
             should_rewrite: false,
             stored: None,
             busy_until: Time(0),
             next_load: Time(0),
         }
+    }
+
+    pub fn ask(&mut self, change: Change, env: &Env) {
+        self.calls.push((self.clock.read(env), change.clone()));
+        self.call = Some((None, change));
+    }
+
+    pub fn repeat_call(&mut self, age: usize) {
+        self.call = self.calls.iter().nth_back(age).map(|(asked, change)| (Some(*asked), change.clone()));
     }
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
@@ -58,6 +71,9 @@ impl Process {
                 core.handle_report(now, *report);
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
+            }
+            (Input::Message(_, Message::Starting(member, shards)), Some(core)) => {
+                core.handle_starting(now, member, shards);
             }
             (Input::Message(from, Message::Ping(member)), Some(core)) => {
                 core.handle_ping(now, member, !env.cuts.contains(&(host, from)));
@@ -116,7 +132,9 @@ impl Process {
                 next: core.map_to_rewrite(stored.revision).into(),
             });
         }
-        let requested = self.changes.pop().and_then(|change| core.change(now, &change).ok().flatten());
+        let requested = self.call.take().and_then(|(asked, change)| {
+            core.change_asked_at(now, asked.unwrap_or(now), &change).ok().flatten()
+        });
         let Some(next) = requested.or_else(|| core.decide(now)) else {
             return (now >= self.next_load).then_some(Message::Load);
         };

@@ -36,6 +36,8 @@ pub(crate) enum Message {
         to: ServerId,
         message: PeerMessage,
     },
+    /// A server is still reading its copies of these shards.
+    Starting(Member, Vec<ShardId>),
     Report(Box<Report>),
     HeartbeatAck(HeartbeatAck),
     Map(Arc<ClusterMap>),

@@ -37,6 +37,8 @@ pub enum Fault {
     KillTrainer(usize),
     /// Starts a server or a coordinator that is not running.
     Start(Host),
+    /// Starts a server that takes this long to read its disk.
+    StartSlowly(usize, Duration),
     /// Freezes a process. Its clock runs on, and what is sent to it waits.
     Pause(Host),
     /// Undoes [`Fault::Pause`].
@@ -55,6 +57,8 @@ pub enum Fault {
     Refuse(usize),
     /// Asks every coordinator for a change.
     Change(Change),
+    /// Delivers a duplicate of the call that came this many before the last.
+    RepeatCall(usize),
 }
 
 /// How a server's process ends.

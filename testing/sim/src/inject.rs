@@ -49,7 +49,8 @@ impl World {
                 }
             }
             Fault::KillTrainer(worker) => self.workers[worker].kill_trainer(env),
-            Fault::Start(Host::Server(server)) => self.servers[server].start(env),
+            Fault::Start(Host::Server(server)) => self.servers[server].start(Duration::ZERO, env),
+            Fault::StartSlowly(server, delay) => self.servers[server].start(delay, env),
             Fault::Start(Host::Coordinator(number)) => {
                 self.coordinators[number].get_or_insert_with(|| coordinator::Process::start(number, env));
             }
@@ -80,10 +81,10 @@ impl World {
             Fault::Cut(links) => env.cuts.extend(links),
             Fault::Mend(links) => env.cuts.retain(|link| !links.contains(link)),
             Fault::Change(change) => {
-                self.coordinators
-                    .iter_mut()
-                    .flatten()
-                    .for_each(|process| process.changes = vec![change.clone()]);
+                self.coordinators.iter_mut().flatten().for_each(|process| process.ask(change.clone(), env));
+            }
+            Fault::RepeatCall(age) => {
+                self.coordinators.iter_mut().flatten().for_each(|process| process.repeat_call(age));
             }
         }
     }

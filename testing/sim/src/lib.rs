@@ -17,6 +17,7 @@ mod inject;
 mod mode;
 mod nemesis;
 mod old_map;
+mod operator;
 mod oracle;
 mod plan;
 mod promises;

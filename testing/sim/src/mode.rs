@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use crate::env::Counters;
 use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
-use crate::{nemesis, old_map, retention};
+use crate::{nemesis, old_map, operator, retention};
 
 /// A solo host adds up its steps in another order than a plain process, so the two agree only to rounding.
 const SOLO_TOLERANCE: f32 = 1e-4;
@@ -48,6 +48,8 @@ pub enum Mode {
     OldMap,
     /// The servers have too little memory for most copies.
     LittleMemory,
+    /// An operator accepts losses while servers start, brings back a former holder, and has old calls arrive again.
+    Operator,
 }
 
 impl Mode {
@@ -69,7 +71,9 @@ impl Mode {
         use Training::{FreeRunning, OneHostJobs, Synchronous, Undeclared};
         let one_of = |kinds: &[Training]| kinds[mix(seed) as usize % kinds.len()];
         match self {
-            Self::Undeclared | Self::Removals | Self::OldMap | Self::LittleMemory => Plan::draw(seed),
+            Self::Undeclared | Self::Removals | Self::OldMap | Self::LittleMemory | Self::Operator => {
+                Plan::draw(seed)
+            }
             Self::OneHostJobs => Plan { training: OneHostJobs, ..Plan::draw(seed) },
             Self::Compact => Plan::draw_compact(seed),
             Self::Exact => Plan::draw_scripted(seed, one_of(&[Undeclared, OneHostJobs])),
@@ -109,6 +113,7 @@ impl Mode {
             Self::Retention => nemesis::attack_with_retention(&mut world),
             Self::OldMap => old_map::attack(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
+            Self::Operator => operator::attack(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

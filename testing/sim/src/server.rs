@@ -21,6 +21,7 @@ const RESERVE_BYTES: u64 = 1 << 30;
 pub(crate) const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
 /// Saving a map takes up to this long, which is often longer than the logs take to sync.
 const MAP_SAVE_MS: u64 = 40;
+const STARTING_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a server that is asked to stop waits for its shards to be taken.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -48,6 +49,8 @@ pub(crate) struct Process {
     pub replicas: BTreeMap<ShardId, Hosted>,
     /// Its replicas do not run. Only the reporter does.
     is_hung: bool,
+    /// Until then it is reading its disk, and only says so.
+    opens_at: Time,
     clock: Clock,
     reporter: Reporter,
     map: Option<Arc<ClusterMap>>,
@@ -83,7 +86,7 @@ impl Server {
         }
     }
 
-    pub fn start(&mut self, env: &mut Env) {
+    pub fn start(&mut self, delay: Duration, env: &mut Env) {
         if self.process.is_some() {
             return;
         }
@@ -97,6 +100,7 @@ impl Server {
             member,
             replicas: BTreeMap::new(),
             is_hung: false,
+            opens_at: env.now + delay,
             clock,
             reporter,
             map: None,
@@ -194,7 +198,8 @@ impl Server {
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         let (host, free) = (host_of(self.id), self.free_space());
-        let Some(process) = &mut self.process else {
+        let is_open = |process: &&mut Process| env.now >= process.opens_at || matches!(input, Input::Wake);
+        let Some(process) = self.process.as_mut().filter(is_open) else {
             if let Input::Message(from, _) = input {
                 env.lose(from, host);
             }
@@ -349,6 +354,12 @@ impl Process {
 
     fn advance(&mut self, now: Time, free: Space, disk_delay: Duration, env: &mut Env) {
         let host = host_of(self.member.server);
+        if env.now < self.opens_at {
+            for to in (0..env.plan.coordinators).map(Host::Coordinator) {
+                env.send(host, to, Message::Starting(self.member, self.replicas.keys().copied().collect()));
+            }
+            return env.wake(host, STARTING_INTERVAL);
+        }
         self.replicas.retain(|&shard, hosted| {
             if self.is_hung || !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;

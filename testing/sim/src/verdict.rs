@@ -103,7 +103,7 @@ impl World {
             self.run_for(CHECK_INTERVAL);
             if self.map.revision != revision {
                 (revision, changed) = (self.map.revision, self.now());
-            } else if self.now() >= changed + QUIET_PERIOD && self.are_all_up() {
+            } else if self.now() >= changed + QUIET_PERIOD {
                 self.accept_losses();
             }
         }

@@ -1,0 +1,298 @@
+"""What a command or a change of a table confirms is true, whatever befalls the call or one coordinator."""
+
+import signal
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import NO_CACHE, Cluster, Etcd, Node, embank_command, free_port, run_embank, wait_until
+from harness.certificates import Authority
+from harness.disk import FaultyDisk
+from harness.process import PATIENCE_S
+from harness.wire_tap import WireTap
+
+IDS = np.arange(100)
+FOREVER, AN_HOUR = embank.Retention(), embank.Retention(ttl=3600)
+
+
+def open_table(
+    client: embank.Client, dim: int = 1, retention: embank.Retention | None = None
+) -> embank.Table:
+    return client.table(
+        "ads", dim=dim, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), retention=retention
+    )
+
+
+def add_one(address: str, ids: np.ndarray = IDS, dim: int = 1) -> None:
+    with embank.connect(address, cache=NO_CACHE) as client:
+        open_table(client, dim).update(ids, np.full((len(ids), dim), -1, np.float32))
+
+
+def total(address: str) -> float:
+    with embank.connect(address) as client:
+        return float(client.table("ads").read(IDS)[0].sum())
+
+
+def states(cluster: Cluster) -> list[str]:
+    return [shard["state"] for shard in cluster.status()["shards"]]
+
+
+def test_a_drain_does_not_end_when_its_server_falls_silent_in_mid_move(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        add_one(cluster.address, np.arange(3000), dim=64)
+        leaving = cluster.holders()[1]
+        (spare,) = set(cluster.servers) - set(cluster.holders())
+        # With nowhere to copy to, the server keeps the only second copy of the rows.
+        spare.kill()
+        spare.args += ["--memory", "1"]
+        cluster.id_of(spare.start())
+        command = [*embank_command(), "drain", cluster.address, str(cluster.id_of(leaving))]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as drain:
+            try:
+                wait_until(lambda: "draining" in cluster.run("status"), "the drain has begun")
+                leaving.pause()
+                wait_until(lambda: not cluster.describe(leaving), "the silent server is forgotten")
+                with pytest.raises(subprocess.TimeoutExpired):
+                    drain.wait(1)
+                cluster.new_server().start()
+                assert drain.wait(PATIENCE_S) == 0
+            finally:
+                drain.kill()
+
+
+def test_no_loss_is_accepted_while_a_holder_reads_its_disk(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=4, shards=1)
+    disks = {server: FaultyDisk(server, slow_sync_ms=600_000) for server in cluster.servers}
+    with cluster:
+        add_one(cluster.address)
+        holders = cluster.holders()
+        first_id = cluster.id_of(holders[0])
+        cluster.kill_all()
+        for node in cluster.coordinators + [it for it in cluster.servers if it not in holders]:
+            node.start()
+        wait_until(lambda: states(cluster) == ["lost"], "the shard is lost")
+
+        # It reads its logs only once a coordinator has let it in.
+        cluster.coordinators[0].pause()
+        holders[0].start()
+        disks[holders[0]].slow_down()
+        cluster.coordinators[0].resume()
+        wait_until(lambda: states(cluster) == ["waiting"], "the start is noticed", patience_s=30)
+        for command, subject in ("accept-loss", 0), ("forget", first_id):
+            assert "reading its disk" in run_embank(command, cluster.address, subject).stderr
+
+        holders[0].kill()
+        holders[0].data.with_suffix(".slow").unlink()
+        for server in holders:
+            server.start()
+        assert cluster.wait_until_redundant()["history"] == 0
+        assert total(cluster.address) == len(IDS)
+
+
+def test_no_loss_is_accepted_while_its_holders_may_be_serving_unheard(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=5, shards=1) as cluster:
+        holders = cluster.holders()
+        ids = [cluster.id_of(server) for server in holders]
+        for server in holders:
+            server.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: states(cluster) == ["lost"], "the shard is lost")
+        assert "switched off" in run_embank("accept-loss", cluster.address, 0).stderr
+        assert cluster.status()["history"] == 0
+        for server in ids:
+            cluster.run("forget", server)
+        assert "EMPTY" in cluster.run("accept-loss", 0)
+
+
+def test_an_accepted_loss_whose_answer_is_lost_is_still_reported(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        for server in cluster.servers:
+            server.pause()
+        for server in cluster.servers:
+            server.destroy()
+        for server in cluster.servers:
+            cluster.id_of(server.start())
+        wait_until(lambda: states(cluster) == ["lost"], "the shard is lost")
+        lost: list[bytes] = []
+
+        def passes(reply: bytes) -> bool:
+            if lost or "history=1" not in cluster.coordinators[0].log.read_text():
+                return True
+            lost.append(reply)
+            return False
+
+        with WireTap(cluster.address, passes) as tap:
+            done = run_embank("accept-loss", tap.address, 0)
+        assert lost
+        assert (done.returncode, "EMPTY" in done.stdout) == (0, True), done.stderr
+        assert cluster.status()["history"] == 1
+
+
+@pytest.mark.parametrize("later", ["lifted", "dropped"])
+def test_an_attempt_that_arrives_late_undoes_no_later_change(tmp_path: Path, later: str) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, WireTap(cluster.address) as tap:
+        add_one(cluster.address)
+        with embank.connect(tap.address) as client:
+            info = client.tables()[0]
+            tap.hold_next(b"ads")
+            client._open_table(info, "ads", 1, retention=AN_HOUR)
+            if later == "lifted":
+                client.table("ads", retention=FOREVER)
+            else:
+                client.drop_table("ads")
+            tables = client.tables()
+            tap.release()
+            assert client.tables() == tables
+
+
+def test_updates_after_min_count_is_lifted_are_kept(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2)
+    disks = [FaultyDisk(server, slow_sync_ms=100) for server in cluster.servers]
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = open_table(client, retention=embank.Retention(min_count=2))
+        table.update(IDS + 1000, np.ones((len(IDS), 1), np.float32))
+        table.flush()
+        for disk in disks:
+            disk.slow_down()
+        client.table("ads", retention=FOREVER)
+        table.update(IDS, np.full((len(IDS), 1), -1, np.float32))
+        table.flush()
+        assert total(cluster.address) == len(IDS)
+
+
+def test_a_change_of_retention_waits_for_a_silent_shard_but_not_for_one_that_is_down(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        add_one(cluster.address)
+        for server in cluster.servers:
+            server.pause()
+        with embank.connect(cluster.address, timeout=2) as client, pytest.raises(embank.Unavailable):
+            client.table("ads", retention=AN_HOUR)
+        for server in cluster.servers:
+            server.resume()
+        cluster.wait_until_redundant()
+        for server in cluster.servers:
+            server.kill()
+        with embank.connect(cluster.address) as client:
+            client.table("ads", retention=FOREVER)
+
+
+def test_a_dropped_table_takes_no_more_updates(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1)
+    disk = FaultyDisk(cluster.servers[0], slow_sync_ms=100)
+    with cluster, embank.connect(cluster.address) as client, embank.connect(cluster.address) as operator:
+        table = open_table(client)
+        table.read(IDS)
+        disk.slow_down()
+        operator.drop_table("ads")
+        with pytest.raises(embank.TableDropped):
+            table.read(IDS)
+
+
+@pytest.fixture
+def split(tmp_path: Path) -> Iterator[tuple[Cluster, WireTap]]:
+    """A cluster with a table, and the link from its first coordinator to etcd."""
+    with Etcd(tmp_path / "etcd") as etcd, WireTap(etcd.url) as link:
+        cluster = Cluster(tmp_path, servers=2, shards=2, etcd=etcd, coordinators=2)
+        args = cluster.coordinators[0].args
+        args[args.index("--etcd") + 1] = f"http://{link.address}"
+        with cluster:
+            add_one(cluster.address)
+            yield cluster, link
+
+
+def test_a_coordinator_that_has_lost_etcd_gives_no_wrong_answer(split: tuple[Cluster, WireTap]) -> None:
+    cluster, link = split
+    cut_off, well = (coordinator.address for coordinator in cluster.coordinators)
+    with embank.connect(well) as truth, embank.connect(cut_off, timeout=2) as alone:
+        wait_until(alone.tables, "both know the table")
+        link.cut()
+        wait_until(lambda: alone.status()["trouble"], "the cut is noticed")
+        truth.table("new", dim=1)
+        # Each client begins with either coordinator.
+        for _ in range(6):
+            truth.import_table("ads", [[1.0]], optimizer=embank.Sgd(lr=1.0), overwrite=True, progress=False)
+            truth.table("ads", retention=AN_HOUR)
+            with embank.connect(cluster.address) as client:
+                assert client.tables() == truth.tables()
+                client.table("new")
+                client.table("ads", retention=FOREVER).read([0])
+            assert truth.table("ads").info.retention == FOREVER
+            cluster.run("tables drop", "ads")
+            assert [table.name for table in truth.tables()] == ["new"]
+
+        # With no other to ask, it confirms what the servers vouch for, and nothing else.
+        truth.table("new", retention=AN_HOUR)
+        cluster.coordinators[1].kill()
+        with pytest.raises(embank.Unavailable):
+            alone.table("new", retention=FOREVER)
+    with embank.connect(cluster.address) as client:
+        client.table("new", retention=AN_HOUR).read([0])
+
+
+def test_a_coordinator_that_waited_for_etcd_replays_no_old_call(split: tuple[Cluster, WireTap]) -> None:
+    cluster, link = split
+    waiting, well = cluster.coordinators
+    cluster.id_of(cluster.new_server().start())
+    waiting.kill()
+    link.cut()
+    waiting.spawn()
+    wait_until(lambda: "waiting for etcd" in waiting.log.read_text(), "it waits for etcd")
+    assert run_embank("drain", waiting.address, 1, "--no-wait", "--timeout", 1).returncode == 1
+    link.heal()
+    waiting.wait_until_ready()
+    for address in waiting.address, well.address:
+        with embank.connect(address) as client:
+            client.table(f"through-{address.split(':')[1]}", dim=1)
+            assert {server["state"] for server in client.status()["servers"]}.isdisjoint(
+                {"draining", "drained"}
+            )
+
+
+def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(tmp_path: Path) -> None:
+    etcd = Etcd(tmp_path / "etcd")
+    etcd._command.append(f"--quota-backend-bytes={4 << 20}")
+    with etcd, Cluster(tmp_path, servers=3, shards=3, etcd=etcd, coordinators=2) as cluster:
+        wait_until(
+            lambda: etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).returncode, "it is full"
+        )
+        cluster.servers[0].kill()
+
+        def always_warns(coordinator: Node) -> None:
+            with embank.connect(coordinator.address) as client:
+                wait_until(lambda: not client.status()["redundant"], "the server is missed", patience_s=30)
+                wait_until(lambda: "space" in (client.status()["trouble"] or ""), "the cause is found")
+                assert all(client.status()["trouble"] for _ in range(20))
+
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(always_warns, cluster.coordinators))
+
+
+def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path) -> None:
+    def node_env(authority: Authority) -> dict[str, str]:
+        certificate, key = authority.issue("node")
+        files = {
+            "EMBANK_TLS_CA": authority.certificate,
+            "EMBANK_TLS_CERT": certificate,
+            "EMBANK_TLS_KEY": key,
+        }
+        return {"EMBANK_TOKEN": "secret"} | {name: str(path) for name, path in files.items()}
+
+    ours, other = Authority(tmp_path / "ours"), Authority(tmp_path / "other")
+    flags = ["coordinator", "--data", tmp_path / "bad", "--listen", f"127.0.0.1:{free_port()}"]
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1, env=node_env(ours)) as cluster,
+        Node(tmp_path / "bad", flags, node_env(other)) as bad,
+    ):
+        both, (server,) = f"{bad.address},{cluster.address}", cluster.servers
+        for _ in range(12):
+            embank.connect(both, token="secret", tls_ca=ours.certificate).close()
+        server.kill()
+        server.args[server.args.index(cluster.address)] = both
+        cluster.id_of(server.start())
+        for address in both, f"127.0.0.1:{free_port()},{cluster.address}":
+            with pytest.raises(embank.Denied):
+                embank.connect(address, token="wrong", tls_ca=ours.certificate, timeout=2)
