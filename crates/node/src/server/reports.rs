@@ -39,8 +39,9 @@ pub(super) async fn say_starting(threads: &Handle, coordinators: &[String], secu
         return;
     }
     let (join, (untold, mut all_told)) = (Arc::new(join), mpsc::channel::<()>(1));
-    for address in coordinators.iter().cloned() {
-        let (security, join, mut untold) = (security.clone(), join.clone(), Some(untold.clone()));
+    for address in coordinators {
+        let (address, security, join) = (address.clone(), security.clone(), join.clone());
+        let mut untold = Some(untold.clone());
         threads.spawn(async move {
             while repeat_start(&address, &security, &join, &mut untold).await.is_err() {
                 untold = None;
