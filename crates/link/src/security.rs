@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use embank_wire::{Hello, Role, Secret, Welcome};
+use embank_wire::{Hello, Secret, Welcome};
 use rustls::{ClientConfig, ServerConfig};
 use subtle::ConstantTimeEq;
 
@@ -99,7 +99,7 @@ impl Security {
         let [too_weak, missing, wrong] = TOKEN_REFUSALS;
         let why = match (is_operator, is_worker) {
             (true, _) => return Welcome::Accepted,
-            (_, true) if hello.role == Role::Worker => return Welcome::Accepted,
+            (_, true) if hello.role.is_open_to_workers() => return Welcome::Accepted,
             (_, true) => too_weak,
             _ if hello.token.0.is_empty() => missing,
             _ => wrong,

@@ -50,6 +50,8 @@ pub enum Mode {
     LittleMemory,
     /// An operator accepts losses while servers start, brings back a former holder, and has old calls arrive again.
     Operator,
+    /// As `retention`, but tables get theirs late and lose it again, also while their shards are out of service.
+    LateRetention,
 }
 
 impl Mode {
@@ -86,7 +88,7 @@ impl Mode {
                     training => Plan::draw_scripted(seed, training).with_penalties(),
                 }
             }
-            Self::TableChanges | Self::RemovalsInUse => {
+            Self::TableChanges | Self::RemovalsInUse | Self::LateRetention => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
             Self::Retention => {
@@ -111,6 +113,7 @@ impl Mode {
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
             Self::Retention => nemesis::attack_with_retention(&mut world),
+            Self::LateRetention => nemesis::attack_with_late_retention(&mut world),
             Self::OldMap => old_map::attack(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             Self::Operator => operator::attack(&mut world),

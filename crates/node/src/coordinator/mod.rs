@@ -159,6 +159,8 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
                     let ended = match link.role {
                         Role::Node => servers::serve_connection(&coordinator, link).await,
                         Role::Worker | Role::Operator => callers::serve_connection(&coordinator, link).await,
+                        // Only servers have rows to count.
+                        Role::Counter => Ok(()),
                     };
                     tracing::debug!(%peer, ?ended, "a connection ended");
                 });
