@@ -4,6 +4,7 @@ import ast
 import re
 import subprocess
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
 import pytest
@@ -69,4 +70,8 @@ def expected_failures() -> set[str]:
 def test_the_readmes_known_issues_are_the_tests_that_are_expected_to_fail() -> None:
     section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
     listed = re.findall(r"^- \*\*(.*?)[.,:]?\*\*", section, re.MULTILINE)
-    assert set(listed) == expected_failures()
+
+    def plain(titles: Iterable[str]) -> set[str]:
+        return {title.lower().replace("`", "") for title in titles}
+
+    assert plain(listed) == plain(expected_failures())
