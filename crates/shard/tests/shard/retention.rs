@@ -350,9 +350,12 @@ fn an_eviction_takes_no_rows_for_which_a_deletion_has_made_room() {
 /// once, at the start. Returns the step at which each row first went.
 fn steps_until_expiry(logged: &mut Logged, ttl: u32, is_used: impl Fn(u64) -> bool) -> [Option<u64>; 2] {
     let writer = logged.open();
-    logged.touch(writer, 1_000_000, [1]);
-    // The row earns the longest lease.
-    (0..10).for_each(|step| logged.round(writer, (step * 64, 2), Some(0.1), block(TABLE, 1, &[(1, 1.0)])));
+    logged.touch(writer, 1000, [1]);
+    for step in 0..1000 {
+        logged.round(writer, (step, 2), Some(0.1), block(TABLE, 1, &[(1, 1.0)][..(step % 64 == 0).into()]));
+    }
+    let due_in = |step| logged.ask(ReadKind::Current { step: Step(step) }, 1, None, None).lease().due_in;
+    assert_eq!((0..100).map(due_in).max(), Some(61), "the row has earned the longest lease");
     logged.set_retention(Retention { ttl: Some(ttl.into()), ..A_MINUTE });
     logged.touch(writer, 1, [2]);
     let (mut held, mut went) = (0, [None; 2]);
@@ -374,7 +377,8 @@ fn steps_until_expiry(logged: &mut Logged, ttl: u32, is_used: impl Fn(u64) -> bo
 #[test]
 fn a_row_that_a_synchronous_job_updates_within_every_ttl_stays_though_its_lease_is_longer() {
     for (ttl, interval) in [(10, 1), (10, 9), (80, 75)] {
-        let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+        let mut logged =
+            Logged::new(config(), ADAGRAD, Staleness { slack: Some(1.0), ..Staleness::default() });
         let went = steps_until_expiry(&mut logged, ttl, |step| step % interval == 0);
         assert_eq!(went, [None, Some(u64::from(ttl) + 1)], "a row that has no lease goes on time");
         logged.sweep_after(ttl + 1);
@@ -384,7 +388,7 @@ fn a_row_that_a_synchronous_job_updates_within_every_ttl_stays_though_its_lease_
 
 #[test]
 fn a_leased_row_that_falls_out_of_use_expires_while_its_job_goes_on() {
-    let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+    let mut logged = Logged::new(config(), ADAGRAD, Staleness { slack: Some(1.0), ..Staleness::default() });
     let [went, _] = steps_until_expiry(&mut logged, 10, |step| step < 100);
     assert!(went.is_some_and(|step| (110..100 + 62 + 10 + 75).contains(&step)), "{went:?}");
 }
