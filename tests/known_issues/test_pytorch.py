@@ -1,6 +1,5 @@
 """Open bugs in `embank.torch`."""
 
-import os
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -138,48 +137,3 @@ def two_trials(table: embank.Table, rank: int) -> list[torch.Tensor]:
 def test_a_trial_on_replaced_tables_repeats_the_first(client: embank.Client, tmp_path: Path) -> None:
     (first, second), _ = on_ranks(2, two_trials, client.table("unused", 1), tmp_path)
     expect(torch.equal(first, second), f"they differ by {(first - second).abs().max():.2g}")
-
-
-@known_issue("Any damaged manifest at `tables_url` blocks the resume of a sound save")
-def test_resume_needs_only_its_own_manifest(client: embank.Client, tmp_path: Path) -> None:
-    state, url = {"model": embank.torch.Embedding(client.table("ads", dim=4))}, tmp_path / "tables"
-    for step in range(2):
-        embank.torch.save(tmp_path / "run", state | {"step": step}, tables_url=str(url))
-    os.truncate(url / "checkpoint-000001.json", 100)
-    embank.verify_checkpoint(url, 2)
-    try:
-        assert embank.torch.resume(tmp_path / "run", state, tables="roll back") == {"step": 1}
-    except embank.FileDamaged as error:
-        expect(False, error)
-
-
-@known_issue("After a roll-back and a power cut, `resume` may refuse the job's own rows")
-def test_a_roll_back_is_remembered_through_a_power_cut(
-    client: embank.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    model = embank.torch.Embedding(client.table("ads", dim=4))
-    state, optimizer = {"model": model}, embank.torch.Optimizer(model)
-
-    def step() -> None:
-        model(torch.arange(10)).sum().backward()
-        optimizer.step()
-        client.flush()
-
-    step()
-    embank.torch.save(tmp_path, state | {"step": 1})
-    on_disk, fsync = {file.stat().st_ino for file in tmp_path.rglob("*")}, os.fsync
-
-    def note_and_sync(descriptor) -> None:
-        fsync(descriptor)
-        on_disk.add(os.fstat(descriptor if isinstance(descriptor, int) else descriptor.fileno()).st_ino)
-
-    monkeypatch.setattr(os, "fsync", note_and_sync)
-    embank.torch.resume(tmp_path, state, tables="roll back")
-    step()
-    for file in list(tmp_path.rglob("*")):  # The power cut.
-        if file.is_file() and file.stat().st_ino not in on_disk:
-            file.unlink()
-    try:
-        assert embank.torch.resume(tmp_path, state, tables="keep going") == {"step": 1}
-    except embank.torch.RowsMismatch as error:
-        expect(False, error)

@@ -245,3 +245,40 @@ def test_the_hooks_of_both_optimizers_see_their_state_dicts(client):
         it.register_load_state_dict_pre_hook(lambda _, state, key=key: seen.update({key: state[key]}))
     optimizer.load_state_dict(optimizer.state_dict())
     assert seen == {"inner": 1, "outer": 2}
+
+
+def test_resume_needs_only_its_own_manifest(client: embank.Client, tmp_path: Path) -> None:
+    state, url = {"model": embank.torch.Embedding(client.table("ads", dim=4))}, tmp_path / "tables"
+    for step in range(2):
+        embank.torch.save(tmp_path / "run", state | {"step": step}, tables_url=str(url))
+    os.truncate(url / "checkpoint-000001.json", 100)
+    embank.verify_checkpoint(url, 2)
+    assert embank.torch.resume(tmp_path / "run", state, tables="roll back") == {"step": 1}
+
+
+def test_a_roll_back_is_remembered_through_a_power_cut(
+    client: embank.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = embank.torch.Embedding(client.table("ads", dim=4))
+    state, optimizer = {"model": model}, embank.torch.Optimizer(model)
+
+    def step() -> None:
+        model(torch.arange(10)).sum().backward()
+        optimizer.step()
+        client.flush()
+
+    step()
+    embank.torch.save(tmp_path, state | {"step": 1})
+    on_disk, fsync = {file.stat().st_ino for file in tmp_path.rglob("*")}, os.fsync
+
+    def note_and_sync(descriptor) -> None:
+        fsync(descriptor)
+        on_disk.add(os.fstat(descriptor if isinstance(descriptor, int) else descriptor.fileno()).st_ino)
+
+    monkeypatch.setattr(os, "fsync", note_and_sync)
+    embank.torch.resume(tmp_path, state, tables="roll back")
+    step()
+    for file in list(tmp_path.rglob("*")):  # The power cut.
+        if file.is_file() and file.stat().st_ino not in on_disk:
+            file.unlink()
+    assert embank.torch.resume(tmp_path, state, tables="keep going") == {"step": 1}

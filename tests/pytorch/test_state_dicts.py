@@ -1,9 +1,11 @@
 """PyTorch's own ways to keep a model either bring back all that was kept, or raise before any harm."""
 
 import io
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, nullcontext
 from functools import partial
+from operator import methodcaller
 
 import pytest
 import torch
@@ -24,6 +26,7 @@ import embank
 import embank.torch
 from embank.torch import Optimizer, RowsMismatch, WeightError, accept_current_rows, convert
 from harness import Cluster
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -281,14 +284,16 @@ def test_ranks_with_different_numbers_of_tables_load_their_states(client, tmp_pa
 
 @pytest.mark.parametrize("synchronous", [True, False])
 def test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows(client, synchronous):
-    best = plain(seed=1).state_dict()
+    best, first_has_loaded = plain(seed=1).state_dict(), threading.Event()
 
     def host(number, model):
         table = model[0].table
         with table.client.job("run", [table], host=number, hosts=2, synchronous=synchronous):
             train(model, optimizer := Optimizer(model), steps=6)
+            first_has_loaded.wait(0.5 * number)  # Time in which the first must not get ahead.
             with nullcontext() if synchronous else pytest.raises(ValueError, match="run freely"):
                 model.load_state_dict(best)
+            first_has_loaded.set()
             served = model[0](IDS).detach()
             optimizer.drain()
             return served, model.state_dict()["0.weight"]
@@ -304,32 +309,54 @@ def test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows(client, synchro
             assert [torch.equal(it, best["0.weight"]) for it in found] == [synchronous] * 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="gradients that a crashed job's survivors hold land on rows that load_state_dict() has loaded",
-)
-def test_no_gradient_of_an_earlier_attempt_lands_on_loaded_rows(client):
-    best = plain(seed=1).state_dict()
+@contextmanager
+def earlier_attempt(address):
+    """The open jobs of two hosts that hold gradients, and deliver them when they are closed."""
 
     def host(number, model):
         job = model[0].table.client.job("first attempt", model[0].tables, host=number, hosts=2)
         train(model, Optimizer(model), steps=6)
+        model[0].table.read([0])  # It waits for the last step.
         return job
 
-    with (
-        embank.connect(client.address) as first,
-        embank.connect(client.address) as second,
-        ThreadPoolExecutor(2) as pool,
-    ):
+    with embank.connect(address) as first, embank.connect(address) as second, ThreadPoolExecutor(2) as pool:
         options = {"optimizer": ADAGRAD, "staleness": HOLDING, "if_exists": "keep"}
-        jobs = list(pool.map(host, range(2), [convert(plain(), it, **options) for it in (first, second)]))
-        restarted = convert(plain(), client, **options)
-        restarted.load_state_dict(best)
-        for job in jobs:  # As a survivor's agent does, once it has given up on the others.
-            with suppress(embank.UpdatesLost):
-                job.close()
+        yield list(pool.map(host, range(2), [convert(plain(), it, **options) for it in (first, second)]))
+
+
+@pytest.mark.parametrize("end", ["close", "drain"])
+def test_a_load_waits_for_the_gradients_of_an_earlier_attempt(client, end):
+    best = plain(seed=1).state_dict()
+    with earlier_attempt(client.address) as jobs, ThreadPoolExecutor(3) as pool:
+        restarted = convert(plain(), client, if_exists="keep")
+        loaded = pool.submit(restarted.load_state_dict, best)
+        wait([loaded], timeout=0.5)  # Time in which it must not get ahead of them.
+        list(pool.map(methodcaller(end), jobs))
+        loaded.result()
     assert torch.equal(restarted.state_dict()["0.weight"], best["0.weight"])
+
+
+def test_a_load_gives_up_on_an_earlier_attempt_that_stays(client, monkeypatch):
+    with earlier_attempt(client.address):
+        restarted, other = (convert(plain(), client, if_exists="keep", prefix=it) for it in ("", "other"))
+        before = restarted.state_dict()["0.weight"]
+        monkeypatch.setitem(client._options, "timeout", 0.1)  # For this wait alone.
+        other.load_state_dict(plain(seed=1).state_dict())
+        with pytest.raises(embank.Conflict, match="another job may still hold"):
+            restarted.load_state_dict(plain(seed=1).state_dict())
+        assert torch.equal(restarted.state_dict()["0.weight"], before)
+
+
+@known_issue("A crashed job's host that the servers have lost sight of may write over a loaded state dict")
+def test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover(tmp_path):
+    best = plain(seed=1).state_dict()
+    with Cluster(tmp_path, 1, 2) as cluster, embank.connect(cluster.address) as client:
+        with earlier_attempt(cluster.address):
+            cluster.servers[0].kill()
+            cluster.servers[0].start()
+            restarted = convert(plain(), client, if_exists="keep")
+            restarted.load_state_dict(best)
+        expect(torch.equal(restarted.state_dict()["0.weight"], best["0.weight"]), "the rows have moved")
 
 
 def with_padding_of_ones():

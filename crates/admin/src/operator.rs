@@ -75,6 +75,22 @@ impl Operator {
         Ok(total(shards.map(count).collect::<Result<Vec<_>>>()?.iter()))
     }
 
+    /// Whether a synchronous job, other than the one called `own_job`, has a host that is still connected and may hold
+    /// gradients for the table called `name`.
+    pub fn is_held(&self, name: &str, own_job: Option<&str>) -> Result<bool> {
+        let (table, routes) = (self.table(name)?.id, self.control.routes()?);
+        let job = own_job.map(embank_client::JobSpec::id_of);
+        for shard in (0..routes.primaries.len() as u32).map(ShardId) {
+            let call = ServerCall::IsHeld { cluster: routes.cluster, shard, table, job };
+            match self.control.call_primary(shard, call)? {
+                ServerAnswer::Held(true) => return Ok(true),
+                ServerAnswer::Held(false) => {}
+                other => return Err(unexpected(other)),
+            }
+        }
+        Ok(false)
+    }
+
     /// Starts moving all shards off `server` or, if not `drained`, lets it hold shards again.
     pub fn drain(&self, server: ServerId, drained: bool) -> Result<()> {
         self.control.call(Call::Drain { server, drained }).map(drop)

@@ -124,8 +124,13 @@ impl JobSpec {
         Ok(())
     }
 
+    /// What the shards call the job of this name.
+    pub fn id_of(name: &str) -> JobId {
+        JobId(Init::default_seed(name))
+    }
+
     pub(crate) fn id(&self) -> JobId {
-        JobId(Init::default_seed(&self.name))
+        Self::id_of(&self.name)
     }
 }
 

@@ -108,6 +108,11 @@ impl Client {
         Ok(serde_json::to_string(&stats).expect("stats are plain data"))
     }
 
+    fn is_held(&self, py: Python<'_>, name: &str, own_job: Option<&str>) -> PyResult<bool> {
+        let client = self.0.get()?;
+        detached(py, || Operator::of(client).is_held(name, own_job))
+    }
+
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         let client = self.0.get()?;
         detached(py, || client.drop_table(name))

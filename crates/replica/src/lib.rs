@@ -15,6 +15,7 @@ mod copy_pace;
 mod estimate;
 mod follower;
 mod growth;
+mod holders;
 mod interface;
 mod lag;
 mod log;
@@ -38,9 +39,10 @@ mod writes;
 
 use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
+use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
-use embank_wire::{Epoch, Refusal, Request, RoundTimes, ServerId, Time};
+use embank_wire::{Epoch, JobId, Refusal, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
 use crate::follower::Follower;
@@ -372,6 +374,12 @@ impl Replica {
     /// Whether it is the primary, has its lease, and holds all that was acknowledged.
     pub fn is_serving(&self) -> bool {
         matches!(&self.role, Role::Primary(primary, _) if primary.is_open(&self.core) && primary.has_lease(&self.core))
+    }
+
+    /// Whether a host of a synchronous job other than `own` may still push gradients that it holds for `table`.
+    /// Only a primary knows.
+    pub fn is_held(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
+        if let Role::Primary(_, service) = &self.role { Some(service.is_held(table, own)) } else { None }
     }
 
     /// The applied state, if the rows are in memory.

@@ -4,8 +4,9 @@
 //! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
 
 use embank_placement::ClusterMap;
+use embank_rows::TableId;
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, ClusterId, Refusal, Request, RequestBody};
+use embank_wire::{Catalog, ClusterId, JobId, Refusal, Request, RequestBody};
 
 use crate::Core;
 use crate::caller::Caller;
@@ -107,6 +108,10 @@ impl WorkerService {
     pub fn check_invariants(&self, core: &Core) {
         self.writes.check_invariants(core);
         self.reads.check_invariants();
+    }
+
+    pub fn is_held(&self, table: TableId, own: Option<JobId>) -> bool {
+        self.writes.holders.hold(table, own, &self.writes.rounds)
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -17,6 +17,7 @@ use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::growth::PendingGrowth;
+use crate::holders::Holders;
 use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
@@ -38,6 +39,7 @@ pub(crate) struct Writes {
     arrived: VecDeque<(Caller, Push, Time)>,
     arrived_bytes: usize,
     pub rounds: Rounds,
+    pub holders: Holders,
     admission: Admission,
     sweeper: Sweeper,
     commit_timer: CommitTimer,
@@ -94,12 +96,13 @@ impl Writes {
         self.arrived.retain(|(caller, ..)| !caller.is_on(connection));
         self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| LogEntry::push_bytes(part)).sum();
         self.rounds.disconnect(connection);
+        self.holders.disconnect(connection);
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.
     pub fn end_history(&mut self, out: &mut Outbox) {
         // After an accepted loss, the log that these knew may be gone.
-        (self.admission, self.sweeper) = Default::default();
+        (self.admission, self.sweeper, self.holders) = Default::default();
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -132,6 +135,9 @@ impl Writes {
         while let Some((caller, part, _)) = self.arrived.pop_front() {
             let bytes = LogEntry::push_bytes(&part);
             self.arrived_bytes -= bytes;
+            if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
+                self.holders.note(connection, &part, shard);
+            }
             match self.decide_push(caller, &part, core) {
                 Ok(Decision::Log) => {
                     let logged = self.writers[&part.writer].logged;

@@ -10,7 +10,7 @@ use crate::retention::Retention;
 use crate::staleness::Staleness;
 
 use crate::activity::WorkerReport;
-use crate::cluster::{Catalog, ClusterId, LogIndex, Routes, ServerId, TableInfo};
+use crate::cluster::{Catalog, ClusterId, JobId, LogIndex, Routes, ServerId, TableInfo};
 use crate::error::{Cause, Error};
 use crate::hello::Role;
 use crate::status::Status;
@@ -120,6 +120,8 @@ pub enum ServerCall {
     Delete { cluster: ClusterId, shard: ShardId, table: TableId, ids: Vec<RowId> },
     /// Is unavailable until one shard has committed this revision of the catalog: [`ServerAnswer::HasCatalog`].
     AwaitCatalog { cluster: ClusterId, shard: ShardId, revision: u64 },
+    /// Whether a synchronous job other than `job` may still push gradients for a table: [`ServerAnswer::Held`].
+    IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
 }
 
 impl ServerCall {
@@ -128,7 +130,11 @@ impl ServerCall {
 
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
-        if matches!(self, Self::TableStats { .. }) { Role::Counter } else { Role::Operator }
+        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. }) {
+            Role::Counter
+        } else {
+            Role::Operator
+        }
     }
 }
 
@@ -147,6 +153,8 @@ pub enum ServerAnswer {
     Deleted,
     /// The shard serves nobody by an older catalog any more.
     HasCatalog,
+    /// Whether a host that is connected to the shard may.
+    Held(bool),
 }
 
 impl From<Error> for Answer {

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sys
+import time
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from weakref import WeakKeyDictionary
 import torch
 from torch import Tensor
 
-from embank import Job
+from embank import Conflict, Job, Table
 from embank._batch import as_weights
 from embank.torch._fingerprint import RowsMismatch
 from embank.torch._job import Membership
@@ -140,6 +141,7 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
     updated, and does not round the table to the dtype of the model.
     """
     table = weight.table
+    _wait_for_other_jobs(table)
     ids, has_rows_beyond = _differing(weight, rows)
     if has_rows_beyond and (len(ids) or not past_of(table).is_just_restored):
         raise RowsMismatch(
@@ -165,6 +167,20 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
         return len(ids)
 
     return write
+
+
+def _wait_for_other_jobs(table: Table) -> None:
+    """The survivors of a crashed job deliver the gradients that they hold, and that must come first."""
+    client, own = table.client, table.job.name if table.job else None
+    deadline = time.monotonic() + client._options["timeout"]
+    while client._connect().is_held(table.name, own):
+        if time.monotonic() > deadline:
+            raise Conflict(
+                f"another job may still hold gradients for the table {table.name!r}, which would land on the "
+                "rows that load_state_dict() gives it. Load again once that job has drained or its processes "
+                'have gone, or shut it out with convert(if_exists="replace") or resume(tables="roll back").'
+            )
+        time.sleep(0.05)
 
 
 def _differing(weight: Weight, rows: Tensor) -> tuple[Tensor, bool]:

@@ -38,6 +38,12 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::Delete { cluster, shard, table, ids } => {
                 delete(server, cluster, shard, table, ids).await
             }
+            ServerCall::IsHeld { cluster, shard, table, job } => {
+                replica(server, cluster, shard).and_then(|it| {
+                    let is_held = it.drive(|replica, _| replica.is_held(table, job)).flatten();
+                    is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
+                })
+            }
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }

@@ -1,0 +1,55 @@
+//! The hosts of synchronous jobs that may still hold gradients, which they deliver even after their job has died.
+//!
+//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones. This is
+//! only the primary's memory of its connections: a host that it has not heard from on one is unknown.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embank_rows::TableId;
+use embank_shard::Shard;
+use embank_wire::{JobId, Part, Push, Step, WriterId};
+
+use crate::interface::ConnectionId;
+use crate::rounds::Rounds;
+
+#[derive(Default)]
+pub(crate) struct Holders(BTreeMap<ConnectionId, Holder>);
+
+struct Holder {
+    job: JobId,
+    writer: WriterId,
+    tables: BTreeSet<TableId>,
+    /// By this step it will have pushed all the gradients that it has had.
+    drained_at: Step,
+    step: Step,
+}
+
+impl Holders {
+    /// Notes a part of a round that has come on `connection`.
+    pub fn note(&mut self, connection: ConnectionId, part: &Push, shard: &Shard) {
+        let Some(tag) = part.tag.as_ref().filter(|tag| tag.part != Part::Free) else { return };
+        let (job, writer, step) = (tag.job, part.writer, tag.step);
+        if !tag.rates.is_empty() {
+            let new = || Holder { job, writer, tables: BTreeSet::new(), drained_at: step, step };
+            let holder = self.0.entry(connection).or_insert_with(new);
+            holder.drained_at = holder.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
+            let tables = tag.rates.iter().map(|rate| rate.0);
+            if !holder.tables.iter().copied().eq(tables.clone()) {
+                holder.tables.extend(tables.filter(|&table| shard.table_stats(table).is_some()));
+            }
+        }
+        if let Some(holder) = self.0.get_mut(&connection) {
+            (holder.job, holder.writer, holder.step) = (job, writer, holder.step.max(step));
+        }
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.0.remove(&connection);
+    }
+
+    /// Whether a host of any job but `own` has had gradients for `table`, and has neither drained nor gone.
+    pub fn hold(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
+        let mut others = self.0.values().filter(|it| Some(it.job) != own && it.tables.contains(&table));
+        others.any(|it| it.step < it.drained_at || rounds.staged(it.writer).is_some())
+    }
+}
