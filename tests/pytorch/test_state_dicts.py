@@ -316,7 +316,7 @@ def earlier_attempt(address):
     def host(number, model):
         job = model[0].table.client.job("first attempt", model[0].tables, host=number, hosts=2)
         train(model, Optimizer(model), steps=6)
-        model[0].table.read([0])  # It waits for the last step.
+        model[0].table.read(IDS)  # It waits until every shard has the last step.
         return job
 
     with embank.connect(address) as first, embank.connect(address) as second, ThreadPoolExecutor(2) as pool:
