@@ -2,16 +2,16 @@
 
 ## How it showed
 
-A job rolled back, trained and lost power. `resume(tables="keep going")` then raised `RowsMismatch`.
+A job resumed with `"roll back"`, trained a step and lost power. Resuming with `"keep going"` then raised `RowsMismatch`. After a mere kill it worked.
 
 ## The cause
 
-`restored.json`, which has the restored tables' ids, was never synced.
+`restored.json`, which notes the tables that a roll-back made, was written in place and never synced.
 
 ## The fix
 
-It is replaced and synced like `dense.pt`.
+It is replaced with syncs, like [the save's other files](bug-save-folder-lost-in-power-cut.md).
 
 ## The test
 
-In `tests/pytorch/test_save.py`, `test_a_roll_back_is_remembered_through_a_power_cut`.
+`test_a_roll_back_is_remembered_through_a_power_cut` in `tests/pytorch/test_resume_after_harm.py` removes each new file that was not synced.

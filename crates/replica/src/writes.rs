@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableId};
 use embank_shard::{Admission, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
 
@@ -22,6 +21,7 @@ use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
+use crate::service_time::ServiceTime;
 use crate::sweeper::Sweeper;
 use crate::timing::CommitTimer;
 
@@ -41,6 +41,7 @@ pub(crate) struct Writes {
     pub rounds: Rounds,
     pub holders: Holders,
     admission: Admission,
+    pub time: ServiceTime,
     sweeper: Sweeper,
     commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
@@ -103,6 +104,7 @@ impl Writes {
     pub fn end_history(&mut self, out: &mut Outbox) {
         // After an accepted loss, the log that these knew may be gone.
         (self.admission, self.sweeper, self.holders) = Default::default();
+        self.time.end_history();
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -126,7 +128,8 @@ impl Writes {
 
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
-        self.sweeper.advance(primary, core).into_iter().for_each(|entry| self.log(entry, primary, core));
+        let removals = self.sweeper.advance(&mut self.time, primary, core);
+        removals.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     /// Stages the parts that have come, and logs the rounds that are due.
@@ -192,7 +195,7 @@ impl Writes {
 
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
         // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
-        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Remove { .. }));
+        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)));
         let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
@@ -216,10 +219,11 @@ impl Writes {
                     write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
                 }
                 Ok(Decision::Log) => {
-                    match &write.entry {
-                        LogEntry::Remove { table, ids, .. } => self.delete(*table, ids, primary, core),
-                        _ => self.log(write.entry, primary, core),
+                    // A checkpoint begins with this entry, and must find the rows' ages up to date.
+                    if write.entry == LogEntry::Epoch {
+                        self.time.tick(primary, core);
                     }
+                    self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);
                     self.wait(write.caller, write.bytes, core.log.tip());
                 }
@@ -260,6 +264,7 @@ impl Writes {
             LogEntry::Load { .. } | LogEntry::Open => {
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
+            LogEntry::Delete(deletion) if shard.has_settled(deletion) => return Ok(Decision::Reply),
             other => shard.check(other)?,
         }
         Ok(Decision::Log)
@@ -299,6 +304,9 @@ impl Writes {
 
     fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
         let shard = core.state.shard().expect("the entry was checked against it");
+        if let LogEntry::Delete(deletion) = &mut entry {
+            shard.find_deleted(deletion);
+        }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
         primary.log(&entry, core);
@@ -311,22 +319,13 @@ impl Writes {
             // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
             self.rounds.unstage(push.writer);
         }
-        if let LogEntry::Remove { table, ids, cause } = &entry
-            && !table.is_candidates()
-        {
-            core.out.stats.retention.add_removed(*cause, ids.len());
+        for (_, ids, cause) in entry.removals().filter(|(table, ..)| !table.is_candidates()) {
+            core.out.stats.retention.add_removed(cause, ids.len());
         }
         if let LogEntry::Close { writer } = entry {
             self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
             self.rounds.forget(writer);
         }
-    }
-
-    fn delete(&mut self, table: TableId, ids: &[RowId], primary: &mut Primary, core: &mut Core) {
-        let mut entries = core.state.shard().map(|shard| shard.deletion(table, ids)).unwrap_or_default();
-        // Even if there is nothing to remove, only a commit proves that this is still the primary.
-        entries.extend(entries.is_empty().then_some(LogEntry::Epoch));
-        entries.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     fn wait(&mut self, caller: Caller, bytes: usize, index: LogIndex) {
@@ -424,7 +423,7 @@ fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, LogEntry::Push(_) | LogEntry::Remove { .. })
+    matches!(write.entry, LogEntry::Push(_) | LogEntry::Delete(_))
         && core.state.shard().is_some_and(Shard::is_throttled)
 }
 
