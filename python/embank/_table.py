@@ -240,7 +240,7 @@ class Table:
     def _warn_of_harm(self) -> None:
         if self.name in self._client._warned_tables:
             return
-        stats = self.stats()
+        stats = parse_stats(self._open().stats(recent=True))  # A paused agent must not cost a second timeout.
         if stats.foreign_writes:
             self._warn(
                 "someone else is writing it too, and neither sees the other's latest steps. All workers that "

@@ -190,8 +190,8 @@ def test_a_dead_agent_ends_a_call_that_is_waiting_and_a_frozen_one_does_too(join
     try:
         with ThreadPoolExecutor() as pool:
             waiting = pool.submit(dead.job.step, [(dead, IDS, -ONES)])
-            with pytest.raises(embank.UpdatesLost, match="stopped answering"):
-                frozen.job.step()
+            with pytest.raises(embank.Unavailable, match=r"agent .* has not answered"):
+                frozen.lookup(IDS)
             os.kill(agent, signal.SIGKILL)
             assert waiting.exception().unknown == len(IDS)
     finally:

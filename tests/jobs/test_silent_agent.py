@@ -67,13 +67,15 @@ def test_a_step_that_the_agent_may_have_taken_is_reported_once_and_never_as_refu
     table.job.close()
 
 
-def test_every_call_but_a_step_gives_up_on_a_paused_agent_and_the_job_then_goes_on(join):
+def test_every_call_gives_up_on_a_paused_agent_and_the_job_then_goes_on(join):
     calls = [
         lambda table: table.lookup(IDS),
         lambda table: table.read(IDS),
         lambda table: table.prefetch(IDS),
         lambda table: table.flush(),
         lambda table: table.job.drain(),
+        lambda table: table.job.step([(table, IDS, -ONES)]),
+        lambda table: table.job.step(),
     ]
     tables = [join(timeout=3, trainer=it, trainers=len(calls) + 1) for it in range(len(calls) + 1)]
     step(*tables)
@@ -82,12 +84,20 @@ def test_every_call_but_a_step_gives_up_on_a_paused_agent_and_the_job_then_goes_
         for waiting in [pool.submit(call, table) for call, table in zip(calls, tables, strict=False)]:
             assert isinstance(waiting.exception(), embank.Unavailable) and "agent" in str(waiting.exception())
         counted.result()
-        # It is not sent while an earlier call is unanswered, so it can fail cleanly too.
-        with pytest.raises(embank.Unavailable):
-            tables[0].job.step([(tables[0], IDS, -ONES)])
     step(*tables)
     tables[0].flush()
     assert (tables[0].read(IDS)[0] == 2 * len(tables)).all()
+
+
+def test_a_close_that_a_paused_agent_does_not_answer_reports_the_updates_in_doubt(join, connect, name):
+    table, other = (join(timeout=3, trainer=it, trainers=2) for it in range(2))
+    step(table, other)
+    table.update([1], -ONES[:1])
+    with paused(agent_of(table)), pytest.raises(embank.UpdatesLost, match="stopped answering") as lost:
+        table.job.close()
+    assert (lost.value.refused, lost.value.unknown) == (1, len(IDS))
+    other.job.close()
+    assert (other.read(IDS)[0] == 2).all()
 
 
 def test_a_loss_that_the_agent_tells_to_a_flush_that_has_given_up_is_still_reported(join, connect, name):
@@ -110,7 +120,8 @@ def test_a_loss_that_the_agent_tells_to_a_flush_that_has_given_up_is_still_repor
     table.client.close()
 
 
-def test_a_lookup_that_was_served_too_late_and_is_made_again_changes_no_bit(connect, name):
+@pytest.mark.parametrize("call", ["lookup", "prefetch"])
+def test_a_call_that_was_served_too_late_and_is_made_again_changes_no_bit(connect, name, call):
     def run(name, has_pause):
         settings = {"dim": model.DIM, "optimizer": embank.Adagrad(0.05), "init": embank.Normal(0.1, seed=0)}
         settings["staleness"] = embank.Staleness(slack=0.05)
@@ -124,7 +135,10 @@ def test_a_lookup_that_was_served_too_late_and_is_made_again_changes_no_bit(conn
         for number in range(40):
             if number == 20 and has_pause:
                 with paused(agent_of(tables[0])), pytest.raises(embank.Unavailable):
-                    tables[0].lookup(model.batch(0, 0, number))
+                    if call == "lookup":
+                        tables[0].lookup(model.batch(0, 0, number))
+                    else:
+                        tables[0].prefetch(model.batch(0, 0, number + 2), 2)
             served += [model.train(table, 1, steps_ahead=2) for table in tables]
         with ThreadPoolExecutor(len(tables)) as pool:
             list(pool.map(lambda table: table.job.drain(), tables))

@@ -135,6 +135,7 @@ pub struct PendingCall {
     pub(crate) call: Call,
     pub(crate) began: Time,
     pub(crate) progress: Progress,
+    pub(crate) consent: fn() -> bool,
 }
 
 /// How far a call has come.
@@ -153,6 +154,12 @@ pub(crate) enum Progress {
 impl PendingCall {
     /// A `call` that the trainer of this `rank` begins `now`.
     pub fn new(now: Time, rank: Rank, call: Call) -> Self {
-        Self { rank, call, began: now, progress: Progress::NotBegun }
+        Self { rank, call, began: now, progress: Progress::NotBegun, consent: || true }
+    }
+
+    /// Has a step ask for `consent` once nothing else can keep it from being accepted. Without that it fails with
+    /// [`Error::Interrupted`]. This way a trainer in another process can take a step back without an answer.
+    pub fn with_consent(self, consent: fn() -> bool) -> Self {
+        Self { consent, ..self }
     }
 }

@@ -180,7 +180,7 @@ impl Caches {
     }
 
     /// The traffic of all caches so far, and their counts for one table.
-    pub fn counts(&self, key: Option<TableKey>) -> Counts {
+    pub fn counts(&self, key: Option<TableKey>, timeout: Duration) -> Counts {
         let state = self.state.lock();
         let (sessions, routes) = (state.sessions(), key.map(|key| state.all_routes(key)).unwrap_or_default());
         let past = key.map(|key| state.tables[&key].past.clone()).unwrap_or_default();
@@ -188,9 +188,9 @@ impl Caches {
         drop(state);
         for session in sessions {
             match routes.iter().find(|route| Arc::ptr_eq(&route.0, &session)) {
-                Some(&(_, handle)) => total.add(session.counts(Some(handle), self.timeout())),
-                None if key.is_none() => total.add(session.counts(None, self.timeout())),
-                None => total.traffic.add(&session.counts(None, self.timeout()).traffic),
+                Some(&(_, handle)) => total.add(session.counts(Some(handle), timeout)),
+                None if key.is_none() => total.add(session.counts(None, timeout)),
+                None => total.traffic.add(&session.counts(None, timeout).traffic),
             }
         }
         total

@@ -98,7 +98,7 @@ impl Client {
 
     /// What has crossed the connections of this client's caches, and the agent of its job if it has one.
     pub fn counts(&self) -> Counts {
-        self.caches.counts(None)
+        self.caches.counts(None, self.caches.timeout())
     }
 
     /// Flushes every open table. Of one that was dropped or whose history is over, it reports the loss once.

@@ -3,6 +3,7 @@
 //! Values and gradients have one vector for each distinct row of a batch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_cache::{Handle, Stats};
 use embank_rows::{Batch, MAX_GRADIENT, Version, largest_magnitude, require};
@@ -91,7 +92,12 @@ impl Table {
 
     /// The same, together with the client's traffic and the agent that has held the table.
     pub fn counts(&self) -> Counts {
-        self.caches.counts(Some(self.key))
+        self.caches.counts(Some(self.key), self.caches.timeout())
+    }
+
+    /// The same, but of an agent that does not answer in a moment, the counts that it last gave.
+    pub fn recent_counts(&self) -> Counts {
+        self.caches.counts(Some(self.key), Duration::ZERO)
     }
 
     pub(crate) fn route(&self) -> Result<(Route, Option<String>)> {

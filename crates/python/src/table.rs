@@ -44,10 +44,12 @@ impl Table {
         detached(py, || table.delete(&batch.0))
     }
 
-    /// The cache's counts, the client's traffic and the agent's, as JSON.
-    fn stats(&self, py: Python<'_>) -> PyResult<String> {
+    /// The cache's counts, the client's traffic and the agent's, as JSON. `recent` ones do not wait for an agent.
+    #[pyo3(signature = (recent = false))]
+    fn stats(&self, py: Python<'_>, recent: bool) -> PyResult<String> {
         let table = self.0.get()?;
-        Ok(py.detach(|| serde_json::to_string(&table.counts())).expect("stats are plain data"))
+        let counts = detached(py, || Ok(if recent { table.recent_counts() } else { table.counts() }))?;
+        Ok(serde_json::to_string(&counts).expect("stats are plain data"))
     }
 }
 

@@ -202,7 +202,7 @@ impl Group {
     }
 
     fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
-        let PendingCall { rank, call, began, progress } = pending;
+        let PendingCall { rank, call, began, progress, consent } = pending;
         let rank = *rank;
         match call {
             Call::Open { table, history } => {
@@ -217,7 +217,7 @@ impl Group {
             Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
             Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
             Call::Read(batches) => return self.read(rank, batches, progress),
-            Call::Step(gradients) => return self.hand_over(now, rank, gradients, progress),
+            Call::Step(gradients) => return self.hand_over(now, rank, gradients, progress, *consent),
             Call::Flush(named) => {
                 let tables = named.clone().unwrap_or_else(|| self.tables.handles());
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
@@ -353,6 +353,7 @@ impl Group {
         rank: Rank,
         gradients: &mut Vec<Gradients>,
         progress: &mut Progress,
+        consent: fn() -> bool,
     ) -> Poll<Result<Outcome>> {
         self.steps.check_present(rank)?;
         let tables = self.tables.all_for_writing(gradients)?;
@@ -375,6 +376,9 @@ impl Group {
             return Poll::Pending;
         }
         self.steps.check_rates(rank, &tables, gradients)?;
+        if !consent() {
+            return Poll::Ready(Err(Error::Interrupted));
+        }
         let parts = tables.into_iter().zip(batches.drain(..)).zip(gradients.drain(..));
         let parts = parts.map(|((table, batch), it)| Handover { table, batch, values: it.values, lr: it.lr });
         let parts = Vec::from_iter(parts);

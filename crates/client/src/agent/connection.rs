@@ -10,11 +10,12 @@ use zerocopy::FromBytes;
 
 use super::channel::Channel;
 use super::memory;
+use super::offer::Offer;
 use super::protocol::{Arrays, BUILD, Hello, MAX_MEMORY_BYTES, Part, Reply, Request};
 use super::wait::Wait;
 use crate::error::{Error, Result};
 use crate::options::INTERRUPT_CHECK_INTERVAL;
-use crate::session::Answer;
+use crate::session::{Answer, Operation};
 
 /// An area is given back when a call needs less than this share of it, unless it is small anyway.
 const LEAST_USE: usize = 64;
@@ -24,6 +25,7 @@ const SMALL_BYTES: usize = 256 << 20;
 pub(super) struct Connection {
     channel: Channel,
     memory: MmapMut,
+    offer: Offer,
     /// As the latest [`Reply`] has given them.
     area: Range<usize>,
     rows: Vec<Range<usize>>,
@@ -46,7 +48,11 @@ impl Connection {
                  {build}: install the same package for all"
             ))));
         }
-        channel.send(hello, None)?;
+        let offer = match Offer::new() {
+            Ok(offer) => offer,
+            Err(why) => return Ok(Err(Cause::CannotShare(format!("cannot open a file: {why}")).into())),
+        };
+        channel.send(hello, Some(offer.file()))?;
         if !await_answer(&channel, wait, true)? {
             return Ok(Err(wait.error()));
         }
@@ -56,7 +62,7 @@ impl Connection {
             let memory = file.ok_or_else(|| ErrorKind::NotFound.into()).and_then(|file| memory::map(&file));
             let memory =
                 memory.map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
-            Ok((Self { channel, memory, area: 0..0, rows: Vec::new(), is_overdue: false }, pid))
+            Ok((Self { channel, memory, offer, area: 0..0, rows: Vec::new(), is_overdue: false }, pid))
         }))
     }
 
@@ -85,9 +91,18 @@ impl Connection {
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
     /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
     pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Result<Answer>> {
+        let is_step = matches!(request, Request::Call { operation: Operation::Step, .. });
+        if is_step {
+            self.offer.make()?;
+        }
         self.channel.send(request, None)?;
-        self.is_overdue = !await_answer(&self.channel, wait, true)?;
-        Ok(if self.is_overdue { Err(wait.error()) } else { explain(self.receive()?, wait) })
+        if await_answer(&self.channel, wait, true)? {
+            return Ok(explain(self.receive()?, wait));
+        }
+        self.is_overdue = true;
+        let is_accepted = is_step && !self.offer.take();
+        // For all that this trainer knows, every update is still pending.
+        Ok(if is_accepted { Ok(Answer::Accepted { pending: u64::MAX }) } else { Err(wait.error()) })
     }
 
     /// Whether it can carry no call until its [late answer](Self::late_answer) has come.
@@ -132,4 +147,39 @@ fn await_answer(channel: &Channel, wait: &mut Wait<'_>, mut may_cancel: bool) ->
 /// The agent does not know why a call was cancelled.
 fn explain<T>(answer: Result<T>, wait: &Wait<'_>) -> Result<T> {
     answer.map_err(|error| if matches!(error, Error::Interrupted) { wait.error() } else { error })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    /// What a step returns whose agent is paused before it answers, and whether the agent has it in the end.
+    fn step_without_an_answer(is_paused_after_accepting: bool) -> (Result<Answer>, bool) {
+        let (own, theirs) = UnixStream::pair().unwrap();
+        let (channel, agent) = (Channel::new(own).unwrap(), Channel::new(theirs).unwrap());
+        let (memory, offer) = (MmapMut::map_anon(1).unwrap(), Offer::new().unwrap());
+        let offered = Offer::received(offer.file().try_clone().unwrap()).unwrap();
+        let mut connection =
+            Connection { channel, memory, offer, area: 0..0, rows: Vec::new(), is_overdue: false };
+        let step = Request::Call { operation: Operation::Step, parts: Vec::new(), timeout: Duration::MAX };
+        let has_accepted = std::sync::OnceLock::new();
+        // The trainer asks this while it waits, which is the agent's turn.
+        let is_lost = || {
+            has_accepted.get_or_init(|| {
+                agent.receive::<Request>().is_ok() && is_paused_after_accepting && offered.take()
+            });
+            false
+        };
+        let answer = connection.call(&step, &mut Wait::new(Duration::MAX, || true, &is_lost)).unwrap();
+        assert!(connection.is_overdue());
+        (answer, has_accepted.get() == Some(&true) || offered.take())
+    }
+
+    #[test]
+    fn a_step_that_is_given_up_knows_whether_it_was_accepted() {
+        assert!(matches!(step_without_an_answer(true), (Ok(Answer::Accepted { .. }), true)));
+        assert!(matches!(step_without_an_answer(false), (Err(Error::Interrupted), false)));
+    }
 }

@@ -23,6 +23,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use super::channel::Channel;
 use super::discovery::{listen, name_of};
 use super::memory;
+use super::offer::Offer;
 use super::protocol::{BUILD, Declaration, Hello, Request};
 use super::service::Service;
 use crate::control::ControlClient;
@@ -41,6 +42,8 @@ const MAX_CONNECTIONS: usize = 1024;
 thread_local! {
     /// The connection that this thread serves.
     static CHANNEL: OnceCell<Arc<Channel>> = const { OnceCell::new() };
+    /// Its trainer's offers of steps.
+    static OFFER: OnceCell<Offer> = const { OnceCell::new() };
 }
 
 /// A trainer's secret, and its service for as long as it has a connection.
@@ -151,7 +154,11 @@ impl Agent {
         if build != BUILD || !channel.is_ready(Some(HELLO_TIMEOUT)) {
             return Ok(());
         }
-        let joined = self.join(&channel.receive()?.0);
+        let (hello, offer) = channel.receive()?;
+        if let Some(offer) = offer.map(Offer::received).transpose()? {
+            OFFER.with(|cell| drop(cell.set(offer)));
+        }
+        let joined = self.join(&hello);
         channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1))?;
         let Ok((service, _)) = joined.as_deref() else { return Ok(()) };
         let mut lent = service.connect();
@@ -186,7 +193,10 @@ impl Agent {
                 let failed = |why| Cause::CannotShare(format!("the agent cannot share memory: {why}"));
                 let (arena, file) =
                     memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
-                let service = Arc::new((Service::new(Trainer::new(host, *rank, arena.clone()), arena), file));
+                let service = Arc::new((
+                    Service::new(Trainer::new(host, *rank, arena.clone(), take_offer), arena),
+                    file,
+                ));
                 trainers.insert(*rank, (*secret, Arc::downgrade(&service)));
                 Ok(service)
             }
@@ -237,6 +247,11 @@ fn describe_difference(rank: Rank, own: &Declaration, first: &Declaration) -> St
         "trainer {rank} of host {} declares the job {:?} with {own}, but another declared {first}",
         job.host, job.name
     )
+}
+
+/// Whether the trainer of this thread still offers its step, which it then cannot take back.
+fn take_offer() -> bool {
+    OFFER.with(|cell| cell.get().is_none_or(Offer::take))
 }
 
 /// Whether the trainer of this thread has cancelled its call, or has gone.

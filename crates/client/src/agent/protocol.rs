@@ -40,7 +40,8 @@ pub(super) struct Declaration {
     pub tables: Vec<(TableId, History)>,
 }
 
-/// A trainer's second message. The answer is the agent's process id with the file of their memory, or an error.
+/// A trainer's second message, which comes with the file of its offers of steps. The answer is the agent's process
+/// id with the file of their memory, or an error.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     pub(super) identity: Identity,

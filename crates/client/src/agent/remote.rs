@@ -125,7 +125,7 @@ impl AgentSession {
         };
         // The answer says nothing of what other threads hand over meanwhile.
         let earlier = self.state.lock().accepted;
-        let answer = match self.send(operation, operands, timeout, self.interrupted) {
+        let answer = match self.send(operation, operands, timeout) {
             Ok(answer) => answer,
             Err(error) => return Err(self.lose_agent(&error, updates)),
         };
@@ -158,14 +158,17 @@ impl AgentSession {
         operation: &Operation,
         operands: &mut [Operand<'_>],
         timeout: Duration,
-        interrupted: fn() -> bool,
     ) -> io::Result<Result<Answer>> {
         let is_lost = || self.state.lock().loss_of_agent().is_some();
-        let wait = &mut Wait::new(timeout, interrupted, &is_lost);
-        wait.needs_answer = matches!(operation, Operation::Close);
+        let wait = &mut Wait::new(timeout, self.interrupted, &is_lost);
+        // A close has no later call to leave the news of its updates to.
+        let is_close = matches!(operation, Operation::Close);
         let parts = Vec::from_iter(operands.iter().map(part_of));
         let prepared = match self.dims(operands).and_then(|dims| check_size(&parts, &dims).map(|()| dims)) {
-            Ok(dims) => self.connection(wait)?.map(|connection| (dims, connection)),
+            Ok(dims) => match self.connection(wait)? {
+                Err(_) if is_close => return Err(ErrorKind::TimedOut.into()),
+                found => found.map(|connection| (dims, connection)),
+            },
             Err(error) => Err(error),
         };
         let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
@@ -175,12 +178,13 @@ impl AgentSession {
             .and_then(|()| self.check_before_sending(operation, wait))
             .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
         let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout };
-        wait.needs_answer |= matches!(operation, Operation::Step);
         let answer = match written {
             Ok(()) => connection.call(&request, wait)?,
             Err(error) => Err(error),
         };
-        if answer.is_ok() {
+        if is_close && connection.is_overdue() {
+            return Err(ErrorKind::TimedOut.into());
+        } else if answer.is_ok() {
             read(operands, &parts, &dims, &mut connection);
         }
         let mut state = self.state.lock();
@@ -238,17 +242,15 @@ impl AgentSession {
         match Connection::open(discovery::find(&self.hello.identity)?, &self.hello, wait)? {
             // Another agent has taken the name since.
             Ok((_, pid)) if pid != self.pid => Err(UnexpectedEof.into()),
-            // The agent has taken the trainer for dead, or a close has no way to hear how its updates end.
-            Err(error) if wait.needs_answer || matches!(error, Error::Closed) => {
-                Err(ConnectionAborted.into())
-            }
+            // The agent has taken the trainer for dead.
+            Err(Error::Closed) => Err(ConnectionAborted.into()),
             opened => Ok(opened.map(|(connection, _)| connection)),
         }
     }
 
     /// The counts can be asked for at any time, so a lost agent is left for another call to report.
     fn last_counts(&self, table: Option<Handle>, timeout: Duration) -> Counts {
-        let told = self.send(&Operation::Counts(table), &mut [], timeout, || false);
+        let told = self.send(&Operation::Counts(table), &mut [], timeout);
         let mut state = self.state.lock();
         if let Ok(Ok(Answer::Counts(counts))) = told {
             state.counts.insert(table, *counts);

@@ -7,15 +7,11 @@ use crate::error::Error;
 
 /// The agent keeps a call's timeout itself, and knows more about the cause. It gets this long to say so.
 const SLACK: Duration = Duration::from_secs(1);
-/// How long a cancelled call still waits, if it can do without its answer.
+/// How long a cancelled call still waits for its answer, before it is given up.
 const GRACE: Duration = Duration::from_millis(500);
-/// An agent that does not give an answer that is needed within this time of its cancelling counts as lost.
-const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Wait<'a> {
     pub timeout: Duration,
-    /// Only the answer can say what became of some updates, so the call cannot be given up.
-    pub needs_answer: bool,
     interrupted: fn() -> bool,
     /// Whether another thread has found the agent lost.
     is_lost: &'a dyn Fn() -> bool,
@@ -26,16 +22,7 @@ pub(super) struct Wait<'a> {
 
 impl<'a> Wait<'a> {
     pub fn new(timeout: Duration, interrupted: fn() -> bool, is_lost: &'a dyn Fn() -> bool) -> Self {
-        let began = Instant::now();
-        Self {
-            timeout,
-            needs_answer: false,
-            interrupted,
-            is_lost,
-            began,
-            cancelled: None,
-            was_interrupted: false,
-        }
+        Self { timeout, interrupted, is_lost, began: Instant::now(), cancelled: None, was_interrupted: false }
     }
 
     /// Whether to go on waiting, which the caller asks now and then. An error means that the agent is lost.
@@ -50,10 +37,7 @@ impl<'a> Wait<'a> {
             }
             return Ok(true);
         };
-        if self.needs_answer && waited > CANCEL_TIMEOUT {
-            return Err(ErrorKind::TimedOut.into());
-        }
-        Ok(self.needs_answer || waited <= GRACE)
+        Ok(waited <= GRACE)
     }
 
     pub fn is_cancelled(&self) -> bool {

@@ -80,12 +80,23 @@ impl Shared {
 
     /// Makes a call on the group, and waits for `timeout` at most.
     pub fn call(&self, rank: Rank, call: Call, timeout: Duration) -> Result<Outcome> {
+        self.call_with_consent(rank, call, timeout, || true)
+    }
+
+    /// The same, but a step is accepted only [with consent](PendingCall::with_consent).
+    pub fn call_with_consent(
+        &self,
+        rank: Rank,
+        call: Call,
+        timeout: Duration,
+        consent: fn() -> bool,
+    ) -> Result<Outcome> {
         let mut state = self.state.lock();
         let began = self.now();
         // A trainer that leaves keeps half of its own time for delivering what the others have held up.
         let mut stops_waiting_at = matches!(call, Call::Leave).then(|| began + timeout / 2);
         let (mut pending, mut next_check) =
-            (PendingCall::new(began, rank, call), began + INTERRUPT_CHECK_INTERVAL);
+            (PendingCall::new(began, rank, call).with_consent(consent), began + INTERRUPT_CHECK_INTERVAL);
         loop {
             let now = self.now();
             if stops_waiting_at.take_if(|at| *at <= now).is_some() {

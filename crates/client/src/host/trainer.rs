@@ -20,6 +20,8 @@ pub(crate) struct Trainer {
     host: Arc<RunningHost>,
     rank: Rank,
     arena: Arc<Arena>,
+    /// See [`embank_cache::PendingCall::with_consent`].
+    consent: fn() -> bool,
     is_closed: AtomicBool,
     /// Its time in the calls of its current step.
     waited_us: AtomicU64,
@@ -27,14 +29,14 @@ pub(crate) struct Trainer {
 
 impl Trainer {
     /// One of the trainers of a shared cache.
-    pub fn new(host: Arc<RunningHost>, rank: Rank, arena: Arc<Arena>) -> Self {
+    pub fn new(host: Arc<RunningHost>, rank: Rank, arena: Arc<Arena>, consent: fn() -> bool) -> Self {
         host.shared.state.lock().group.set_arena(rank, arena.clone());
-        Self { host, rank, arena, is_closed: AtomicBool::new(false), waited_us: AtomicU64::new(0) }
+        Self { host, rank, arena, consent, is_closed: AtomicBool::new(false), waited_us: AtomicU64::new(0) }
     }
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
     pub fn alone(host: RunningHost) -> Self {
-        Self::new(Arc::new(host), ONLY_RANK, Arc::new(private_arena()))
+        Self::new(Arc::new(host), ONLY_RANK, Arc::new(private_arena()), || true)
     }
 
     fn trainers(&self) -> u32 {
@@ -103,7 +105,7 @@ impl Calls for Trainer {
             _ => match operation.to_call(given)? {
                 None => Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()),
                 Some(call) => {
-                    let outcome = shared.call(self.rank, call, timeout)?;
+                    let outcome = shared.call_with_consent(self.rank, call, timeout, self.consent)?;
                     self.count_wait(operation, shared.now() - began);
                     return Ok(Answer::with_rows(outcome));
                 }
