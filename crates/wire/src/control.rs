@@ -10,7 +10,7 @@ use crate::retention::Retention;
 use crate::staleness::Staleness;
 
 use crate::activity::WorkerReport;
-use crate::cluster::{Catalog, ClusterId, History, LogIndex, Routes, ServerId, TableInfo};
+use crate::cluster::{Catalog, ClusterId, History, JobId, LogIndex, Routes, ServerId, TableInfo};
 use crate::error::{Cause, Error};
 use crate::hello::Role;
 use crate::status::Status;
@@ -132,6 +132,8 @@ pub enum ServerCall {
     AwaitCatalog { cluster: ClusterId, shard: ShardId, revision: u64 },
     /// Comes before each [`Self::Delete`], and changes nothing: [`ServerAnswer::Ticket`].
     BeginDelete { cluster: ClusterId, shard: ShardId },
+    /// Whether a synchronous job other than `job` may still push gradients for a table: [`ServerAnswer::Held`].
+    IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
 }
 
 impl ServerCall {
@@ -142,7 +144,11 @@ impl ServerCall {
 
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
-        if matches!(self, Self::TableStats { .. }) { Role::Counter } else { Role::Operator }
+        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. }) {
+            Role::Counter
+        } else {
+            Role::Operator
+        }
     }
 }
 
@@ -179,6 +185,8 @@ pub enum ServerAnswer {
     HasCatalog,
     /// For one deletion.
     Ticket(DeletionTicket),
+    /// Whether a host that is connected to the shard may.
+    Held(bool),
 }
 
 impl From<Error> for Answer {
