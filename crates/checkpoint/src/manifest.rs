@@ -233,3 +233,28 @@ pub fn ids(location: &Location) -> Result<Vec<u64>> {
 pub fn name(id: u64) -> String {
     format!("checkpoint-{id:06}.json")
 }
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::{Init, Optimizer};
+
+    use super::*;
+
+    #[test]
+    fn a_shard_keeps_its_own_count_of_rounds_and_peak_rate_only_where_they_differ() {
+        let common = RoundHistory { rounds: 9, peak_rate: 0.5, ..RoundHistory::default() };
+        let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let table = serde_json::json!({
+            "id": 1, "name": "ads", "spec": spec, "staleness": {}, "rows": 0, "versions": 0, "updates": 0,
+            "round_history": common,
+        });
+        let table: SavedTable = serde_json::from_value(table).unwrap();
+        for own in [common.clone(), RoundHistory { rounds: 7, peak_rate: 0.3, ..common.clone() }] {
+            let mut shard = SavedShard::default();
+            shard.set_round_history(&table, &own);
+            let text = serde_json::to_string(&shard).unwrap();
+            assert_eq!(text.contains("rounds"), own != common);
+            assert_eq!(serde_json::from_str::<SavedShard>(&text).unwrap().round_history(&table), own);
+        }
+    }
+}
