@@ -73,3 +73,56 @@ def test_copies_of_imported_rows_follow_them_when_they_turn_hot(client, name, wo
                 table.update(batch, random.normal(size=(len(batch), 16)) / 2048)
                 table.flush()
                 version += 1
+
+
+@pytest.mark.parametrize("wire", ["compact", "int8"])
+@pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=lambda it: type(it).__name__)
+def test_held_steps_on_a_lossy_wire_end_near_exact_ones_though_some_columns_get_little_or_nothing(
+    client, name, optimizer, wire
+):
+    ids, sizes = np.arange(50), np.append(np.logspace(0, -6, 56), np.zeros(8))
+    gradients = np.random.default_rng(0).normal(0.5, 1, (40, 50, 64)) * sizes
+
+    def train(wire: str) -> np.ndarray:
+        cache = embank.CacheConfig(wire=wire, flush_interval=3600)
+        with embank.connect(client.address, cache=cache) as worker:
+            table = worker.table(f"{name}.{wire}", 64, optimizer=optimizer, init=embank.Zeros())
+            for step, gradient in enumerate(gradients):
+                table.lookup(ids)
+                table.update(ids, gradient, lr=optimizer.lr * (1 + step % 3))
+                if step % 10 == 9:
+                    table.flush()
+            assert table.stats().rows_pushed <= 5 * len(ids)
+            np.testing.assert_allclose(table.lookup(ids), rows := table.read(ids)[0], atol=optimizer.lr / 10)
+            return rows
+
+    lossy, exact = train(wire), train("f32")
+    assert np.abs(lossy - exact).max() < 0.1 * np.abs(exact).max()
+
+
+@pytest.mark.parametrize("wire", ["f32", "compact"])
+@pytest.mark.parametrize("is_own_row_deleted", [True, False])
+def test_adams_moments_go_with_a_deleted_row_and_with_no_other(name, wire, is_own_row_deleted):
+    cache, ones = embank.CacheConfig(wire=wire, flush_interval=3600), np.ones((1, 4), np.float32)
+    with embank.local(shards=1) as operator, embank.connect(operator.address, cache=cache) as worker:
+        table = worker.table(name, 4, optimizer=embank.Adam(0.1), init=embank.Zeros())
+
+        def train(id: int, gradient: np.ndarray, steps: int) -> None:
+            for _ in range(steps):
+                table.lookup([id])
+                table.update([id], gradient)
+
+        train(7, ones, 50)
+        table.flush()
+        train(7, 0 * ones, 3)
+        # This row is made after the deletion, from a copy that is older.
+        train(8, ones, 5)
+        operator.table(name).delete([7])
+        table.flush()
+
+        id = 7 if is_own_row_deleted else 8
+        before = operator.table(name).read([id])[0]
+        operator.table(name).update([id], 0 * ones)
+        operator.flush()
+        has_momentum = (operator.table(name).read([id])[0] != before).any()
+        assert has_momentum != is_own_row_deleted

@@ -30,7 +30,7 @@ pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;
 pub use kept::KeptGradient;
-pub use local_steps::{HeldSteps, RowUpdate};
+pub use local_steps::{HeldSteps, RowUpdate, mean_rate};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
     copy_gradients, sum_gradients,

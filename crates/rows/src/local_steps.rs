@@ -10,6 +10,9 @@
 //! | Both Adagrads | The one gradient that makes the same move | The squares that were added |
 //! | Adam | How far the values moved | The new moments |
 //!
+//! A lossy wire gives all columns of a row about the same error. Element-wise Adagrad would divide that by each column's
+//! own root, which may be zero, so there its steps travel as a move too: see [`HeldSteps::turn_into_move`].
+//!
 //! FTRL has no such form, so each of its steps is sent alone.
 
 use crate::decay::Uses;
@@ -151,6 +154,17 @@ impl HeldSteps {
         self.steps += 1;
     }
 
+    /// Under the Adagrads: replaces the gradient in `buffer`, which has state, by how far it has moved `row`, the copy.
+    /// The update is then for [`Optimizer::apply_move`], and no more steps can be added to it.
+    #[inline]
+    pub fn turn_into_move(self, optimizer: &Optimizer, row: &[f32], buffer: &mut [f32], dim: usize) {
+        debug_assert!(self.has_state);
+        let (values, state) = row.split_at(dim);
+        optimizer.with_divisors(&mut buffer[..dim], values, state, |held, _, divisor| {
+            -self.lr * (held / divisor).clamp(-MAX_LR, MAX_LR)
+        });
+    }
+
     /// Keeps the larger rate, so that nothing is divided by zero or grows. Returns the weights that the
     /// earlier gradients and the newest one need to keep their own rates.
     #[inline]
@@ -159,6 +173,16 @@ impl HeldSteps {
         self.lr = earlier.max(lr);
         if earlier == lr { (1.0, 1.0) } else { (earlier / self.lr, lr / self.lr) }
     }
+}
+
+/// The mean of two learning rates that stand for so many updates each. That of equal rates is exactly that rate.
+#[inline]
+pub fn mean_rate((earlier, earlier_updates): (f32, u32), (newest, updates): (f32, u32)) -> f32 {
+    if earlier_updates == 0 || earlier == newest {
+        return newest;
+    }
+    let weights = [earlier_updates, updates].map(f64::from);
+    ((f64::from(earlier) * weights[0] + f64::from(newest) * weights[1]) / (weights[0] + weights[1])) as f32
 }
 
 /// Leaves room for a lossy format to round up.
@@ -172,7 +196,34 @@ fn blend(held: &mut [f32], earlier: f32, gradient: &[f32], newest: f32) {
     }
 }
 
+#[inline(always)]
+fn add_held_squares(sums: &mut [f32], added: &[f32], values: &[f32]) {
+    for ((sum, added), &value) in sums.iter_mut().zip(added).zip(values) {
+        *sum = add_squares(*sum, added.clamp(0.0, MAX_SQUARE), value);
+    }
+}
+
 impl Optimizer {
+    /// Applies local steps whose `gradient` is how far the values moved. Only the Adagrads' state is taken from them.
+    #[inline]
+    pub fn apply_move(&self, row: &mut [f32], update: RowUpdate<'_>) {
+        let (values, state) = row.split_at_mut(update.gradient.len());
+        if self.is_adagrad() {
+            add_held_squares(state, update.state, values);
+        }
+        accumulate(values, update.gradient, 1.0);
+    }
+
+    /// As [`Self::amend`], for a move.
+    #[inline]
+    pub fn amend_move(row: &mut [f32], update: RowUpdate<'_>, rounded: &[f32]) {
+        vectorised!({
+            row.iter_mut()
+                .zip(rounded.iter().zip(update.gradient))
+                .for_each(|(x, (new, old))| *x += new - old)
+        });
+    }
+
     /// Applies `update` to `row`. Any finite floats leave the row finite, whoever made them.
     #[inline]
     pub fn apply(&self, row: &mut [f32], update: RowUpdate<'_>) {
@@ -191,9 +242,7 @@ impl Optimizer {
                 };
             }
         } else {
-            for ((sum, added), &value) in state.iter_mut().zip(update.state).zip(&*values) {
-                *sum = add_squares(*sum, added.clamp(0.0, MAX_SQUARE), value);
-            }
+            add_held_squares(state, update.state, values);
             self.with_divisors(values, gradient, state, |value, g, divisor| {
                 value - lr * (g / divisor).clamp(-MAX_LR, MAX_LR)
             });
@@ -330,6 +379,29 @@ mod tests {
                 for (found, wanted) in copy.iter().zip(&shard) {
                     prop_assert!((found - wanted).abs() <= 1e-4, "{optimizer:?}");
                 }
+            }
+        }
+
+        #[test]
+        fn a_rounded_move_takes_the_shards_row_to_the_amended_copy_and_errs_by_no_more_than_its_rounding(
+            gradients in prop::collection::vec(prop::collection::vec(-2.0..2.0f32, DIM - 1), 2..9),
+            errors in prop::collection::vec(-0.01..0.01f32, DIM),
+        ) {
+            let optimizer = Optimizer::adagrad(0.1);
+            let mut shard = vec![0.0; 2 * DIM];
+            let (mut copy, mut buffer, mut held) = (shard.clone(), shard.clone(), HeldSteps::default());
+            for gradient in gradients {
+                // The last column has never had a gradient.
+                held.step(&optimizer, &mut copy, &mut buffer, &[&gradient[..], &[0.0]].concat(), 0.1);
+            }
+            let exact = copy.clone();
+            held.turn_into_move(&optimizer, &copy, &mut buffer, DIM);
+            let update = held.update(&buffer, DIM);
+            let rounded = Vec::from_iter(update.gradient.iter().zip(errors).map(|(x, error)| x + error));
+            Optimizer::amend_move(&mut copy, update, &rounded);
+            optimizer.apply_move(&mut shard, RowUpdate { gradient: &rounded, ..update });
+            for ((found, copy), exact) in shard.iter().zip(copy).zip(exact) {
+                prop_assert!((found - copy).abs() <= 1e-4 && (found - exact).abs() <= 0.0101);
             }
         }
 

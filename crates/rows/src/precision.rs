@@ -98,8 +98,8 @@ impl TypicalGradient {
         let error = PUSH_ERROR * narrowing(spec.dim);
         let relative = match spec.optimizer {
             _ if spec.dim < MIN_COARSE_DIM => 0.0,
-            // Its held steps travel as a move, which is not in a gradient's units.
-            Optimizer::Adam { .. } if steps > 1 => 0.0,
+            // Their held steps travel as a move, which is not in a gradient's units.
+            Optimizer::Adam { .. } | Optimizer::Adagrad { .. } if steps > 1 => 0.0,
             Optimizer::Sgd { .. } if steps == 1 => f32::INFINITY,
             // It scales a row's small gradients up again, but cannot make up for those that never came.
             Optimizer::RowwiseAdagrad { .. } if steps == 1 && is_ordinary() => f32::INFINITY,

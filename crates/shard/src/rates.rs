@@ -1,7 +1,8 @@
 //! A table's recent learning rates.
 //!
 //! A row that is due every 16 steps takes one optimizer step for all of them. It does so at the mean of their rates,
-//! or a schedule would treat rows differently by where their due steps happen to fall.
+//! or a schedule would treat rows differently by where their due steps happen to fall. Hosts send that mean with each
+//! row. Rounds that were logged before they did are replayed at the mean of the table's last rates.
 
 use embank_rows::{Invalid, check_lr, require};
 use embank_wire::transfer::RoundHistory;

@@ -130,7 +130,8 @@ impl Stepper {
     #[inline]
     pub fn step(&mut self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
         let steps = if self.is_exact { 1 } else { self.calendar.steps_held(usage, self.step) };
-        let rate = self.calendar.damped(self.rates.over(steps), usage, steps, sum.occurrences);
+        let rate = sum.rate.unwrap_or_else(|| self.rates.over(steps));
+        let rate = self.calendar.damped(rate, usage, steps, sum.occurrences);
         planted!(Bug::RoundIgnoresSchedule, let rate = self.optimizer.lr());
         let gradient = self.optimizer.decayed(sum.gradient, floats, sum.uses, &mut self.scratch);
         self.optimizer.step(floats, gradient, rate);

@@ -1,6 +1,6 @@
 //! Adds up one table's gradients, row by row, in the order in which they are given.
 
-use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate_within, mix};
+use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate_within, mean_rate, mix};
 use embank_wire::{PushedRows, Verdict};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -13,8 +13,8 @@ pub(crate) struct Sums {
     /// It changes no result, and keeps anybody from choosing ids that collide.
     hash_seed: u64,
     places: HashTable<u32>,
-    /// Each row's id, occurrences and uses.
-    rows: Vec<(RowId, u32, Uses)>,
+    /// Each row's id, occurrences and uses, and the mean rate of the updates that named one, with their count.
+    rows: Vec<(RowId, u32, Uses, (f32, u32))>,
     dim: usize,
     /// The rows' sums, and then room for more. It is never cleared, since a new row's first term overwrites its part.
     floats: Vec<f32>,
@@ -27,6 +27,8 @@ pub(crate) struct RowSum<'a> {
     pub id: RowId,
     pub occurrences: u32,
     pub uses: Uses,
+    /// The mean of the rates that its gradients were made with, if the hosts said.
+    pub rate: Option<f32>,
     pub gradient: &'a [f32],
 }
 
@@ -56,17 +58,19 @@ impl Sums {
             if let Verdict::Admit(kept) = verdict {
                 kept.add_to(term);
             }
+            let rate = (at.lr(), if block.has_own_rates() { pushed.updates } else { 0 });
             let id_at = |&place: &u32| rows[place as usize].0;
             match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
             {
                 Entry::Vacant(entry) => {
                     entry.insert(rows.len() as u32);
-                    rows.push((pushed.id, pushed.occurrences, at.uses()));
+                    rows.push((pushed.id, pushed.occurrences, at.uses(), rate));
                 }
                 Entry::Occupied(entry) => {
                     let place = *entry.get() as usize;
                     rows[place].1 = rows[place].1.saturating_add(pushed.occurrences);
                     rows[place].2 |= at.uses();
+                    rows[place].3 = (mean_rate(rows[place].3, rate), rows[place].3.1.saturating_add(rate.1));
                     // The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
                     accumulate_within(&mut sums[place * dim..][..dim], term, MAX_PUSHED_GRADIENT);
                 }
@@ -114,7 +118,8 @@ impl Sums {
 
     #[inline]
     fn at(&self, place: usize) -> RowSum<'_> {
-        let (id, occurrences, uses) = self.rows[place];
-        RowSum { id, occurrences, uses, gradient: &self.floats[place * self.dim..][..self.dim] }
+        let (id, occurrences, uses, (rate, updates)) = self.rows[place];
+        let rate = (updates > 0).then_some(rate);
+        RowSum { id, occurrences, uses, rate, gradient: &self.floats[place * self.dim..][..self.dim] }
     }
 }

@@ -132,7 +132,11 @@ impl ShardTable {
                 }
                 planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
                 let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut decayed);
-                spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update });
+                let before = Version({ row.header.version }.0 - u64::from(update.steps));
+                match block.is_move(update_at, &spec, before) {
+                    true => spec.optimizer.apply_move(row.floats, RowUpdate { gradient, ..update }),
+                    false => spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update }),
+                }
                 row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
             }
             self.push_stats.clock += u64::from(most_steps);

@@ -73,6 +73,8 @@ pub(super) struct Held {
     pub steps: HeldSteps,
     pub updates: u32,
     pub occurrences: u32,
+    /// The mean of the updates' learning rates. A solo host notes none, since its steps have their own.
+    pub mean_rate: f32,
     /// The step in which a job of several hosts pushes them.
     pub due: u64,
     /// The steps that they came from, as seen from step 0. A solo host notes none, since it decays the row itself.

@@ -2,7 +2,8 @@
 
 use embank_planted::planted;
 use embank_rows::{
-    BlockBuilder, Format, Precision, RowUpdate, Uses, mix, prefetch, prefetch_at, sum_gradients,
+    BlockBuilder, Format, Optimizer, Precision, RowUpdate, Uses, mean_rate, mix, prefetch, prefetch_at,
+    sum_gradients,
 };
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
@@ -69,6 +70,7 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
                 newly_dirty += 1;
             }
             let (floats, held) = held.get_mut(entry.held);
+            let earlier = (held.mean_rate, held.updates);
             (held.updates, held.due) = (held.updates + row.updates, row.due);
             held.occurrences = held.occurrences.saturating_add(row.occurrences);
             if is_solo {
@@ -79,6 +81,7 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
             } else {
                 held.steps.add_gradient(floats, gradient, 1.0);
                 held.uses |= this_step;
+                held.mean_rate = mean_rate(earlier, (known.lr, row.updates));
             }
         }
         known.dirty_rows += newly_dirty;
@@ -115,6 +118,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     let mut builder = PushedRowsBuilder::with_basis(format, dim, known.lr, rows.len(), &typical.basis);
     let most_for_a_row = PushedRowsBuilder::max_row_bytes(format, spec) + BlockBuilder::MAX_HEADER_BYTES;
     let (noise, mut to_amend) = (mix(table.noise ^ mix(state.step)), Vec::new());
+    let has_moves = is_solo && format != Format::F32 && matches!(spec.optimizer, Optimizer::Adagrad { .. });
     let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
 
     for (i, row) in rows.iter().enumerate() {
@@ -124,10 +128,19 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
         prefetch_floats(&state.copies, rows, i, is_solo && format != Format::F32);
         let (entry, held) = (state.copies[row.slot], state.copies.drop_held(row.slot));
         let Copies { entries: all_entries, values, held: buffers, .. } = &mut state.copies;
+        if has_moves && held.steps.has_state() {
+            held.steps.turn_into_move(
+                &spec.optimizer,
+                values.floats(entry.copy),
+                buffers.get_mut(entry.held).0,
+                dim,
+            );
+        }
         let earlier = entry.held.exists().then(|| buffers.floats(entry.held));
+        let lr = mean_rate((held.mean_rate, held.updates), (known.lr, row.updates));
         let mut update = match earlier {
             Some(floats) if is_solo => held.steps.update(floats, dim),
-            _ => RowUpdate::plain(summands.sum(rows, i, earlier), known.lr),
+            _ => RowUpdate::plain(summands.sum(rows, i, earlier), lr),
         };
         update.uses = Uses::NOW;
         if spec.optimizer.decays() {
@@ -145,6 +158,9 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
         };
         let pushed = PushedRow { id: entry.id, updates, occurrences };
         let at = builder.add_update(pushed, update, precision, mix(noise ^ entry.id.0));
+        if held.steps.has_state() && matches!(spec.optimizer, Optimizer::Adam { .. }) {
+            builder.add_copy_version(entry.version);
+        }
         if is_solo {
             if earlier.is_some() && format != Format::F32 {
                 to_amend.push((at, entry.copy, entry.held, held.steps));
@@ -172,14 +188,22 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     push.last_step = push
         .last_step
         .min((state.step + u64::from(table.info.staleness.write_bound)).saturating_sub(most_steps + 1));
-    let rows = builder.finish();
+    let rows = match builder.finish() {
+        rows if !is_solo => rows.with_own_rates(),
+        rows if has_moves => rows.with_moves(),
+        rows => rows,
+    };
     if !to_amend.is_empty() {
         // The buffers have been given back, but nothing has taken them yet.
         let Copies { values, held: buffers, .. } = &mut state.copies;
         let (mut reader, mut rounded) = (rows.reader(dim), vec![0.0; dim]);
         for (at, copy, held, steps) in to_amend {
             reader.decode_gradient(at, &mut rounded);
-            spec.optimizer.amend(values.get_mut(copy).0, steps.update(buffers.floats(held), dim), &rounded);
+            let (copy, update) = (values.get_mut(copy).0, steps.update(buffers.floats(held), dim));
+            match has_moves && steps.has_state() {
+                true => Optimizer::amend_move(copy, update, &rounded),
+                false => spec.optimizer.amend(copy, update, &rounded),
+            }
         }
     }
     push.bytes += rows.bytes() + entries.len() * table.row_bytes as usize;
