@@ -76,6 +76,16 @@ def test_the_memory_budget(tmp_path: Path) -> None:
         wait_until_writable(cluster, open_table(client, "smaller"))
 
 
+def test_writes_resume_on_a_server_out_of_memory_once_a_tenth_of_the_rows_have_gone(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2, server_flags=["--memory", "64MiB"])
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = open_table(client)
+        write_until_refused(table, "memory budget")
+        rows, _ = client.table_stats("t")
+        table.delete(np.arange(ROWS, rows, 10))
+        wait_until_writable(cluster, table)
+
+
 def test_all_that_a_server_holds_besides_its_rows_is_taken_off_their_budget(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=1, shards=4, server_flags=["--memory", "8GiB"])
     with cluster, embank.connect(cluster.address) as client:

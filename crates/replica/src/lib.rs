@@ -299,7 +299,9 @@ impl Replica {
                 unneeded = primary.sent_to_all(core);
             }
         }
-        if let Some(at) = core.state.save(now, &mut core.log, &core.config, core.headroom, &mut core.out) {
+        if let Some(at) =
+            core.state.save(now, &mut core.log, &core.config, core.headroom, core.share, &mut core.out)
+        {
             core.wake_by(at);
         }
         core.log.trim(unneeded.min(core.state.saved()), &mut core.out);

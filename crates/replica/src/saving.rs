@@ -14,6 +14,7 @@ use embank_wire::{LogIndex, Time};
 
 use crate::interface::{Outbox, ReplicaConfig, time_for};
 use crate::log::Log;
+use crate::message::Headroom;
 
 /// How many blocks of rows may be on their way to a disk. A busy one takes them a sync at a time.
 const BLOCKS_AT_ONCE: u64 = 8;
@@ -31,6 +32,8 @@ const OVERDUE_SHARE: f64 = 0.5;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// On a disk that is short of room, a flush begins after this part of [`ReplicaConfig::min_log_bytes`].
 const LOW_DISK_PART: u64 = 8;
+/// The log goes a file at a time, and one holds about this part of the same.
+const LOG_FILE_PART: u64 = 4;
 
 /// Paces one shard's [`Saver`] by the growth of its log.
 pub(crate) struct Pacer {
@@ -39,12 +42,15 @@ pub(crate) struct Pacer {
     jitter: u64,
     /// How many bytes had been logged when the latest flush began.
     logged_at_flush: u64,
+    /// At least how much of the log goes when that flush ends.
+    freed_by_flush: u64,
     logged_at_turn: u64,
     /// How many bytes of rows have been saved since the latest flush began, by it or by compactions.
     saved_since_flush: u64,
     next_block: Time,
-    /// A flush is wanted however short the log is, so that the log can be trimmed.
-    is_log_damaged: bool,
+    /// A flush is wanted however short the log is.
+    is_flush_wanted: bool,
+    is_disk_low: bool,
     pub is_overdue: bool,
 }
 
@@ -54,17 +60,36 @@ impl Pacer {
             saver,
             jitter: mix(seed),
             logged_at_flush,
+            freed_by_flush: 0,
             logged_at_turn: logged_at_flush,
             saved_since_flush: 0,
             next_block: Time::default(),
-            is_log_damaged: false,
+            is_flush_wanted: false,
+            is_disk_low: false,
             is_overdue: false,
         }
     }
 
     pub fn repair(&mut self, file: Damaged) {
-        self.is_log_damaged |= file == Damaged::Log;
+        // So that the log can be trimmed.
+        self.is_flush_wanted |= file == Damaged::Log;
         self.saver.repair(file);
+    }
+
+    /// Has a flush begin, unless one is under way.
+    pub fn want_flush(&mut self) {
+        self.is_flush_wanted |= self.saver.flush_progress().is_none();
+    }
+
+    /// Takes the disk's refusal of the `queue`'s command.
+    pub fn handle_no_room(&mut self, now: Time, shard: &Shard, queue: &mut SaveQueue) {
+        if !self.is_disk_low {
+            return queue.handle_no_room(now, None);
+        }
+        // A manifest that is queued may be the one that gives room back.
+        let ends_soon = queue.sent.manifest.is_some() || queue.gathered.manifest.is_some();
+        let more_bytes = self.saver.make_room(shard, self.freed_by_flush);
+        queue.handle_no_room(now, if ends_soon { Some(0) } else { more_bytes });
     }
 
     /// Takes the steps that are due now that so many bytes are `logged`. Returns when the next may be.
@@ -73,19 +98,23 @@ impl Pacer {
         now: Time,
         shard: &mut Shard,
         logged: u64,
-        is_disk_low: bool,
+        headroom: Headroom,
         config: &ReplicaConfig,
         queue: &mut SaveQueue,
     ) -> Option<Time> {
+        let is_disk_low = !headroom.disk;
+        self.is_disk_low = is_disk_low;
         let interval = match is_disk_low {
             true => config.min_log_bytes / LOW_DISK_PART,
             false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
         };
         let interval = (interval - interval * (self.jitter % 32) / 256).max(1);
-        let is_flush_due = logged - self.logged_at_flush >= interval || self.is_log_damaged;
+        let is_flush_due = logged - self.logged_at_flush >= interval || self.is_flush_wanted;
         if self.saver.flush_progress().is_none() && is_flush_due {
             self.saver.begin_flush(shard);
-            (self.logged_at_flush, self.saved_since_flush, self.is_log_damaged) = (logged, 0, false);
+            let last_file_bytes = config.min_log_bytes / LOG_FILE_PART;
+            self.freed_by_flush = (logged - self.logged_at_flush).saturating_sub(last_file_bytes);
+            (self.logged_at_flush, self.saved_since_flush, self.is_flush_wanted) = (logged, 0, false);
         }
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
         // Compactions go first, and after a table is dropped they may take long. Writes must go on meanwhile.
@@ -106,7 +135,7 @@ impl Pacer {
             if !queue.has_room(max_blocks) {
                 return None;
             }
-            if now < self.next_block && !is_behind && !is_disk_low {
+            if now < self.next_block && !is_behind && headroom == Headroom::AMPLE {
                 return Some(self.next_block);
             }
             match self.saver.step(shard, is_disk_low)? {
@@ -132,6 +161,8 @@ pub(crate) struct SaveQueue {
     retry_at: Option<Time>,
     /// The disk has refused `sent` at least once.
     lacks_room: bool,
+    /// If `sent` may use the disk's reserve next time: how many bytes must follow it before any room comes back.
+    bytes_until_room: Option<u64>,
     gathered: Save,
 }
 
@@ -164,19 +195,29 @@ impl SaveQueue {
             self.retry_at.take_if(|at| *at <= now)?;
         }
         log.write(out);
-        Some(Command::Save(self.sent.clone()))
+        let save = self.sent.clone();
+        Some(match self.bytes_until_room {
+            Some(more_bytes) => Command::SaveToMakeRoom { save, more_bytes },
+            None => Command::Save(save),
+        })
     }
 
     /// Returns the position of the manifest that is now durable, if the command had one.
     pub fn handle_saved(&mut self, out: &mut Outbox) -> Option<LogIndex> {
         let Save { blocks, manifest } = std::mem::take(&mut self.sent);
-        self.lacks_room = false;
+        (self.lacks_room, self.bytes_until_room) = (false, None);
         out.stats.bytes_saved += blocks.iter().map(|(_, block)| block.len() as u64).sum::<u64>();
         manifest.map(|manifest| manifest.position)
     }
 
-    pub fn handle_no_room(&mut self, now: Time) {
-        (self.retry_at, self.lacks_room) = (Some(now + RETRY_DELAY), true);
+    /// The command goes out again at once if it can make room after `more_bytes` than are queued, and else after a while.
+    fn handle_no_room(&mut self, now: Time, more_bytes: Option<u64>) {
+        let gathered_bytes: u64 = self.gathered.blocks.iter().map(|(_, block)| block.len() as u64).sum();
+        let more_bytes = more_bytes.map(|bytes| gathered_bytes + bytes);
+        // Each try of the reserve follows a plain one, so that it goes by a fresh estimate.
+        self.bytes_until_room = more_bytes.filter(|_| self.bytes_until_room.is_none());
+        let delay = if self.bytes_until_room.is_some() { Duration::ZERO } else { RETRY_DELAY };
+        (self.retry_at, self.lacks_room) = (Some(now + delay), true);
     }
 
     fn has_room(&self, max_blocks: u64) -> bool {

@@ -11,7 +11,7 @@ use embank_shard::{Loader, LogEntry, SaveConfig, Saver, Shard, ShardConfig};
 use embank_store::{Command, Completion, Manifest, Recovered};
 use embank_wire::{LogIndex, Time};
 
-use crate::interface::{Outbox, ReplicaConfig};
+use crate::interface::{MemoryShare, Outbox, ReplicaConfig};
 use crate::log::{Log, LogCursor, record_bytes};
 use crate::message::Headroom;
 use crate::saving::{Pacer, SaveQueue};
@@ -21,6 +21,8 @@ const SHORT_TURN_BYTES: usize = 256 << 10;
 /// A replica that takes the log while it loads gets one turn at its disk for each sync, so the turn is long.
 const BLOCKS_LOADED_AT_ONCE: usize = 16;
 const MAX_EXPECTED_DIGESTS: usize = 64;
+/// Memory is short once the rows could not grow by one part in this many. Tables then give back all their free slots.
+const SHORT_MEMORY_PART: u64 = 8;
 
 pub(crate) struct AppliedState {
     settings: ShardConfig,
@@ -215,6 +217,7 @@ impl AppliedState {
         log: &mut Log,
         config: &ReplicaConfig,
         headroom: Headroom,
+        share: MemoryShare,
         out: &mut Outbox,
     ) -> Option<Time> {
         let (logged, mut wake) = (self.logged(log), None);
@@ -222,8 +225,16 @@ impl AppliedState {
         self.send_saves(now, log, out);
         if let Rows::Present { shard, caught_up: true, pacer, scrub } = &mut self.rows {
             let was_overdue = pacer.is_overdue;
-            wake = pacer.advance(now, shard, logged, !headroom.disk, config, &mut self.queue);
-            if shard.shrink() || pacer.is_overdue != was_overdue {
+            let wanted_bytes = shard.memory_bytes() + shard.memory_bytes() / SHORT_MEMORY_PART;
+            let is_memory_short = !headroom.memory || share.rows_bytes < wanted_bytes;
+            let shrink = if is_memory_short { Shard::shrink_fully } else { Shard::shrink };
+            let is_shrinking = shrink(shard);
+            // A flush frees the tombstones, but no row can move while it lasts.
+            if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
+                pacer.want_flush();
+            }
+            wake = pacer.advance(now, shard, logged, headroom, config, &mut self.queue);
+            if is_shrinking || pacer.is_overdue != was_overdue {
                 wake = Some(now);
             }
             if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {
@@ -313,7 +324,9 @@ impl AppliedState {
                     self.finish_loading(out);
                 }
             }
-            (Completion::NoRoom, Rows::Present { .. }) => self.queue.handle_no_room(now),
+            (Completion::NoRoom, Rows::Present { shard, pacer, .. }) => {
+                pacer.handle_no_room(now, shard, &mut self.queue);
+            }
             (Completion::Scrubbed(checked), Rows::Present { shard, pacer, scrub, .. }) => {
                 scrub.rest(now, checked.unwrap_or(0), shard.rows_bytes(), config);
                 match checked {

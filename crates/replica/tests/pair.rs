@@ -10,10 +10,11 @@ use embank_placement::{
 use embank_planted::Bug;
 use embank_replica::{ConnectionId, Headroom, Output, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
-use embank_store::{Command, Disk, DiskConfig, SimFs};
+use embank_shard::{Loader, LogEntry};
+use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
 use embank_wire::{
-    ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, ReplyBody, Request,
-    RequestBody, RequestId, Sequence, ServerId, Staleness, TableInfo, TablePush, Time, WriterId,
+    ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, RemovalCause, ReplyBody,
+    Request, RequestBody, RequestId, Sequence, ServerId, Staleness, TableInfo, TablePush, Time, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -133,6 +134,7 @@ impl Pair {
                     (Command::Save(_), Some((slow, waiting))) if *slow == at => waiting.push(command),
                     _ => self.run_on_disk(at, command),
                 },
+                Output::Submitted(_, Ok(())) => {}
                 other => panic!("{other:?}"),
             }
         }
@@ -349,6 +351,93 @@ fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
     pair.wait(Duration::from_secs(3));
     push_in_a_hurry(&mut pair, writer, 600..900);
     assert!(pair.replicas[0].0.report().base.index.0 > 600);
+}
+
+/// A pair whose table has these rows, each pushed once.
+fn pair_with_rows(rows: u64, reserve_bytes: u64, before_the_last_fifth: impl FnOnce(&mut Pair)) -> Pair {
+    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, reserve_bytes);
+    let (writer, mut hook) = (pair.open(), Some(before_the_last_fifth));
+    for first in (0..rows).step_by(100) {
+        hook.take_if(|_| first >= rows / 5 * 4).into_iter().for_each(|hook| hook(&mut pair));
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+        (first..first + 100)
+            .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+        let push = Push { writer, sequence: Sequence(first / 100 + 1), tag: None, tables };
+        assert!(matches!(pair.ask(RequestBody::Push(push)), Some(ReplyBody::Acknowledged { .. })));
+    }
+    pair
+}
+
+fn delete(pair: &mut Pair, ids: impl Iterator<Item = u64>) {
+    let entry =
+        LogEntry::Remove { table: TABLE, ids: ids.map(RowId).collect(), cause: RemovalCause::Deleted };
+    pair.replicas[0].0.submit(pair.now, 0, entry);
+    pair.settle();
+}
+
+#[test]
+fn a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go() {
+    const RESERVE_BYTES: u64 = 64 << 10;
+    let whole_extents: fn(&u64) -> bool = |id| *id < 6000;
+    let some_of_each: fn(&u64) -> bool = |id| *id < 18_000 && id % 3 == 0;
+    for goes in [whole_extents, some_of_each] {
+        let mut pair = pair_with_rows(20_000, RESERVE_BYTES, |pair| {
+            // A low disk has all rows flushed.
+            pair.replicas[0].0.set_headroom(Headroom { memory: true, disk: false });
+            pair.wait(EXPIRY / 2);
+            pair.replicas[0].0.set_headroom(Headroom::AMPLE);
+            // The log of the last 4,000 rows fits, but not the rows.
+            let fs = pair.replicas[0].1.fs_mut();
+            let spares = fs.list().unwrap().into_iter().filter(|name| name.starts_with("spare"));
+            let spare_bytes: u64 = spares.map(|name| fs.size(&name).unwrap()).sum();
+            fs.set_capacity(Some(fs.used_bytes() - spare_bytes + RESERVE_BYTES + 60_000));
+        });
+        pair.replicas[0].0.set_headroom(Headroom { memory: true, disk: false });
+        pair.wait(Duration::from_secs(5));
+        let free_bytes = |pair: &mut Pair| pair.replicas[0].1.fs_mut().free_bytes().unwrap();
+        assert!(free_bytes(&mut pair) < RESERVE_BYTES + 1000, "the flush is stuck");
+
+        delete(&mut pair, (0..20_000).filter(goes));
+        pair.wait(Duration::from_secs(40));
+        assert!(free_bytes(&mut pair) > RESERVE_BYTES + 20_000, "{}", free_bytes(&mut pair));
+
+        let (primary, disk) = &mut pair.replicas[0];
+        let mut fs = disk.fs_mut().clone();
+        fs.crash(0);
+        assert_eq!(digest_after_a_restart(fs), primary.shard().unwrap().digest());
+    }
+}
+
+/// Of the rows that a disk gives back with all of its log.
+fn digest_after_a_restart(fs: SimFs) -> u64 {
+    let (mut disk, found) = Disk::open(fs, DiskConfig::default()).unwrap();
+    let (manifest, settings) = (found.manifest.unwrap(), embank_shard::ShardConfig::new(ShardId(0), 1, 0));
+    let mut loader = Loader::new(settings, Default::default(), manifest.header).unwrap();
+    let Ok(Some(Completion::Loaded(blocks))) = disk.run(Command::Load { bytes: usize::MAX }) else {
+        panic!()
+    };
+    blocks.iter().for_each(|(extent, block)| loader.add_saved(*extent, block).unwrap());
+    let (mut shard, _) = loader.finish(manifest.consistent_at).unwrap();
+    while shard.applied() < found.last.1 {
+        let read = disk.run(Command::Read { from: shard.applied().next(), max_bytes: 1 });
+        let Ok(Some(Completion::Records { records, .. })) = read else { panic!() };
+        shard.apply(records[0].index, &LogEntry::decode(&records[0].payload).unwrap());
+    }
+    shard.digest()
+}
+
+#[test]
+fn a_replica_that_is_out_of_memory_gives_back_that_of_however_few_rows_go() {
+    let mut pair = pair_with_rows(20_000, 0, |_| {});
+    pair.replicas.iter_mut().for_each(|it| it.0.set_headroom(Headroom { memory: false, disk: true }));
+    let before = pair.replicas.each_ref().map(|it| it.0.memory_bytes());
+    delete(&mut pair, (0..20_000).step_by(10));
+    pair.wait(Duration::from_secs(1));
+    for ((replica, _), before) in pair.replicas.iter().zip(before) {
+        // A row takes 40 bytes, and its id is remembered in 8.
+        assert!(replica.memory_bytes() < before - 2000 * 20, "{before} to {}", replica.memory_bytes());
+    }
 }
 
 #[test]

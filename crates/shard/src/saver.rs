@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use embank_planted::planted;
-use embank_store::{Damaged, ExtentId, Manifest, Selection};
+use embank_store::{Damaged, ExtentId, Manifest, RowStore, Selection};
 use embank_wire::LogIndex;
 
 use crate::config::SaveConfig;
@@ -22,7 +22,7 @@ use crate::shard::Shard;
 use crate::table::Tombstone;
 
 /// On a disk that is short of room, garbage may take only this share of what it otherwise may.
-const LOW_DISK_GARBAGE_SHARE: f64 = 0.25;
+const LOW_DISK_GARBAGE_SHARE: f64 = 0.0625;
 
 /// A compaction looks at the whole table, so it takes one part in this many of the rows at once. Its victims
 /// go only when it ends, so on a disk that is short of room it takes just one extent's worth.
@@ -47,7 +47,7 @@ pub struct Saver {
     position: LogIndex,
     header: Bytes,
     flush: Option<Flush>,
-    compaction: Option<Walk>,
+    compaction: Option<Compaction>,
     /// What the newest extent is being filled with. Each has one kind, so rows that outlive a compaction, which
     /// seldom change, lie apart from those that have just changed.
     filling: Option<Contents>,
@@ -61,6 +61,11 @@ struct Flush {
     header: Bytes,
     walk: Walk,
     rows: u64,
+}
+
+struct Compaction {
+    victims: Vec<ExtentId>,
+    walk: Walk,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,6 +120,35 @@ impl Saver {
         self.flush.as_ref().map(|flush| 1.0 - flush.walk.rows_left() as f64 / flush.rows.max(1) as f64)
     }
 
+    /// Turns to whatever gives room back soonest, once the disk has refused a step. Returns at most how many bytes the
+    /// steps until then will take. The flush counts only if that is at most `log_bytes`, which its end lets go.
+    ///
+    /// The refused steps must still be carried out, even if their rows have gone: they count as saved.
+    pub fn make_room(&mut self, shard: &Shard, log_bytes: u64) -> Option<u64> {
+        self.is_manifest_due |= self.extents.drop_unneeded(shard);
+        if !self.is_manifest_due && self.compaction.is_none() {
+            // A compaction begins with an extent, and its victims may include the one that ends here.
+            let victims = self.choose_victims(shard, true);
+            if !victims.is_empty() {
+                self.found_compact = None;
+                self.is_manifest_due = self.filling.is_some();
+                return Some(victims.into_iter().map(|it| shard.bytes_saved_in(it)).sum());
+            }
+        }
+        match (&self.compaction, &self.flush) {
+            _ if self.is_manifest_due => Some(0),
+            (Some(Compaction { victims, walk }), _) => {
+                Some(walk.bytes_left(shard, |rows| victims.iter().map(|&it| rows.count_saved_in(it)).sum()))
+            }
+            (None, Some(flush)) => {
+                let tombstones: u64 =
+                    shard.tables.values().map(|it| it.tombstone_bytes(flush.position)).sum();
+                Some(tombstones + flush.walk.bytes_left(shard, RowStore::count)).filter(|&it| it <= log_bytes)
+            }
+            (None, None) => None,
+        }
+    }
+
     /// Does a block's worth of work, unless there is none to do.
     pub fn step(&mut self, shard: &mut Shard, is_disk_low: bool) -> Option<SaveStep> {
         assert!(shard.is_consistent(), "only an exact state is saved");
@@ -167,7 +201,7 @@ impl Saver {
                 block
             }
             Contents::CompactedRows => {
-                let block = self.compaction.as_mut()?.save_rows(shard, extent, max_bytes);
+                let block = self.compaction.as_mut()?.walk.save_rows(shard, extent, max_bytes);
                 self.compaction.take_if(|_| block.is_none());
                 block
             }
@@ -183,18 +217,23 @@ impl Saver {
             self.is_manifest_due = true;
             return;
         }
+        let victims = self.choose_victims(shard, is_disk_low);
+        if victims.is_empty() {
+            self.found_compact = Some((live_bytes, is_disk_low));
+        } else {
+            let has_rows = |rows: &RowStore| victims.iter().any(|&it| rows.count_saved_in(it) > 0);
+            let walk = Walk::new(shard, Selection::saved_in(&victims), has_rows);
+            self.compaction = Some(Compaction { victims, walk });
+        }
+    }
+
+    fn choose_victims(&self, shard: &Shard, is_disk_low: bool) -> Vec<ExtentId> {
+        let live_bytes = shard.saved_bytes();
         let share = self.config.garbage_share * if is_disk_low { LOW_DISK_GARBAGE_SHARE } else { 1.0 };
         let max_garbage_bytes = (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64;
         let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
         let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
-        let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes);
-        if victims.is_empty() {
-            self.found_compact = Some((live_bytes, is_disk_low));
-        } else {
-            let has_rows =
-                |rows: &embank_store::RowStore| victims.iter().any(|&it| rows.count_saved_in(it) > 0);
-            self.compaction = Some(Walk::new(shard, Selection::saved_in(&victims), has_rows));
-        }
+        self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes)
     }
 
     fn manifest(&mut self, shard: &Shard) -> SaveStep {
@@ -227,7 +266,8 @@ impl Shard {
         self.tables.values().map(|it| u64::from(it.rows.count_saved_in(extent)) * it.row_bytes()).sum()
     }
 
-    fn has_tombstones(&self, until: LogIndex) -> bool {
+    /// Whether any row that was removed by entry `until` takes memory until the next flush.
+    pub fn has_tombstones(&self, until: LogIndex) -> bool {
         self.tables.values().any(|table| table.has_tombstones(until))
     }
 

@@ -100,6 +100,12 @@ impl Walk {
         self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()
     }
 
+    /// At most how many bytes of rows it has still to take, given how many rows `at_most` it takes of a table.
+    pub fn bytes_left(&self, shard: &Shard, at_most: impl Fn(&RowStore) -> u32) -> u64 {
+        let tables = self.cursors.iter().filter_map(|(id, cursor)| Some((shard.tables.get(id)?, cursor)));
+        tables.map(|(it, cursor)| cursor.rows_left().min(at_most(&it.rows).into()) * it.row_bytes()).sum()
+    }
+
     /// The next rows, perhaps none yet, which count as saved in `extent` from now on.
     pub fn save_rows(&mut self, shard: &mut Shard, extent: ExtentId, max_bytes: usize) -> Option<Block> {
         let mut slots = Vec::new();

@@ -121,7 +121,12 @@ impl Shard {
 
     /// Gives back a little of the memory of removed rows, and says whether to call again at once. It changes no result.
     pub fn shrink(&mut self) -> bool {
-        self.tables.shrink()
+        self.tables.shrink(embank_store::SpareSlots::Usual)
+    }
+
+    /// As [`Self::shrink`], but it keeps no room for new rows in any table.
+    pub fn shrink_fully(&mut self) -> bool {
+        self.tables.shrink(embank_store::SpareSlots::None)
     }
 
     /// Whether pushes have to wait for a snapshot to catch up.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use embank_rows::TableId;
-use embank_store::drop_in_background;
+use embank_store::{SpareSlots, drop_in_background};
 
 use crate::table::ShardTable;
 
@@ -53,6 +53,8 @@ pub(crate) struct Tables {
     others: Footprint,
     /// Those that may have memory to give back.
     sparse: BTreeSet<TableId>,
+    /// Those that may have some if memory is short.
+    with_free_slots: BTreeSet<TableId>,
 }
 
 impl Tables {
@@ -78,6 +80,7 @@ impl Tables {
     pub fn retain(&mut self, keep: impl Fn(TableId) -> bool) {
         let dropped: Vec<_> =
             self.tables.extract_if(.., |&id, _| !keep(id)).map(|(_, table)| table).collect();
+        self.with_free_slots.retain(|&id| keep(id));
         (self.lent, self.others) = (None, Footprint::sum(self.tables.values()));
         let bytes = Footprint::sum(dropped.iter()).memory_bytes;
         drop_in_background(dropped, bytes);
@@ -86,14 +89,22 @@ impl Tables {
     /// Notes that a table has lost rows.
     pub fn note_removal(&mut self, id: TableId) {
         self.sparse.insert(id);
+        self.with_free_slots.insert(id);
     }
 
     /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.
-    pub fn shrink(&mut self) -> bool {
-        let Some(&id) = self.sparse.first() else { return false };
-        match self.get_mut(&id).filter(|table| table.rows.is_sparse()) {
-            Some(table) => table.shrink(),
-            None => self.sparse.remove(&id),
+    pub fn shrink(&mut self, spare: SpareSlots) -> bool {
+        let Some(&id) = self.shrinkable(spare).first() else { return false };
+        match self.get_mut(&id).filter(|table| table.rows.is_sparse(spare)) {
+            Some(table) => table.shrink(spare),
+            None => self.shrinkable(spare).remove(&id),
+        }
+    }
+
+    fn shrinkable(&mut self, spare: SpareSlots) -> &mut BTreeSet<TableId> {
+        match spare {
+            SpareSlots::Usual => &mut self.sparse,
+            SpareSlots::None => &mut self.with_free_slots,
         }
     }
 

@@ -12,5 +12,6 @@ pub use disk::{
 };
 pub use fs::{Fs, RealFs, SimFs, create_folder, sync_folder_and_parents};
 pub use memory::{
-    ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, drop_in_background,
+    ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, SpareSlots,
+    drop_in_background,
 };

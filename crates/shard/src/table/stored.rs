@@ -2,7 +2,7 @@
 
 use embank_planted::planted;
 use embank_rows::{RowId, Version};
-use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot};
+use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
@@ -114,9 +114,9 @@ impl ShardTable {
     }
 
     /// Gives back some of the memory of removed rows. Returns false if it has to wait for a scan to end.
-    pub fn shrink(&mut self) -> bool {
+    pub fn shrink(&mut self, spare: SpareSlots) -> bool {
         let slots = SHRINK_STEP_BYTES.div_ceil(self.row_bytes());
-        self.rows.shrink(slots as u32)
+        self.rows.shrink(slots as u32, spare)
     }
 
     /// Whether any row that was removed by entry `until` has no tombstone in an extent yet.
@@ -124,11 +124,19 @@ impl ShardTable {
         self.tombstones.front().is_some_and(|oldest| oldest.removed_at <= until)
     }
 
+    /// The size of those tombstones.
+    pub fn tombstone_bytes(&self, until: LogIndex) -> u64 {
+        (self.tombstones.partition_point(|it| it.removed_at <= until) * size_of::<Tombstone>()) as u64
+    }
+
     /// The oldest of those tombstones, for the caller to save.
     pub fn take_tombstones(&mut self, until: LogIndex, at_most: usize) -> Vec<Tombstone> {
-        std::iter::from_fn(|| self.tombstones.pop_front_if(|it| it.removed_at <= until))
-            .take(at_most)
-            .collect()
+        let oldest = std::iter::from_fn(|| self.tombstones.pop_front_if(|it| it.removed_at <= until));
+        let taken = oldest.take(at_most).collect();
+        if self.tombstones.len() < self.tombstones.capacity() / 4 {
+            self.tombstones.shrink_to_fit();
+        }
+        taken
     }
 
     /// Removes the rows that earlier extents brought and `tombstones` make void.

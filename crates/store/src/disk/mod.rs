@@ -25,6 +25,9 @@ pub use self::scrub::Damaged;
 use self::scrub::Scrub;
 use crate::{ExtentId, Fs};
 
+/// One part in this many of the reserve is kept for the log even from rows that will make room.
+const LOG_ONLY_PART: u64 = 8;
+
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Record {
@@ -71,6 +74,14 @@ pub enum Command {
     },
     /// Writes rows. Completes with [`Completion::Saved`] or [`Completion::NoRoom`].
     Save(Save),
+    /// As [`Self::Save`], on the way to a manifest that gives room back. It may use most of the reserve, but only if
+    /// all that has to be written until then fits. So replicas that share a disk do not each stop halfway.
+    SaveToMakeRoom {
+        /// What to write now.
+        save: Save,
+        /// About how much is still to come after it.
+        more_bytes: u64,
+    },
     /// Removes the extents that have been written since the manifest.
     AbandonExtents,
     /// Lets the start of the log go. It goes a file at a time, so some may stay.
@@ -217,7 +228,11 @@ impl<F: Fs> Disk<F> {
                 return Ok(Some(Completion::Records { from, records: records.unwrap_or_default() }));
             }
             Command::Reset { after } => self.reset(after)?,
-            Command::Save(save) => return self.save(&save).map(Some),
+            Command::Save(save) => return self.save(&save, config.reserve_bytes).map(Some),
+            Command::SaveToMakeRoom { save, more_bytes } => {
+                let left_bytes = more_bytes.saturating_add(config.reserve_bytes / LOG_ONLY_PART);
+                return self.save(&save, left_bytes.min(config.reserve_bytes)).map(Some);
+            }
             Command::AbandonExtents => self.extents.abandon(&mut self.fs)?,
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
@@ -291,13 +306,13 @@ impl<F: Fs> Disk<F> {
         Ok(())
     }
 
-    fn save(&mut self, Save { blocks, manifest }: &Save) -> io::Result<Completion> {
+    fn save(&mut self, Save { blocks, manifest }: &Save, reserve_bytes: u64) -> io::Result<Completion> {
         let (log, fs) = self.usable_log()?;
         log.free_spares_if_disk_is_low(fs)?;
         let bytes = blocks.iter().map(|(_, block)| block.len() + extent::BLOCK_OVERHEAD_BYTES).sum::<usize>()
             + manifest.as_ref().map_or(0, Manifest::file_bytes);
         // A manifest by itself only makes room.
-        let reserve_bytes = if blocks.is_empty() { 0 } else { self.config.reserve_bytes };
+        let reserve_bytes = if blocks.is_empty() { 0 } else { reserve_bytes };
         if self.fs.free_bytes()? < reserve_bytes + bytes as u64 {
             return Ok(Completion::NoRoom);
         }

@@ -30,6 +30,7 @@ pub use self::homes::{ExtentId, Selection};
 use self::homes::{Home, Homes};
 use self::index::{Index, NO_SLOT, Tag};
 use self::shrinking::FreeSlots;
+pub use self::shrinking::SpareSlots;
 use self::slab::Slab;
 
 /// The most slots that one call of [`RowStore::select`] looks at, so that it keeps nobody waiting.

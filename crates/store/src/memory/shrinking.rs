@@ -10,6 +10,15 @@ use super::{RowStore, Slot};
 /// One slot in this many may stay free. That is more than an eviction frees, so a table at its limit moves no rows.
 const FREE_PART: u32 = 8;
 
+/// How many free slots a table may keep for rows to come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpareSlots {
+    /// An eighth of them.
+    Usual,
+    /// Memory is short, and no other table can use them.
+    None,
+}
+
 /// The slots that hold no row.
 #[derive(Default)]
 pub(super) struct FreeSlots {
@@ -43,19 +52,18 @@ impl FreeSlots {
 
 impl RowStore {
     /// Whether it has more free slots than it should keep.
-    pub fn is_sparse(&self) -> bool {
-        self.free.count > self.rows.len() / FREE_PART
+    pub fn is_sparse(&self, spare: SpareSlots) -> bool {
+        self.free.count > if spare == SpareSlots::Usual { self.rows.len() / FREE_PART } else { 0 }
     }
 
     /// Gives back up to so many `slots` while it is sparse. Returns false if it cannot, since a walk is under way.
-    pub fn shrink(&mut self, slots: u32) -> bool {
+    pub fn shrink(&mut self, slots: u32, spare: SpareSlots) -> bool {
         if Arc::strong_count(&self.walks) > 1 {
             return false;
         }
         let mut moved = Vec::new();
         for _ in 0..slots {
-            if !self.is_sparse() {
-                self.free.listed.shrink_to_fit();
+            if !self.is_sparse(spare) {
                 break;
             }
             let last = Slot(self.rows.len() - 1);
@@ -73,6 +81,12 @@ impl RowStore {
             }
             self.homes.pop();
             self.rows.pop();
+        }
+        if !self.is_sparse(spare) {
+            if self.free.count == 0 {
+                self.free.listed.clear();
+            }
+            self.free.listed.shrink_to_fit();
         }
         true
     }

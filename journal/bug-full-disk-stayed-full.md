@@ -1,0 +1,16 @@
+# A full disk stayed full after a table was dropped or given a `max_rows`
+
+**How it showed.** A growing table filled the disk. After it was dropped the server had 80 KiB of rows, kept 940 MB of files, and refused every write for good.
+
+**The cause.** The flush of the new rows took the disk down to the last quarter of its reserve, and its next blocks were refused. They were tried again for ever, and the
+manifest that would have deleted the dead extents waited behind them. They cannot be left out, since their rows already count as saved.
+
+**The fix.** After a refusal the saver turns to whatever gives room back soonest: dropping dead extents, a compaction, or ending a flush that frees more log than it has left to write.
+It says how many bytes that takes, and the disk lets the blocks into the last quarter only if all of those fit. So replicas that share a disk do not each stop halfway.
+On a low disk compaction now goes on until garbage is 2.5% of the rows, and not 10%, so that removing a tenth of the rows helps.
+
+A first try let any flush that fitted use that quarter. Flushes of new rows then spent it before the operator did anything, and the eviction could not be logged.
+
+**What it cost.** More compaction while writes are refused anyway. A disk with no byte free still needs some, since the drop has to be logged.
+
+**The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go` in `crates/replica/tests/pair.rs`.
