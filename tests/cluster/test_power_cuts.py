@@ -3,6 +3,8 @@
 import itertools
 import mmap
 import os
+import re
+import signal
 import subprocess
 import sys
 import time
@@ -119,3 +121,28 @@ def test_a_server_opens_its_log_on_a_disk_with_no_room_for_the_seal(tmp_path: Pa
         wait_until(lambda: server.log.read_text().count("opened a replica") == 2, "the log is open")
         Path(f"/proc/{server.pid}/root{server.data}/.filler").unlink()
         assert (table.read(IDS[:1])[0] == steps).all()
+
+
+def test_a_log_that_was_cut_short_after_a_clean_stop_is_not_served(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        [server] = cluster.servers
+        with connect(cluster) as client:
+            table = open_table(client)
+            for _ in range(10):
+                table.update(IDS, -ONES)
+                table.flush()
+        assert server.stop(signal.SIGINT) == 0
+        [log] = server.data.glob("shard-0/log-*")
+        whole = log.read_bytes()
+        os.truncate(log, len(whole) // 2)
+        server.start()
+        reports = re.compile("opened a replica|is damaged.*")
+        [report] = wait_until(lambda: reports.findall(server.log.read_text())[1:], "the log is open")
+        assert "put it back from a copy" in report
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "the status says so")
+
+        server.kill()
+        log.write_bytes(whole)
+        server.start()
+        with connect(cluster) as client:
+            assert (open_table(client).read(IDS)[0] == 10).all()

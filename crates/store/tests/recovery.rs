@@ -434,3 +434,25 @@ fn a_replica_that_had_no_log_yet_opens_on_a_full_disk() {
     disk.run_batch([append(1, [1], 0), SYNC]).unwrap();
     assert_eq!(reopen(disk.into_fs()).1.records, [record(1, 1)]);
 }
+
+#[test]
+fn no_record_is_cut_off_in_silence_after_a_clean_stop() {
+    let (disk, whole) = reopen(fill(SimFs::default()));
+    let mut intact = disk.close().unwrap();
+    intact.crash(0);
+    let newest = intact.list().unwrap().into_iter().filter(|name| name.starts_with("log")).max().unwrap();
+    for length in 0..=intact.size(&newest).unwrap() {
+        let mut fs = intact.clone();
+        if length == 0 { fs.remove(&newest) } else { fs.truncate(&newest, length) }.unwrap();
+        // A second start must not be taken in either.
+        let (mut disk, found) = reopen(reopen(fs).0.into_fs());
+        assert!(found.recovered.damage.is_some() || found.records == whole.records, "cut to {length}");
+
+        // The note must not outlive the log that it is about.
+        let last = found.recovered.committed.0;
+        disk.run(Command::Truncate { after: LogIndex(last) }).unwrap();
+        disk.run_batch([append(3, last + 1..=1, 0), SYNC]).unwrap();
+        disk.fs_mut().crash(length);
+        assert_eq!(reopen(disk.into_fs()).1.recovered.damage, None);
+    }
+}

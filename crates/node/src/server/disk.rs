@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use embank_rows::ShardId;
-use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
+use embank_store::{Completion, Disk, DiskConfig, RealFs};
 
 use super::Server;
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
@@ -54,7 +54,7 @@ fn run_disk(
 
     match run_requests(server, &hosted, &mut disk, requests)? {
         Shutdown::Stop(done) => {
-            disk.run(Command::Sync { ticket: 0 })?;
+            disk.close()?;
             let _ = done.send(());
         }
         Shutdown::Retire(replica) => {

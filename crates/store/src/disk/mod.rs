@@ -10,6 +10,7 @@ mod log;
 mod log_file;
 mod manifest;
 mod scrub;
+mod tip;
 
 use std::io;
 
@@ -279,6 +280,15 @@ impl<F: Fs> Disk<F> {
         Ok(completions)
     }
 
+    /// Syncs the log for the last time, and notes where it ends.
+    pub fn close(mut self) -> io::Result<F> {
+        if let Some(log) = &mut self.log {
+            log.sync(&mut self.fs)?;
+            tip::write(&mut self.fs, log.last())?;
+        }
+        Ok(self.fs)
+    }
+
     /// The files underneath, for a simulator to meddle with.
     pub fn fs_mut(&mut self) -> &mut F {
         &mut self.fs
@@ -303,7 +313,7 @@ impl<F: Fs> Disk<F> {
             log.remove_spares(&mut self.fs)?;
         }
         self.log = Some(DiskLog::start_anew(&mut self.fs, after)?);
-        Ok(())
+        tip::remove(&mut self.fs)
     }
 
     fn save(&mut self, Save { blocks, manifest }: &Save, reserve_bytes: u64) -> io::Result<Completion> {
@@ -352,6 +362,7 @@ fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
         fs.remove(name)?;
     }
     let (log, mut recovered) = DiskLog::open(fs)?;
+    tip::check(fs, log.last())?;
     let (extents, manifest) = ExtentSet::open(fs)?;
     if let Some(manifest) = &manifest {
         if !log.covers(manifest) {
@@ -359,5 +370,6 @@ fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
         }
         recovered.committed = recovered.committed.max(manifest.consistent_at);
     }
+    tip::remove(fs)?;
     Ok((log, extents, Recovered { manifest, ..recovered }))
 }
