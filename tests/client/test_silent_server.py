@@ -73,6 +73,19 @@ CUT_AMID_REPLIES = """
     time.sleep(7.5)
 """
 
+# The link takes 13 s for this push, which is twice what its size alone excuses.
+SLOW_LINK = """
+    shape = "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 400kbit burst 8k latency 300ms"
+    subprocess.run(shape, shell=True, check=True)
+    table.update(ids[:2400], -ones[:2400])
+    while connection in connections_to(port) and table.stats().updates_acknowledged < len(ids) + 2400:
+        time.sleep(0.1)
+    print("kept" if connection in connections_to(port) else "given up")
+    subprocess.run("tc qdisc del dev lo root", shell=True, check=True)
+    table.flush()
+    assert (table.read(ids[:2400])[0] == 2).all()
+"""
+
 HEALING = """
     assert not reading.done()
     nft("flush ruleset")
@@ -98,6 +111,10 @@ def test_a_connection_that_is_cut_under_a_large_push_is_given_up_so_that_no_back
 
 def test_a_server_that_can_be_reached_is_given_time_to_take_a_large_push(tmp_path):
     assert run_alone(LARGE_PUSH, tmp_path, "busy") == "kept"
+
+
+def test_a_push_that_is_crossing_a_slow_link_is_not_started_again(tmp_path):
+    assert run_alone(SLOW_LINK, tmp_path) == "kept"
 
 
 def test_a_worker_that_only_listens_finds_that_the_servers_end_is_gone(tmp_path):

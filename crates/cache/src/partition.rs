@@ -49,6 +49,13 @@ impl Partition {
         }
     }
 
+    /// Notes that a shard's connection is still carrying requests or answers, so that they are not taken for lost.
+    pub fn handle_slow_link(&mut self, now: Time, shard: ShardId) {
+        if let Some(shard) = self.shards.get_mut(&shard) {
+            shard.handle_slow_link(now);
+        }
+    }
+
     /// Does what trainers may be waiting for, and returns whether there was anything to look at.
     ///
     /// It stops after the first shard that has requests, so that its server can work while the others' are encoded.

@@ -14,7 +14,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::framed::{Receiver, Sender};
 use crate::security::{MAX_HELLO_BYTES, Security};
-use crate::{Error, Link, tls};
+use crate::{Error, Link, SendProgress, tls};
 
 /// How long either side gives the whole handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,7 +72,9 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
                 Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
                 Role::Operator => set_socket_options(&socket, KEEPALIVE, None)?,
             }
-            Ok(Link { sender, receiver, role, peer })
+            let progress =
+                if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
+            Ok(Link { sender, receiver, role, peer, progress })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
@@ -100,7 +102,9 @@ async fn handshake_as_server(
     let welcome = security.authenticate(&hello);
     sender.send(&welcome).await?;
     match welcome {
-        Welcome::Accepted => Ok(Link { sender, receiver, role: hello.role, peer }),
+        Welcome::Accepted => {
+            Ok(Link { sender, receiver, role: hello.role, peer, progress: SendProgress::default() })
+        }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
 }

@@ -14,6 +14,7 @@
 mod framed;
 mod handshake;
 mod listener;
+mod progress;
 mod security;
 mod tls;
 
@@ -24,6 +25,7 @@ use embank_wire::{Malformed, Role};
 pub use framed::{Receiver, Sender};
 pub use handshake::connect;
 pub use listener::Listener;
+pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
 pub use tls::crypto_provider;
 
@@ -37,6 +39,8 @@ pub struct Link {
     pub role: Role,
     /// The other end.
     pub peer: SocketAddr,
+    /// How what is sent gets on. Only a worker's end knows.
+    pub progress: SendProgress,
 }
 
 /// Checks that `text` is one `host:port`, and returns it without the spaces around it.

@@ -15,6 +15,10 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
+    pub fn connection(self) -> Option<ConnectionId> {
+        if let Self::Worker { connection, .. } = self { Some(connection) } else { None }
+    }
+
     pub fn is_on(self, wanted: ConnectionId) -> bool {
         matches!(self, Self::Worker { connection, .. } if connection == wanted)
     }

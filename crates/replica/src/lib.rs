@@ -207,6 +207,13 @@ impl Replica {
         }
     }
 
+    /// Notes that a frame is taking long to arrive on a connection, whose writers are therefore not silent.
+    pub fn handle_slow_frame(&mut self, now: Time, connection: ConnectionId) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.note_slow_frame(connection, now);
+        }
+    }
+
     /// Logs an operator's entry, and answers with [`Output::Submitted`]. An [`LogEntry::Epoch`] changes
     /// nothing, but its commit proves that the rows hold all that was acknowledged before this call.
     pub fn submit(&mut self, now: Time, ticket: u64, entry: LogEntry) {

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_shard::{LogEntry, Preview, Round, Shard};
-use embank_wire::{History, MAX_ROUND_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId};
+use embank_shard::{Growth, LogEntry, Preview, Round, Shard};
+use embank_wire::{
+    History, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId,
+};
 
 use crate::caller::Caller;
 use crate::interface::ConnectionId;
 use crate::timing::Stopwatch;
 
-/// The rows that hosts may send, and half as much again for what surrounds them. A message to the backup must hold it.
-const MAX_ENTRY_BYTES: usize = MAX_ROUND_BYTES * 3 / 2;
 /// A notice names at most so many of the hosts that a round waits for.
 const MAX_HOSTS_NAMED: usize = 64;
 
@@ -35,8 +35,10 @@ pub(crate) struct OpenRound {
     /// In a synchronous job: each table's rate, and the host that named it first.
     rates: BTreeMap<TableId, (f32, u32)>,
     pub bytes: usize,
-    /// The most memory that it can come to.
-    pub growth_bytes: u64,
+    /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
+    growth_bytes: u64,
+    /// The same by looking at each row, and how many parts that has looked at.
+    counted_growth: Option<(Growth, usize)>,
     /// The sum of its parts'.
     step_time: Duration,
     /// What readers have been shown, and how many parts there were by then.
@@ -82,6 +84,7 @@ impl OpenRound {
             rates,
             bytes: 0,
             growth_bytes: 0,
+            counted_growth: None,
             step_time: Duration::ZERO,
             preview: None,
         }
@@ -125,7 +128,7 @@ impl OpenRound {
         }
         if !self.has_room_for(push) {
             return Some(format!(
-                "host {host} takes step {step} past {MAX_ROUND_BYTES} bytes on one shard: use more shards"
+                "host {host} takes step {step} past {MAX_ROUND_ENTRY_BYTES} bytes on one shard: use more shards"
             ));
         }
         rates.iter().find_map(|&(table, rate)| {
@@ -143,7 +146,7 @@ impl OpenRound {
     }
 
     pub fn has_room_for(&self, push: &Push) -> bool {
-        self.bytes + LogEntry::push_bytes(push) <= MAX_ENTRY_BYTES
+        self.bytes + push.max_bytes() <= MAX_ROUND_ENTRY_BYTES
     }
 
     pub fn add(&mut self, part: StagedPart) {
@@ -154,10 +157,23 @@ impl OpenRound {
         for &(table, rate) in tag.rates.iter().filter(|_| self.step.is_some()) {
             self.rates.entry(table).or_insert((rate, tag.host));
         }
-        self.bytes += LogEntry::push_bytes(push);
+        self.bytes += push.max_bytes();
         self.growth_bytes += growth_bytes;
         self.step_time += *step_time;
         self.parts.push(part);
+    }
+
+    /// The most memory that it can come to. Rows are looked at only if it might otherwise exceed `spare_bytes`.
+    pub fn growth_bytes(&mut self, shard: &Shard, spare_bytes: u64) -> u64 {
+        if self.growth_bytes <= spare_bytes {
+            return self.growth_bytes;
+        }
+        let (growth, seen) = self.counted_growth.get_or_insert_with(|| (Growth::new(shard), 0));
+        while let Some(part) = self.parts.get(*seen).filter(|_| growth.bytes() <= spare_bytes) {
+            growth.add(shard, &part.push);
+            *seen += 1;
+        }
+        growth.bytes()
     }
 
     /// Removes a host's parts.
@@ -245,9 +261,9 @@ impl OpenRound {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.bytes, self.parts.iter().map(|part| LogEntry::push_bytes(&part.push)).sum::<usize>());
+        assert_eq!(self.bytes, self.parts.iter().map(|part| part.push.max_bytes()).sum::<usize>());
         assert!(
-            !self.members.is_empty() && self.bytes <= MAX_ENTRY_BYTES,
+            !self.members.is_empty() && self.bytes <= MAX_ROUND_ENTRY_BYTES,
             "a round has parts, and fits an entry"
         );
         assert!(self.step.is_none() || self.parts.len() <= 2 * self.members.len(), "each host has two parts");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Preview, Shard, WriterState};
-use embank_wire::{LogIndex, MAX_ROWS_BYTES, Read, ReadKind, Refusal, ReplyBody, Sequence, TableRead, Time};
+use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableRead, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
@@ -137,7 +137,7 @@ impl Reads {
                 }
                 Readiness::Now(open_round) => open_round,
             };
-            if !reserve_reply(connection, shard.max_reply_bytes(read).min(MAX_ROWS_BYTES)) {
+            if !reserve_reply(connection, shard.max_reply_bytes(read)) {
                 core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                 lacks_room = true;
                 return true;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embank_shard::Shard;
 use embank_wire::{JobId, LogIndex, Part, Push, Refusal, ReplyBody, Sequence, Time, WriterId};
 
 use crate::Core;
@@ -116,8 +117,8 @@ impl Rounds {
     }
 
     /// The most memory that a job's open round can come to.
-    pub fn growth_bytes(&self, job: JobId) -> u64 {
-        self.open[&job].growth_bytes
+    pub fn growth_bytes(&mut self, job: JobId, shard: &Shard, spare_bytes: u64) -> u64 {
+        self.open.get_mut(&job).expect("the job has an open round").growth_bytes(shard, spare_bytes)
     }
 
     /// Whether a job's open round should be logged now.

@@ -5,7 +5,7 @@
 
 use embank_placement::ClusterMap;
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, ClusterId, Refusal, Request, RequestBody};
+use embank_wire::{Catalog, ClusterId, Refusal, Request, RequestBody, Time};
 
 use crate::Core;
 use crate::caller::Caller;
@@ -51,6 +51,10 @@ impl WorkerService {
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.writes.disconnect(connection);
         self.reads.disconnect(connection);
+    }
+
+    pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
+        self.writes.note_slow_frame(connection, now);
     }
 
     pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {

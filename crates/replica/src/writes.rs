@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::{RowId, TableId};
-use embank_shard::{Admission, LogEntry, Shard, WriterState, is_repeated_push};
-use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
+use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
+use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Subject, Time, WriterId};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
@@ -64,6 +64,8 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
+    /// The last one that it was opened or pushed on.
+    connection: Option<ConnectionId>,
 }
 
 enum Decision {
@@ -86,13 +88,13 @@ impl Writes {
         if self.arrived_bytes > 2 * core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
-        self.arrived_bytes += LogEntry::push_bytes(&part);
+        self.arrived_bytes += part.max_bytes();
         self.arrived.push_back((caller, part, core.now));
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.arrived.retain(|(caller, ..)| !caller.is_on(connection));
-        self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| LogEntry::push_bytes(part)).sum();
+        self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
         self.rounds.disconnect(connection);
     }
 
@@ -121,6 +123,12 @@ impl Writes {
         }
     }
 
+    /// The frame may hold a push of any writer on its `connection`, which must not expire meanwhile.
+    pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
+        let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
+        writers.for_each(|writer| writer.last_seen = now);
+    }
+
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
         self.sweeper.advance(primary, core).into_iter().for_each(|entry| self.log(entry, primary, core));
@@ -130,7 +138,7 @@ impl Writes {
     pub fn advance_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
         self.log_rounds(primary, core);
         while let Some((caller, part, _)) = self.arrived.pop_front() {
-            let bytes = LogEntry::push_bytes(&part);
+            let bytes = part.max_bytes();
             self.arrived_bytes -= bytes;
             match self.decide_push(caller, &part, core) {
                 Ok(Decision::Log) => {
@@ -155,8 +163,9 @@ impl Writes {
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            let (growth, (spare_bytes, fullest)) =
-                (self.rounds.growth_bytes(job), primary.least_spare_memory(core));
+            let Some(shard) = core.state.shard() else { return };
+            let (spare_bytes, fullest) = primary.least_spare_memory(core);
+            let growth = self.rounds.growth_bytes(job, shard, spare_bytes);
             if growth > spare_bytes {
                 // All of its hosts are refused, so none is left waiting for the others.
                 let full = Refusal::Full(Full::Memory(fullest));
@@ -205,6 +214,12 @@ impl Writes {
             && let Some(write) = self.held.pop()
         {
             self.stuck_since = None;
+            let growth = match (&write.entry, core.state.shard()) {
+                (LogEntry::Push(push), Some(shard)) if growth > spare_bytes => {
+                    Growth::new(shard).add(shard, push)
+                }
+                _ => growth,
+            };
             match self.decide(&write, primary, core) {
                 Ok(Decision::Log) if growth > spare_bytes => {
                     write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
@@ -265,6 +280,7 @@ impl Writes {
         else {
             return Ok(Decision::Reply);
         };
+        writer.connection = writer.connection.max(caller.connection());
         if writer.is_closing {
             return Ok(Decision::Wait);
         } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
@@ -286,6 +302,7 @@ impl Writes {
             logged: applied,
             is_closing: false,
             last_seen: now,
+            connection: None,
         });
         writer.last_seen = now;
         Some((applied, writer))
@@ -371,6 +388,12 @@ impl Writes {
         self.growth.forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
         while let Some(waiter) = self.waiting.pop_front_if(|waiter| waiter.index <= applied) {
             self.waiting_bytes -= waiter.bytes;
+            if let Caller::Worker { connection, subject: Subject::Open(_), .. } = waiter.caller
+                && let Some(shard) = core.state.shard()
+                && let Some((_, writer)) = self.open_writer(shard, WriterId(waiter.index.0), core.now)
+            {
+                writer.connection = Some(connection);
+            }
             answer(waiter.caller, waiter.index, core);
         }
     }
@@ -381,7 +404,7 @@ impl Writes {
         while let Some((caller, part, _)) =
             self.arrived.pop_front_if(|(.., came)| core.now >= *came + longest_hold)
         {
-            self.arrived_bytes -= LogEntry::push_bytes(&part);
+            self.arrived_bytes -= part.max_bytes();
             caller.refuse(Refusal::Busy, &mut core.out);
         }
         self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::RowBlock;
 use crate::round::Round;
 
-/// Room for what surrounds an entry, a push, or one table's rows in a push.
+/// Room for what surrounds an entry.
 const ENVELOPE_BYTES: usize = 48;
 
 /// One change to a shard. Logs on disk hold these, so new variants go at the end.
@@ -68,13 +68,7 @@ impl LogEntry {
             Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };
-        ENVELOPE_BYTES + own + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
-    }
-
-    /// The most that `push` adds to an entry, and about the memory that it takes until then.
-    pub fn push_bytes(push: &Push) -> usize {
-        let rates = push.tag.as_ref().map_or(0, |tag| size_of_val(&tag.rates[..]));
-        push.row_bytes() + rates + (1 + push.tables.len()) * ENVELOPE_BYTES
+        ENVELOPE_BYTES + own + self.pushes().iter().map(Push::max_bytes).sum::<usize>()
     }
 
     /// The payload of its log record.

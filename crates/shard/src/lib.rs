@@ -53,6 +53,7 @@ pub use round::Round;
 pub use saver::{SaveStep, Saver};
 pub use scan::Scan;
 pub use shard::Shard;
+pub use sizes::Growth;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use sweep::{Sweep, SweepState};
 pub use writers::{WriterState, is_repeated_push};

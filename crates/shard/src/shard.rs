@@ -178,7 +178,7 @@ impl Shard {
     /// Holding the read for `after` and `confirm` is the caller's job.
     pub fn read(&self, read: &Read, mut open: Option<&mut Preview>) -> Result<Rows, Refusal> {
         assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
-        if self.max_reply_bytes(read) > MAX_ROWS_BYTES {
+        if self.max_found_bytes(read) > MAX_ROWS_BYTES {
             return Err(invalid("the read is too large"));
         }
         let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {

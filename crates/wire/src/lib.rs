@@ -14,6 +14,7 @@ mod found_values;
 pub mod frame;
 mod hello;
 mod histogram;
+mod limits;
 mod malformed;
 mod protobuf;
 mod pulled;
@@ -36,6 +37,7 @@ pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
 pub use found_values::{FoundValues, ValuesReader};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
+pub use limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES};
 pub use malformed::Malformed;
 pub use protobuf::strict;
 pub use pulled::{Found, FoundRows, FoundRowsBuilder, RowLease, WantedRow, WantedRows, WantedRowsBuilder};
@@ -46,6 +48,6 @@ pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use staleness::Staleness;
 pub use time::Time;
 pub use worker::{
-    MAX_ROUND_BYTES, Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
-    RoundTag, Rows, Sequence, Step, Subject, TablePush, TableRead, TableRows, WriterId,
+    Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag, Rows,
+    Sequence, Step, Subject, TablePush, TableRead, TableRows, WriterId,
 };

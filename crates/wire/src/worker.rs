@@ -13,9 +13,6 @@ use crate::forecast::{Forecast, InForecast, Marks};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
-/// The most bytes of rows in one round. Each of a job's hosts may send an equal share of them.
-pub const MAX_ROUND_BYTES: usize = 32 << 20;
-
 number! {
     /// One host's stream of pushes to one shard, for all of its tables. It is the index of the log entry
     /// that opened it, so a writer that was closed can never be taken for a new one.

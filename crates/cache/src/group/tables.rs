@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_rows::{Batch, ShardId, TableId};
-use embank_wire::{Cause, Error, History, Lost, Result, TableInfo};
+use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_ENTRY_BYTES, Push, Result, TableInfo};
 
 use crate::call::Gradients;
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
@@ -58,6 +58,7 @@ impl Tables {
         }
         let table = Arc::new(table);
         let Some(open) = self.all.get_mut(handle.0 as usize) else {
+            check_room_for_rates(handle.0 as usize + 1, config)?;
             self.is_history_in_use = true;
             self.steps_to_drain = self.steps_to_drain.max(table.longest_lease);
             self.all.push(OpenTable {
@@ -215,4 +216,17 @@ impl Tables {
 fn combine(earlier: Option<Lost>, lost: Lost) -> Lost {
     let Some(earlier) = earlier else { return lost };
     Lost { refused: earlier.refused + lost.refused, unknown: earlier.unknown + lost.unknown, ..earlier }
+}
+
+/// Both parts of every host name each table's rate, even if they have no rows.
+fn check_room_for_rates(tables: usize, config: &HostConfig) -> Result<()> {
+    let hosts = config.job.as_ref().map_or(1, |job| job.hosts as usize);
+    if config.mode() == Mode::Synchronous && 2 * hosts * Push::max_empty_bytes(tables) > MAX_ROUND_ENTRY_BYTES
+    {
+        return Err(Error::Invalid(format!(
+            "a synchronous job of {hosts} hosts has room for at most {} tables: let fields share a table, or use fewer hosts",
+            tables - 1
+        )));
+    }
+    Ok(())
 }

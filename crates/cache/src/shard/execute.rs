@@ -10,6 +10,7 @@ use super::copies::{Copies, Flags};
 use super::index::Slot;
 use super::joint::{Joint, Row};
 use super::plan::Plan;
+use super::room::Room;
 use super::state::State;
 use crate::ahead::{AHEAD, ahead};
 use crate::arena::BatchRows;
@@ -87,14 +88,13 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
     }
 }
 
-/// Takes from the front of `rows` as many as fit in one push of `limit` bytes, with all that they hold.
-pub(super) fn encode(plan: &Plan, rows: &mut &[Row], limit: usize, state: &mut State) -> Outgoing {
+/// Takes from the front of `rows` as many as fit in one push with this `room`, with all that they hold.
+pub(super) fn encode(plan: &Plan, rows: &mut &[Row], mut room: Room, state: &mut State) -> Outgoing {
     let mut push = Outgoing { last_step: u64::MAX, ..Outgoing::default() };
-    let mut room = limit;
     while let Some(of_one_table) = rows.chunk_by(|a, b| a.table == b.table).next() {
         let block = encode_block(plan, of_one_table, room, &mut push, state);
-        let (count, bytes) = (block.push.rows.ids().len(), block.push.rows.bytes());
-        (*rows, room) = (&rows[count..], room.saturating_sub(bytes));
+        let count = block.push.rows.ids().len();
+        (*rows, room) = (&rows[count..], room.without(&block));
         push.blocks.extend((count > 0).then_some(block));
         if count < of_one_table.len() {
             break;
@@ -103,7 +103,7 @@ pub(super) fn encode(plan: &Plan, rows: &mut &[Row], limit: usize, state: &mut S
     push
 }
 
-fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, state: &mut State) -> Block {
+fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, state: &mut State) -> Block {
     let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts what it holds");
     let (table, is_solo) = (&*known.table, state.mode == Mode::Solo);
     let (spec, format, dim) = (table.spec(), table.format, table.spec().dim);
@@ -118,7 +118,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
 
     for (i, row) in rows.iter().enumerate() {
-        if builder.bytes() + most_for_a_row > room {
+        if !room.holds(i + 1, builder.bytes() + most_for_a_row) {
             break;
         }
         prefetch_floats(&state.copies, rows, i, is_solo && format != Format::F32);

@@ -8,8 +8,8 @@ use embank_wire::{Forecast, Marks, ReadKind};
 
 use super::copies::Flags;
 use super::index::Slot;
+use super::room::Room;
 use super::state::State;
-use super::writing::room_in_round;
 use crate::ahead::{AHEAD, ahead};
 
 /// The urgent rows that the shard has been told to expect in the next round.
@@ -22,9 +22,9 @@ pub(super) struct ExpectedPushes {
 }
 
 impl ExpectedPushes {
-    /// Adds a forecast to the last part that was just made, unless the round has no room for it. The next step
+    /// Adds a forecast to the last part that was just made, unless that leaves no `room` for it. The next step
     /// pushes some of the rows in these `lists`, and the reads for the step after it have just been made too.
-    pub fn announce<'a>(lists: impl Iterator<Item = &'a [Slot]>, state: &mut State) -> Self {
+    pub fn announce<'a>(lists: impl Iterator<Item = &'a [Slot]>, room: Room, state: &mut State) -> Self {
         let slots = urgent_and_due(lists, state);
         let of_tables =
             slots.chunk_by(|&a, &b| state.copies[a].table == state.copies[b].table).flat_map(|slots| {
@@ -38,7 +38,7 @@ impl ExpectedPushes {
         let reads = sections.flat_map(|it| repeat(it.table.info.shard_salt().0).zip(it.rows.ids())).collect();
         let is_compact = state.tables.values().any(|known| known.table.format == Format::Compact);
         let forecast = Forecast { pushes, reads, is_compact };
-        if forecast.bytes() <= room_in_round(state) {
+        if room.holds(0, forecast.bytes()) {
             state.stream.pushes.add_forecast(forecast);
             state.stream.reads.place_in_forecast(state.config.job.as_ref().expect("only a job has rounds"));
         }

@@ -18,6 +18,7 @@ mod plan;
 mod planted_bugs;
 mod reading;
 mod reports;
+mod room;
 mod state;
 mod writing;
 
@@ -160,6 +161,10 @@ impl ShardCache {
         self.wake();
     }
 
+    pub fn handle_slow_link(&mut self, now: Time) {
+        self.state.stream.handle_slow_link(now);
+    }
+
     pub fn is_due(&self, now: Time) -> bool {
         self.wakes_at.is_some_and(|at| at <= now)
     }
@@ -261,6 +266,13 @@ impl ShardCache {
             }
         }
         std::mem::take(&mut self.expected).settle(state);
+        if state.mode == Mode::FreeRunning {
+            plan::make_due(
+                self.flush_timer.advance(state.now, state.copies.slots()),
+                state,
+                &mut self.calendar,
+            );
+        }
         let mut plan = Plan::new(step, state, &mut self.reader.batches, &mut self.calendar);
         state.step += 1;
         match state.mode {
@@ -286,7 +298,8 @@ impl ShardCache {
         if let Some(batches) = self.reader.batches_of(state.step).filter(|_| state.mode == Mode::Synchronous)
         {
             let due = self.calendar.get(&state.step).map(Vec::as_slice);
-            self.expected = ExpectedPushes::announce(batches.chain(due), state);
+            self.expected =
+                ExpectedPushes::announce(batches.chain(due), writing::room_in_round(&plan, state), state);
         }
         self.reader.batches.release(&plan.step.finished, state);
         plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));
@@ -461,7 +474,8 @@ impl ShardCache {
     /// When the timer that keeps `flush_interval` must next run, if there is anything for it to do.
     fn flush_deadline(&self) -> Option<Time> {
         let State { mode, tables, .. } = &self.state;
-        let is_needed = *mode != Mode::Synchronous && self.plan.is_none();
+        // A plain push would wait for a free-running host's open round, and so would its next part and its reads.
+        let is_needed = *mode != Mode::Synchronous && !self.is_in_round();
         (is_needed && tables.values().any(|known| known.dirty_rows > 0)).then(|| self.flush_timer.deadline())
     }
 

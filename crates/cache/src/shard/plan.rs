@@ -36,6 +36,19 @@ pub(super) struct Plan {
     pub pinned: Vec<Vec<Slot>>,
 }
 
+/// Has the step that `state` is in push whatever these rows hold, although their leases go on.
+pub(super) fn make_due(slots: impl Iterator<Item = Slot>, state: &mut State, calendar: &mut Calendar) {
+    for slot in slots {
+        let held = state.copies[slot].held;
+        if held.exists() && state.copies.held.note(held).due > state.step {
+            state.copies.held.get_mut(held).1.due = state.step;
+            state.copies[slot].pins += 1;
+            state.copies.count_as_kept(slot, true, &mut state.reports);
+            calendar.entry(state.step).or_default().push(slot);
+        }
+    }
+}
+
 impl Plan {
     /// Plans the step that `state` is in, as far as the next lookups depend on it.
     pub fn new(

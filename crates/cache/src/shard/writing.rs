@@ -1,14 +1,13 @@
 //! Pushes: sending a plan's rows or whatever else is held, and taking in what became of them.
 
 use embank_rows::Format;
-use embank_wire::{
-    Lost, MAX_ROUND_BYTES, MAX_ROWS_BYTES, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush,
-};
+use embank_wire::{Lost, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush};
 
 use super::execute::encode;
 use super::index::Slot;
 use super::joint::Row;
 use super::plan::Plan;
+use super::room::Room;
 use super::state::State;
 use crate::ahead::{AHEAD, ahead};
 use crate::batch::SplitBatch;
@@ -22,7 +21,7 @@ const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
 /// Sends the first part of a round. Urgent rows that do not fit go with the last.
 pub(super) fn push_first_part(plan: &mut Plan, state: &mut State) {
     let mut rows = &plan.first[..];
-    push_part(plan, &mut rows, Part::First, share_of_round(state) / 2, state);
+    push_part(plan, &mut rows, Part::First, share_of_round(plan, state).half(), state);
     if !rows.is_empty() {
         plan.last = [rows, &plan.last].concat();
         plan.last.sort_by_key(|row| row.table);
@@ -34,9 +33,9 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
     let mut rows = &plan.last[..];
     match state.mode {
         Mode::Solo => {}
-        Mode::FreeRunning => push_part(plan, &mut rows, Part::Free, share_of_round(state), state),
+        Mode::FreeRunning => push_part(plan, &mut rows, Part::Free, share_of_round(plan, state), state),
         Mode::Synchronous => {
-            push_part(plan, &mut rows, Part::Last, room_in_round(state), state);
+            push_part(plan, &mut rows, Part::Last, room_in_round(plan, state), state);
             if let Some(left_over) = rows.first() {
                 report_excess(left_over.table, state);
             }
@@ -151,8 +150,8 @@ fn let_go_of(slots: &[Slot], state: &mut State) {
     }
 }
 
-fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, limit: usize, state: &mut State) {
-    let mut push = encode(plan, rows, limit, state);
+fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut State) {
+    let mut push = encode(plan, rows, room, state);
     let job = state.config.job.as_ref().expect("only a job has rounds");
     let known = plan.step.tables.iter().filter(|it| state.tables.contains_key(&it.table.handle));
     let rates = known.map(|it| (it.table.info.id, it.lr)).collect();
@@ -172,21 +171,21 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, limit: usize, state: &m
 
 fn push_plainly(plan: &Plan, mut rows: &[Row], state: &mut State) {
     while !rows.is_empty() {
-        let push = encode(plan, &mut rows, MAX_ROWS_BYTES, state);
+        let push = encode(plan, &mut rows, Room::PLAIN, state);
         state.stream.pushes.add(state.now, push);
     }
 }
 
-/// The bytes that this host may put in one round.
-fn share_of_round(state: &State) -> usize {
+/// What this host may put in the round of a `plan`.
+fn share_of_round(plan: &Plan, state: &State) -> Room {
     let hosts = state.config.job.as_ref().map_or(1, |job| job.hosts);
-    (MAX_ROUND_BYTES / hosts as usize).min(MAX_ROWS_BYTES)
+    Room::share_of_round(hosts, if state.mode == Mode::Synchronous { 2 } else { 1 }, plan.step.tables.len())
 }
 
 /// What a synchronous host's parts have left of its share.
-pub(super) fn room_in_round(state: &State) -> usize {
+pub(super) fn room_in_round(plan: &Plan, state: &State) -> Room {
     let parts = state.stream.pushes.pending().filter(|push| push.tag.is_some());
-    share_of_round(state).saturating_sub(parts.map(|part| part.bytes).sum())
+    parts.flat_map(|part| &part.blocks).fold(share_of_round(plan, state), Room::without)
 }
 
 /// Rows that do not fit in their round take a step of their own, which an exact job cannot allow.
@@ -195,10 +194,9 @@ fn report_excess(table: Handle, state: &mut State) {
     state.count_unrepeatable(table);
     if state.tables.values().any(|known| known.table.longest_lease == 0) {
         state.reports.add(Report::Broken(format!(
-            "in step {} a host had over {} bytes of gradients for shard {}, which is its share of a round, so that \
-             step was not exact. Use more shards, smaller batches or a smaller wire format",
+            "in step {} a host had more gradients for shard {} than its share of a round, so that step was not \
+             exact. Use more shards, smaller batches or a smaller wire format",
             state.step - 1,
-            share_of_round(state),
             state.shard
         )));
     }

@@ -46,6 +46,11 @@ impl Backoff {
         };
     }
 
+    /// The silence so far does not count.
+    pub fn renew(&mut self, now: Time) {
+        self.silent_since = self.silent_since.map(|_| now);
+    }
+
     /// A request was refused for the moment. The refusals of those sent with it share its pause.
     pub fn refused(&mut self, now: Time) {
         if self.may_send(now) {

@@ -102,6 +102,12 @@ impl Stream {
         self.reads.handle_reset();
     }
 
+    /// What is unanswered may still be on its way, and a second copy would only queue behind it.
+    pub fn handle_slow_link(&mut self, now: Time) {
+        self.pushes.handle_slow_link(now);
+        self.reads.handle_slow_link(now);
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.pushes.deadline().into_iter().chain(self.reads.deadline()).min()
     }

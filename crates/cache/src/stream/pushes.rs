@@ -321,6 +321,10 @@ impl Pushes {
         self.end();
     }
 
+    pub(super) fn handle_slow_link(&mut self, now: Time) {
+        self.backoff.renew(now);
+    }
+
     pub(super) fn handle_reset(&mut self) {
         self.rewind();
         (self.backoff, self.window) = Default::default();

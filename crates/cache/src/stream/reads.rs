@@ -203,6 +203,10 @@ impl Reads {
         Some(())
     }
 
+    pub(super) fn handle_slow_link(&mut self, now: Time) {
+        self.backoff.renew(now);
+    }
+
     pub(super) fn handle_reset(&mut self) {
         self.pending.iter_mut().for_each(|pending| pending.attempt = None);
         self.backoff = Backoff::default();

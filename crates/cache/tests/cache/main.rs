@@ -4,8 +4,10 @@
 
 mod copies;
 mod exactness;
+mod free_running;
 mod hostile_network;
 mod memory;
 mod outages;
 mod rig;
 mod rounds;
+mod shares;

@@ -296,3 +296,17 @@ fn a_stalled_shard_takes_only_so_many_updates() {
     rig.holds_pushes = false;
     rig.flush(0);
 }
+
+#[test]
+fn a_push_that_is_still_crossing_its_link_is_not_sent_again() {
+    let mut rig = Rig::new(SGD, fixed(4, 4), &[uncached()]);
+    rig.holds_pushes = true;
+    rig.update(0, &batch(0..10));
+    for _ in 0..100 {
+        rig.wait(Duration::from_secs(1));
+        (0..2).for_each(|shard| rig.workers[0].partition.handle_slow_link(rig.now, ShardId(shard)));
+    }
+    assert_eq!(rig.workers[0].retries, 0);
+    rig.wait(Duration::from_secs(3));
+    assert!(rig.workers[0].retries > 0, "a request that was dropped is sent again");
+}

@@ -157,10 +157,15 @@ impl Rig {
 
     /// One worker, which is host 0 of a synchronous job of two. These shards have no rounds: they apply a part at once.
     pub fn in_job(staleness: Staleness) -> Self {
+        Self::in_job_of(2, true, staleness, CacheConfig::default())
+    }
+
+    /// The same for any job.
+    pub fn in_job_of(hosts: u32, is_synchronous: bool, staleness: Staleness, cache: CacheConfig) -> Self {
         let (name, first_step) = ("job".into(), Step(0));
-        let job = JobSpec { name, host: 0, hosts: 2, trainers: 1, is_synchronous: true, first_step };
+        let job = JobSpec { name, host: 0, hosts, trainers: 1, is_synchronous, first_step };
         let mut rig = Self::new(SGD, staleness, &[]);
-        rig.workers.push(Worker::new(CacheConfig::default(), Some(job), 0));
+        rig.workers.push(Worker::new(cache, Some(job), 0));
         rig.call(0, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();
         rig
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use embank_link::{Error, Receiver, Sender};
+use embank_link::{Error, Receiver, SendProgress, Sender};
 use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -15,17 +15,15 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::event::{ConnectionId, Event};
-use super::queues::Outbox;
+use super::queues::{Message, Outbox};
 use super::shared::Shared;
 
-/// A server that owes an answer and sends nothing for this long is dialled again. After a partition
+/// A server that owes an answer, and neither sends nor takes any bytes for this long, is dialled again. After a partition
 /// TCP would recover too, but only when its retransmission timer, by then very long, next fires.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence allowed is longer by the time that what was sent would take at this speed, as long as the
 /// server can be reached.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
-/// More than a request takes without its rows.
-const REQUEST_BYTES: usize = 128;
 
 /// What all of a client's connections have in common.
 pub(super) struct Connector {
@@ -91,7 +89,7 @@ impl Task {
         tokio::select! {
             biased;
             failed = self.write(link.sender, requests) => failed,
-            failed = self.read(link.receiver, link.peer) => failed,
+            failed = self.read(link.receiver, link.progress, link.peer) => failed,
         }
     }
 
@@ -117,10 +115,17 @@ impl Task {
         Err(Error::Closed)
     }
 
-    async fn read(&self, mut receiver: Receiver, peer: SocketAddr) -> Result<Infallible, Error> {
+    async fn read(
+        &self,
+        mut receiver: Receiver,
+        mut progress: SendProgress,
+        peer: SocketAddr,
+    ) -> Result<Infallible, Error> {
         // Whether the silence is excused only by the size of what was sent. A slow link and a cut one then look alike.
         let mut is_in_doubt = false;
         let mut has_answered = false;
+        // Whether `progress` was last asked in this same silence, and so speaks of nothing earlier.
+        let mut was_silent = false;
         loop {
             let before = receiver.bytes_received();
             let patience = async {
@@ -135,6 +140,8 @@ impl Task {
             let bytes = receiver.bytes_received() - before;
             self.connector.shared.traffic.lock().bytes_received += bytes;
             is_in_doubt = false;
+            let is_moving = received.is_err() && ((progress.is_under_way() && was_silent) || bytes > 0);
+            was_silent = received.is_err();
             match received {
                 Ok(replies) => {
                     *self.reply_due.lock() = None;
@@ -144,8 +151,15 @@ impl Task {
                         self.report(Event::Answered(self.id)).await;
                     }
                 }
+                // However slow the link is, starting again would only lose what has crossed it.
+                Err(_) if is_moving => {
+                    if let Some(due) = &mut *self.reply_due.lock() {
+                        *due = (*due).max(Instant::now() + SILENCE_TIMEOUT);
+                    }
+                    self.connector.shared.partitions.tell_all(|| Message::Slow(self.id));
+                }
                 Err(is_reachable) => {
-                    let Some(due) = self.reply_due.lock().filter(|_| bytes == 0) else { continue };
+                    let Some(due) = *self.reply_due.lock() else { continue };
                     if due < Instant::now() || !is_reachable {
                         return Err(Error::Io(std::io::ErrorKind::TimedOut.into()));
                     }
@@ -191,9 +205,75 @@ async fn can_reach(server: SocketAddr) -> bool {
 fn take_frame<'a>(requests: &mut &'a mut [Request]) -> &'a mut [Request] {
     let mut bytes = 0;
     let fitting = requests.iter().take_while(|request| {
-        bytes += REQUEST_BYTES + request.body.row_bytes();
+        bytes += request.body.max_bytes();
         bytes <= MAX_ROWS_BYTES
     });
     let count = fitting.count().max(1);
     requests.split_off_mut(..count).expect("no more than there are")
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::{Format, RowId, ShardId, TableId};
+    use embank_wire::{
+        ClusterId, History, JobId, MAX_REQUEST_FRAME_BYTES, Part, Push, PushedRow, PushedRowsBuilder, Read,
+        ReadKind, RequestBody, RequestId, RoundTag, Sequence, Step, TablePush, TableRead, WantedRowsBuilder,
+        WriterId, frame,
+    };
+
+    use super::*;
+
+    fn assert_frames_fit(body: RequestBody) {
+        let request = Request { shard: ShardId(4000), cluster: ClusterId(!0), history: History(9), body };
+        let mut requests = vec![request; 1500];
+        let mut rest = &mut requests[..];
+        while !rest.is_empty() {
+            let mut encoded = Vec::new();
+            frame::serialize(take_frame(&mut rest), &mut encoded);
+            assert!(encoded.len() <= MAX_REQUEST_FRAME_BYTES, "a frame of {} bytes", encoded.len());
+        }
+    }
+
+    fn tables() -> impl Iterator<Item = TableId> {
+        (1..=1000).map(|it| TableId(TableId::MAX.0 - it))
+    }
+
+    #[test]
+    fn a_backlog_of_pushes_to_many_tables_goes_in_frames_that_a_server_takes() {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 4, 1.0, 1);
+        rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[1.0; 4], 0);
+        let rows = rows.finish();
+        let tag = RoundTag {
+            job: JobId(!0),
+            step: Step(1 << 40),
+            host: 499,
+            hosts: 500,
+            part: Part::Free,
+            rates: tables().map(|table| (table, 0.1)).collect(),
+            is_exact: true,
+            steps_to_drain: 62,
+            forecast: None,
+        };
+        let tables = tables().map(|table| TablePush { table, rows: rows.clone() }).collect();
+        let push = Push { writer: WriterId(1 << 40), sequence: Sequence(1 << 40), tag: Some(tag), tables };
+        assert_frames_fit(RequestBody::Push(Push { tables: Vec::new(), ..push.clone() }));
+        assert_frames_fit(RequestBody::Push(push));
+    }
+
+    #[test]
+    fn so_does_a_backlog_of_reads() {
+        let mut rows = WantedRowsBuilder::new(1);
+        rows.add_id(RowId(7));
+        let rows = rows.finish(Format::Int8);
+        assert_frames_fit(RequestBody::Read(Read {
+            id: RequestId(1 << 40),
+            writer: Some(WriterId(1 << 40)),
+            after: Sequence(1 << 40),
+            confirm: true,
+            kind: ReadKind::Plain,
+            tables: tables()
+                .map(|table| TableRead { table, revision: 1 << 20, rows: rows.clone() })
+                .collect(),
+        }));
+    }
 }

@@ -39,6 +39,10 @@ pub(super) fn run(shared: &Shared, mut partition: Partition, inbox: &Receiver<Me
                     links.remove(&shard);
                     links.extend(outbox.map(|outbox| (shard, outbox)));
                 }
+                Message::Slow(via) => {
+                    let shards = links.iter().filter(|(_, link)| link.id == via);
+                    shards.for_each(|(&shard, _)| partition.handle_slow_link(shared.now(), shard));
+                }
                 Message::Stop => is_stopped = true,
             }
         }

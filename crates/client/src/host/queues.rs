@@ -22,6 +22,8 @@ pub(super) enum Message {
     Commands(Arc<[Command]>),
     Replies(ConnectionId, Vec<Reply>),
     Link(ShardId, Option<Outbox>),
+    /// Bytes are crossing this connection, though no reply has come for a while.
+    Slow(ConnectionId),
     Stop,
 }
 

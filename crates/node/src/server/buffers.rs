@@ -29,6 +29,8 @@ const CONNECTION_BYTES: u64 = 256 << 10;
 const MIN_CONNECTIONS: usize = 2048;
 /// How long a caller may move no bytes at all while a pool is full.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A frame is slow when it has been arriving for so many of those.
+const SLOW_TIMEOUTS: u32 = 10;
 
 pub(super) struct Buffers {
     pub pool_bytes: usize,
@@ -53,12 +55,19 @@ impl Buffers {
     }
 
     /// Reads the next frame, of at most `limit` bytes. Large frames take turns, in order of arrival.
-    pub async fn receive(&self, receiver: &mut Receiver, limit: usize) -> Result<Frame<'_>, Error> {
+    /// `is_slow` is called now and then while a frame goes on arriving.
+    pub async fn receive(
+        &self,
+        receiver: &mut Receiver,
+        limit: usize,
+        is_slow: impl Fn(),
+    ) -> Result<Frame<'_>, Error> {
         let bytes = receiver.next_body_bytes(limit).await?;
         if bytes <= SMALL_BYTES {
             return Ok(Frame { body: receiver.receive_body(limit).await?, _room: None });
         }
         let room = self.requests.acquire_many(bytes as u32).await.expect("the pool is never closed");
+        let mut rounds_with_bytes = 0;
         loop {
             let before = receiver.bytes_received();
             match timeout(STALL_TIMEOUT, receiver.receive_body(limit)).await {
@@ -66,7 +75,11 @@ impl Buffers {
                     receiver.release_buffer();
                     return Ok(Frame { body: body?, _room: Some(room) });
                 }
-                Err(_) => self.check_stall(receiver.bytes_received() == before)?,
+                Err(_) if receiver.bytes_received() == before => self.check_stall(true)?,
+                Err(_) => {
+                    rounds_with_bytes += 1;
+                    (rounds_with_bytes % SLOW_TIMEOUTS == 0).then(&is_slow);
+                }
             }
         }
     }

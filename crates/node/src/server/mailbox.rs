@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-/// A frame takes messages until it has this many bytes. With the largest message it is still within the limit.
+/// A frame takes as many messages as fit in this many bytes. A larger one goes alone, since it may fill a frame.
 pub(super) const FRAME_BYTES: usize = 4 << 20;
 /// A queue that a burst has stretched shrinks back to this many messages.
 const KEPT_MESSAGES: usize = 128;
@@ -55,7 +55,9 @@ impl<T> Mailbox<T> {
     pub fn take_frame(&self) -> Option<(Vec<T>, usize)> {
         let mut contents = self.contents.lock();
         let (mut frame, mut taken) = (Vec::new(), 0);
-        while let Some((message, bytes)) = contents.messages.pop_front_if(|_| taken < FRAME_BYTES) {
+        while let Some((message, bytes)) =
+            contents.messages.pop_front_if(|(_, bytes)| taken == 0 || taken + *bytes <= FRAME_BYTES)
+        {
             frame.push(message);
             taken += bytes;
         }
@@ -64,5 +66,20 @@ impl<T> Mailbox<T> {
             contents.messages.shrink_to(KEPT_MESSAGES);
         }
         (taken > 0).then_some((frame, taken))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_round_shares_its_frame_with_nothing() {
+        let mailbox = Mailbox::new();
+        for (message, bytes) in [('a', 1 << 20), ('b', 2 << 20), ('c', 61 << 20), ('d', 0)] {
+            mailbox.post(message, bytes);
+        }
+        let frames = std::iter::from_fn(|| mailbox.take_frame()).map(|(frame, _)| String::from_iter(frame));
+        assert_eq!(Vec::from_iter(frames), ["ab", "c", "d"]);
     }
 }

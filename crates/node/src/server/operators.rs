@@ -17,7 +17,7 @@ use super::hosted::HostedReplica;
 
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     loop {
-        let frame = server.buffers.receive(&mut link.receiver, MAX_BODY_BYTES).await?;
+        let frame = server.buffers.receive(&mut link.receiver, MAX_BODY_BYTES, || ()).await?;
         let call = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);

@@ -54,10 +54,15 @@ impl<'a> Connection<'a> {
 
     /// Waits for a frame, and sends replies meanwhile.
     async fn next_frame(&mut self, receiver: &mut Receiver) -> Result<Frame<'a>, Error> {
-        let buffers = &self.server.buffers;
+        let (server, id) = (self.server, self.id);
+        let is_slow = || {
+            for hosted in server.all_replicas() {
+                hosted.drive(|replica, now| replica.handle_slow_frame(now, id));
+            }
+        };
         let mut frame = pin!(async {
             planted!(Bug::WaitsForSlowWorker, stall_all(receiver, self.id).await);
-            buffers.receive(receiver, MAX_REQUEST_FRAME_BYTES).await
+            server.buffers.receive(receiver, MAX_REQUEST_FRAME_BYTES, is_slow).await
         });
         loop {
             tokio::select! {

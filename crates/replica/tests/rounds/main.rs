@@ -2,6 +2,7 @@
 
 mod faults;
 mod free;
+mod sizes;
 mod synchronous;
 
 use std::time::Duration;

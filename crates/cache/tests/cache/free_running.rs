@@ -1,0 +1,57 @@
+//! The flush timer of a free-running host, whose rounds may take long to close.
+
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, Call};
+use embank_rows::{Format, RowId};
+use embank_wire::{Push, RequestBody};
+
+use crate::rig::{Rig, SHARDS, batch, fixed};
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const ROWS: u64 = 200;
+
+/// A host that holds gradients under long leases.
+fn holding() -> Rig {
+    let cache = CacheConfig { flush_interval: INTERVAL, wire: Some(Format::F32), ..CacheConfig::default() };
+    let mut rig = Rig::in_job_of(2, false, fixed(128, 64), cache);
+    rig.step(0, &batch(0..ROWS));
+    rig.wait(Duration::from_millis(10));
+    assert!(rig.workers[0].stats().dirty_rows > ROWS / 2);
+    rig.sent.clear();
+    rig
+}
+
+fn pushes(rig: &Rig) -> impl Iterator<Item = &Push> {
+    rig.sent.iter().filter_map(|it| if let RequestBody::Push(push) = it { Some(push) } else { None })
+}
+
+fn has_all_arrived(rig: &Rig) -> bool {
+    (0..ROWS).all(|id| rig.truth(RowId(id)).0[0] == 1.0)
+}
+
+#[test]
+fn no_step_waits_behind_the_timers_rows_while_a_round_is_open() {
+    let mut rig = holding();
+    rig.holds_pushes = true;
+    for step in 1..=9 {
+        rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+        rig.wait(INTERVAL / 10);
+        assert_eq!(pushes(&rig).filter(|push| push.tag.is_some()).count(), step * SHARDS as usize);
+    }
+    rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+    rig.holds_pushes = false;
+    rig.settle();
+    assert!(pushes(&rig).all(|push| push.tag.is_some()) && has_all_arrived(&rig));
+}
+
+#[test]
+fn a_host_that_stops_stepping_still_keeps_its_flush_interval() {
+    let mut rig = holding();
+    rig.holds_pushes = true;
+    rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+    rig.wait(INTERVAL / 2);
+    rig.holds_pushes = false;
+    rig.wait(INTERVAL * 9 / 20);
+    assert!(has_all_arrived(&rig));
+}

@@ -1,0 +1,43 @@
+//! Telling a slow link from a dead one. A write that returns shows nothing, since the kernel's buffer takes megabytes.
+
+use socket2::Socket;
+
+/// Watches how the peer's kernel takes what a caller has written.
+#[derive(Default)]
+pub struct SendProgress {
+    socket: Option<Socket>,
+    acknowledged_bytes: u64,
+}
+
+impl SendProgress {
+    pub(crate) fn of(socket: Socket) -> Self {
+        Self { socket: Some(socket), acknowledged_bytes: 0 }
+    }
+
+    /// Whether bytes have arrived since this was last asked, and more are on their way behind them.
+    pub fn is_under_way(&mut self) -> bool {
+        let Some((acknowledged, has_more)) = self.socket.as_ref().and_then(sent) else { return false };
+        std::mem::replace(&mut self.acknowledged_bytes, acknowledged) < acknowledged && has_more
+    }
+}
+
+/// How many bytes the peer has acknowledged, and whether there are others.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe crate offers TCP_INFO")]
+fn sent(socket: &Socket) -> Option<(u64, bool)> {
+    use std::os::fd::AsRawFd;
+
+    // SAFETY: the struct has only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (fd, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `bytes` to `info`, and both outlive the call.
+    let status = unsafe {
+        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut bytes)
+    };
+    (status == 0).then_some((info.tcpi_bytes_acked, info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn sent(_: &Socket) -> Option<(u64, bool)> {
+    None
+}

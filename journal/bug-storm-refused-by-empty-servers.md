@@ -1,0 +1,13 @@
+# A hot-row storm was refused as out of memory by servers that were 1% full
+
+**How it showed.** 100 hosts stepped the same 10,000 rows, which took 3 MB, on servers of 512 MiB. The first step was refused, and the job ended.
+
+**The cause.** A round's growth was the sum of its parts', each as if all its rows were new. That is too high by the number of hosts.
+
+**The fix.** That sum stays as the first test. If it exceeds the spare memory, `Growth` in `crates/shard/src/sizes.rs` looks at each row: one sum for each
+distinct row, and a stored row only if the shard lacks it. A plain push of rows that exist is counted in the same way. Under a `min_count` each host's
+gradient of an id without a row still counts, because admission does decode them all.
+
+**What it cost.** Two more probes for each pushed row, in the rounds that used to be refused.
+
+**The tests.** `a_row_that_every_host_pushes_counts_once_against_the_memory` and the two after it, in `crates/replica/tests/rounds/sizes.rs`.
