@@ -23,7 +23,9 @@ use crate::{LockedDir, host};
 const FILE: &str = "identity";
 const MAP_FILE: &str = "map";
 const MAP_MAGIC: &[u8] = b"embank last map 1\n";
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
+/// Its logs and extents are still read. The first run raises it, since an older release could not apply what is logged then.
+const OLDEST_FORMAT: u32 = 4;
 const REPLICA: &str = "shard-";
 const RETIRED: &str = "retired-";
 const ORPHAN: &str = "orphan-";
@@ -174,8 +176,13 @@ fn number(name: &str, prefix: &str) -> Option<ShardId> {
 
 fn parse(bytes: &[u8]) -> Result<Record> {
     let record: Record = serde_json::from_slice(bytes)?;
-    ensure!(record.format == FORMAT, "it has format {}, and this release reads {FORMAT}", record.format);
-    Ok(record)
+    ensure!(
+        (OLDEST_FORMAT..=FORMAT).contains(&record.format),
+        "it has format {}, and this release reads {OLDEST_FORMAT} to {FORMAT}. Start the release that wrote it, and carry \
+         the tables over with `embank checkpoint` and `embank restore`",
+        record.format
+    );
+    Ok(Record { format: FORMAT, ..record })
 }
 
 #[cfg(test)]
