@@ -17,6 +17,7 @@ IDS = np.arange(40)
 
 def test_a_folder_of_format_4_has_its_rows_and_trains_on(tmp_path):
     zipfile.ZipFile(Path(__file__).with_name("format-4.zip")).extractall(tmp_path)
+    (tmp_path / "cluster/address").touch()
     rows = np.load(tmp_path / "rows.npz")
     names = {key.partition(".")[0] for key in rows}
     assert len(names) == 6
