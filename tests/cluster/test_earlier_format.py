@@ -1,8 +1,9 @@
 """A data folder of format 4 opens, and its logs replay to the bits that they gave then.
 
-`format-4.zip` was copied from a running `embank.local` of commit 5dff9c7, with the rows that it served. It has a table
-for each optimizer and one with a retention. Solo jobs on each wire, a synchronous job and a free-running one trained
-them at a falling rate, and some rows were deleted or overwritten. All of that is still in the logs.
+`format-4.zip` was copied from a running `embank.local` of commit 5dff9c7, with the rows that it served. It
+has a table for each optimizer and one with a retention. Solo jobs on each wire, a synchronous job and a
+free-running one trained them at a falling rate, and some rows were deleted or overwritten. All of that is
+still in the logs.
 """
 
 import zipfile
