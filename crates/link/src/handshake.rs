@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embank_wire::frame::{self, HEADER_BYTES, Header};
 use embank_wire::{Hello, Malformed, Role, Welcome};
@@ -64,6 +64,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
         (true, None) => return Err(Error::Denied("it uses TLS: name its authority in EMBANK_TLS_CA".into())),
         (false, Some(_)) => return Err(Error::Denied("it does not use TLS, and this process does".into())),
     };
+    let opened = Instant::now();
     sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
         Welcome::Accepted => {
@@ -74,7 +75,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
             }
             let progress =
                 if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
-            Ok(Link { sender, receiver, role, peer, progress })
+            Ok(Link { sender, receiver, role, peer, opened, progress })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
@@ -100,10 +101,11 @@ async fn handshake_as_server(
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
     let welcome = security.authenticate(&hello);
+    let opened = Instant::now();
     sender.send(&welcome).await?;
     match welcome {
         Welcome::Accepted => {
-            Ok(Link { sender, receiver, role: hello.role, peer, progress: SendProgress::default() })
+            Ok(Link { sender, receiver, role: hello.role, peer, opened, progress: SendProgress::default() })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }

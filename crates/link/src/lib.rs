@@ -20,6 +20,7 @@ mod security;
 mod tls;
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use embank_wire::{Malformed, Role};
 
@@ -41,6 +42,8 @@ pub struct Link {
     pub role: Role,
     /// The other end.
     pub peer: SocketAddr,
+    /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.
+    pub opened: Instant,
     /// How what is sent gets on. Only a worker's end knows.
     pub progress: SendProgress,
 }
@@ -75,4 +78,11 @@ pub enum Error {
     /// The network failed, or the handshake took too long.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether the node passed this side's checks, and then refused its token.
+    pub fn is_token_refused(&self) -> bool {
+        matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.ends_with(it)))
+    }
 }
