@@ -269,8 +269,14 @@ class Client:
         Raises:
             Refused: A file could not be written. Earlier checkpoints are as they were.
         """
+        return self._checkpoint(url, None, full=full, progress=progress)
+
+    def _checkpoint(
+        self, url: Url, needed: Sequence[str] | None, *, full: bool = False, progress: bool = True
+    ) -> Checkpoint:
+        """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
-        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full))
+        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full, needed))
 
     def restore(
         self,

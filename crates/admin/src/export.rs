@@ -39,7 +39,8 @@ enum IfTooOld {
 impl Transfers {
     /// Writes the ids and weights of the table called `name` to `location`, while training goes on.
     ///
-    /// As in a checkpoint, each shard's rows are those of one log position. A failure leaves no file behind.
+    /// As in a checkpoint, each shard's rows are those of one log position. A failure leaves no file behind, unless
+    /// it is the index that could not be written: that may have appeared all the same, so the parts stay.
     pub fn export(&self, name: &str, location: &Location, options: &ExportOptions) -> Result<ExportIndex> {
         self.export_after(name, location, options.dtype, options.previous()?.as_ref(), IfTooOld::Fail)
     }
@@ -103,7 +104,13 @@ impl Transfers {
             dtype: dtype.or(previous.map(|it| it.dtype)).unwrap_or_default(),
             created,
             since: None,
-            cursor: Cursor { cluster: self.id, history: catalog.history, table: table.id, positions },
+            cursor: Cursor {
+                cluster: self.id,
+                history: catalog.history,
+                table: table.id,
+                positions,
+                lineages: Vec::new(),
+            },
             rows: 0,
             removed: 0,
             parts: Vec::new(),
@@ -113,7 +120,13 @@ impl Transfers {
 
         let folder = index.since.as_ref().map(|_| index.name().replace(".json", "/")).unwrap_or_default();
         let prefix = format!("{folder}part-{:08x}-", rand::random::<u32>());
-        let export = Export { location, index: &index, prefix: &prefix, if_too_old };
+        let export = Export {
+            location,
+            index: &index,
+            previous: previous.map(|it| &it.cursor),
+            prefix: &prefix,
+            if_too_old,
+        };
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
             export.write_shard(self, shard, on_progress)
         });
@@ -124,11 +137,17 @@ impl Transfers {
             if let Some(since) = index.since.as_mut().filter(|_| snapshot.is_whole) {
                 since.positions[shard] = LogIndex(0);
             }
+            index.cursor.lineages.push(snapshot.lineage);
             index.parts.extend(parts);
         }
         index.rows = index.parts.iter().map(|part| part.rows).sum();
         index.removed = index.parts.iter().map(|part| part.removed).sum();
-        if !location.publish(&index.name(), index.text().into())? {
+        let text = index.text();
+        if let Err(why) = ExportIndex::parse(text.as_bytes()) {
+            discard(location, &prefix);
+            return Err(Cause::Internal(format!("the index could not be read back: {why}")).into());
+        }
+        if !location.publish(&index.name(), text.into())? {
             discard(location, &prefix);
             return Err(Cause::Conflict(format!("another export to {location} finished first")).into());
         }
@@ -193,6 +212,8 @@ struct Export<'a> {
     location: &'a Location,
     /// It has no parts or positions yet.
     index: &'a ExportIndex,
+    /// What a delta follows.
+    previous: Option<&'a Cursor>,
     /// How the paths of its parts start.
     prefix: &'a str,
     if_too_old: IfTooOld,
@@ -206,13 +227,25 @@ impl Export<'_> {
         shard: ShardId,
         on_progress: OnProgress<'_>,
     ) -> Result<(SnapshotInfo, Vec<ExportPart>)> {
-        let ExportIndex { spec, dtype, cursor, since, .. } = self.index;
-        let since = since.as_ref().map(|since| since.positions[shard.0 as usize]);
-        let prefix = format!("{}{:05}-", self.prefix, shard.0);
+        let ExportIndex { table, spec, dtype, cursor, .. } = self.index;
+        let since = self.previous.map(|it| it.positions[shard.0 as usize]);
+        let lineage = self.previous.map(|it| it.lineage(shard.0 as usize)).unwrap_or_default();
+        let mark = lineage.mark_at(since.unwrap_or_default()).unwrap_or_default();
         let wanted = [(cursor.table, since.unwrap_or_default())];
         // The time between deltas is their rest, and whoever asks for them sets it.
         let pace = if since.is_some() { Pace::Full } else { Pace::Gentle };
-        transfers.with_snapshot(shard, cursor.history, &wanted, pace, |job, snapshot| {
+        let mut prefixes = (0..).map(|attempt| match attempt {
+            0 => format!("{}{:05}-", self.prefix, shard.0),
+            // No name is used twice, since S3 may act on the removal of an earlier attempt's files very late.
+            _ => format!("{}{:05}-retry{attempt}-", self.prefix, shard.0),
+        });
+        transfers.with_snapshot(shard, cursor.history, (&wanted, mark), pace, |job, snapshot| {
+            if !snapshot.dropped.is_empty() {
+                return Err(Cause::TableDropped { table: Some(table.clone()) }.into());
+            }
+            if since.is_some_and(|it| it > snapshot.position || lineage.differs_at(&snapshot.lineage, it)) {
+                return Err(Cause::CursorExpired(Cursor::OF_ANOTHER_COPY.into()).into());
+            }
             if since.is_some() && snapshot.is_whole {
                 let why =
                     format!("is too old, as shard {shard} no longer knows all that it has removed since");
@@ -222,6 +255,7 @@ impl Export<'_> {
                 }
             }
             let rows = since.is_none().then_some(snapshot.tables[0].rows);
+            let prefix = prefixes.next().expect("they never end");
             let writer = PartWriter::new(self.location, &prefix, shard, (*dtype, spec.dim), rows);
             let parts =
                 self.relay(job, writer, on_progress).inspect_err(|_| discard(self.location, &prefix))?;
@@ -238,6 +272,9 @@ impl Export<'_> {
         let mut bytes = 0;
         loop {
             let chunk = job.take()?;
+            if !chunk.dropped.is_empty() {
+                return Err(Cause::TableDropped { table: Some(self.index.table.clone()) }.into());
+            }
             chunk.removed.into_iter().flat_map(|(_, ids)| ids).try_for_each(|id| writer.add_removed(id))?;
             for TableBlock(_, block) in chunk.blocks {
                 bytes += block.len() as u64;

@@ -230,8 +230,15 @@ impl File {
         };
         let matrices: Vec<&str> =
             tensors.by_name.iter().filter(|it| is_matrix(it.1)).map(|it| it.0.as_str()).collect();
-        let chosen =
-            options.tensor.as_deref().unwrap_or(if let [only] = matrices[..] { only } else { WEIGHTS });
+        // A matrix of weights that cannot be read still counts, or another would be taken in its place.
+        let may_be_weights = |it: &Tensor| {
+            it.shape.len() == 2 && !matches!(&*it.dtype, "I64" | "U64" | "I32" | "U32" | "BOOL")
+        };
+        let of_any_type = Vec::from_iter(tensors.by_name.iter().filter(|it| may_be_weights(it.1)));
+        let chosen = options.tensor.as_deref().unwrap_or(match of_any_type[..] {
+            [(only, _)] if !tensors.by_name.contains_key(WEIGHTS) => only,
+            _ => WEIGHTS,
+        });
         if !matrices.contains(&chosen) {
             return Err(Error::Invalid(format!(
                 "{name} has no float32, float16 or bfloat16 matrix {chosen:?}; it has {matrices:?}"

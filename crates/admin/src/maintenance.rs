@@ -1,6 +1,6 @@
 //! Lists, verifies and prunes the checkpoints in a location. None of it needs a cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS};
@@ -8,9 +8,10 @@ use embank_checkpoint::row_file;
 use embank_checkpoint::{Location, WriteLock};
 use embank_shard::RowBlock;
 use embank_wire::transfer::RowFile;
+use embank_wire::{Cause, FileFault};
 
 use crate::task_pool::TaskPool;
-use crate::transfers::MAX_RELAYED_SHARDS;
+use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
 /// A file that no manifest names may belong to a checkpoint that is still being taken, until it is this old.
@@ -46,7 +47,8 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
 
 /// Removes all but the latest `keep` checkpoints, and the files that only they needed.
 ///
-/// Manifests go first, so a prune that is cut short leaves no checkpoint without its files.
+/// It refuses unless the oldest and the latest that it would keep are as sound as any that it would remove. Manifests
+/// go first, so a prune that is cut short leaves no checkpoint without its files.
 pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<PruneSummary> {
     if keep == 0 {
         return Err(Error::Invalid("keep must be at least 1".into()));
@@ -55,21 +57,33 @@ pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Res
         // Taking the lock would create a folder whose name may be a typing mistake.
         return Ok(PruneSummary::default());
     }
-    location.with_write_lock(interrupted, |lock| remove_old(location, lock, keep))
+    let pool = TaskPool { show_progress: false, interrupted };
+    location.with_write_lock(interrupted, |lock| remove_old(location, lock, keep, pool))
 }
 
-fn remove_old(location: &Location, lock: &WriteLock<'_>, keep: usize) -> Result<PruneSummary> {
+impl Transfers {
+    /// As [`prune`], and ended by the same interrupts as a checkpoint.
+    pub fn prune(&self, location: &Location, keep: usize) -> Result<PruneSummary> {
+        prune(location, keep, self.pool.interrupted)
+    }
+}
+
+fn remove_old(
+    location: &Location,
+    lock: &WriteLock<'_>,
+    keep: usize,
+    pool: TaskPool,
+) -> Result<PruneSummary> {
     // Listed before the manifests, so that no file is judged without the manifest that names it.
     let files = location.list(ROWS)?;
     let mut old = list(location)?;
-    let mut needed = BTreeSet::new();
-    for (_, kept) in old.split_off(old.len().saturating_sub(keep)) {
-        // An older checkpoint must not go for the sake of one that could not be restored.
-        let kept = kept.and_then(|kept| kept.check_present(location).map(|()| kept));
-        let kept = kept
-            .map_err(|error| error.reword_file_error(|why| format!("nothing was pruned, because {why}")))?;
-        needed.extend(kept.files().map(|file| file.name.clone()));
-    }
+    // An older checkpoint must not go for the sake of one that could not be restored.
+    let refuse = |error: Error| error.reword_file_error(|why| format!("nothing was pruned, because {why}"));
+    let kept = old.split_off(old.len().saturating_sub(keep)).into_iter();
+    let kept = kept.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
+    let kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
+    read_unshared(location, &kept, &old, pool).map_err(refuse)?;
+    let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
     let released: BTreeSet<_> =
         old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files).map(|file| &file.name).collect();
 
@@ -83,7 +97,42 @@ fn remove_old(location: &Location, lock: &WriteLock<'_>, keep: usize) -> Result<
         if released.contains(&file.name) || file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER) {
             location.remove(&file.name)?;
             pruned.bytes += file.bytes;
+            let note = manifest::damage_note(&file.name);
+            if files.binary_search_by(|listed| listed.name.cmp(&note)).is_ok() {
+                location.remove(&note)?;
+            }
         }
     }
     Ok(pruned)
+}
+
+/// Reads each file of the first and last of the `kept` that one of the `old` does without, and notes which are damaged.
+///
+/// Damage to a file that all of the old ones need too leaves them no better than the kept.
+fn read_unshared(
+    location: &Location,
+    kept: &[Checkpoint],
+    old: &[(u64, Result<Checkpoint>)],
+    pool: TaskPool,
+) -> Result<()> {
+    let mut sharers = BTreeMap::<&str, usize>::new();
+    for file in old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files) {
+        *sharers.entry(&file.name).or_default() += 1;
+    }
+    let files = kept.first().into_iter().chain(kept.last()).flat_map(Checkpoint::files);
+    let files = files.filter(|file| sharers.get(&*file.name).copied().unwrap_or_default() < old.len());
+    let files = Vec::from_iter(BTreeMap::from_iter(files.map(|file| (&file.name, file))).into_values());
+    let damages = pool.run("verify", files.len(), MAX_RELAYED_SHARDS, |number, on_progress| {
+        match row_file::read(location, std::slice::from_ref(files[number]), |_, _, _, _| Ok(()), on_progress)
+        {
+            Err(damage @ Error::Refused(Cause::File { fault: FileFault::Damaged, .. })) => {
+                // If the note cannot be written, the next prune finds the damage again.
+                let _ = location.publish(&manifest::damage_note(&files[number].name), Default::default());
+                Ok(Some(damage))
+            }
+            outcome => outcome.map(|()| None),
+        }
+    })?;
+    let advise = |why: &str| format!("{why}. The next checkpoint will not build on that file");
+    damages.into_iter().flatten().next().map_or(Ok(()), |damage| Err(damage.reword_file_error(advise)))
 }

@@ -17,6 +17,9 @@ use crate::staging::{NewTable, SwapOptions};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
+/// Each table can have 20 kB of learning rates, and those of all would not fit in a frame.
+const TABLES_PER_RESUME: usize = 256;
+
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
@@ -61,7 +64,9 @@ impl Transfers {
             |ids| {
                 let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
                 self.for_each_shard("restore", threads, |shard, on_progress| {
-                    self.request(shard, TransferRequest::Resume(resumed(&checkpoint, ids, shard)))?;
+                    for tables in resumed(&checkpoint, ids, shard).chunks(TABLES_PER_RESUME) {
+                        self.request(shard, TransferRequest::Resume(tables.into()))?;
+                    }
                     let plan = plan(&checkpoint, ids, shard, self.shards);
                     if is_direct {
                         // A new primary starts over when it is asked, and rows loaded twice do no harm.

@@ -1,19 +1,28 @@
 //! Takes a checkpoint: a row file from every shard, and then the manifest.
+//!
+//! A table that is dropped meanwhile is left out. If another has taken its name, a further pass over the shards adds that
+//! one, and whatever else has changed since the pass before.
 
+use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
-use embank_rows::ShardId;
-use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TransferReply, TransferRequest};
-use embank_wire::{Catalog, LogIndex, TableInfo};
+use embank_rows::{ShardId, TableId};
+use embank_wire::transfer::{Pace, RowFile, SnapshotInfo, TableStats, TransferReply, TransferRequest};
+use embank_wire::{Catalog, Cause, LogIndex, TableInfo};
 
-use crate::Result;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
+use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
 const MAX_FILES: usize = 32;
+
+/// How many passes a checkpoint makes, while tables keep being replaced.
+const MAX_PASSES: usize = 16;
+/// The same, for the sake of tables that the caller does not need.
+const MAX_PASSES_FOR_OTHERS: usize = 3;
 
 /// How to take a checkpoint.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,9 +39,21 @@ impl Transfers {
     /// Each shard's rows are those of one log position, at or after all that it had acknowledged when this
     /// call began. If the location's latest checkpoint is of this cluster and history, only changed rows are written.
     pub fn checkpoint(&self, location: &Location, options: SaveOptions) -> Result<Checkpoint> {
+        self.checkpoint_for(location, options, None)
+    }
+
+    /// As [`Self::checkpoint`], for a job that has `needed` tables of these names. It fails if one of those is dropped or
+    /// replaced meanwhile, and leaves out any other table that is replaced again and again.
+    pub fn checkpoint_for(
+        &self,
+        location: &Location,
+        options: SaveOptions,
+        needed: Option<&[String]>,
+    ) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
-        location
-            .with_write_lock(self.pool.interrupted, |lock| self.save(location, lock, is_direct, options.full))
+        location.with_write_lock(self.pool.interrupted, |lock| {
+            self.save(location, lock, is_direct, options.full, needed)
+        })
     }
 
     fn save(
@@ -41,15 +62,17 @@ impl Transfers {
         lock: &WriteLock<'_>,
         is_direct: bool,
         full: bool,
+        needed: Option<&[String]>,
     ) -> Result<Checkpoint> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let mut catalog = self.catalog()?;
-        catalog.tables.retain(|table| !table.loading);
-        let base = self.find_base(location, &catalog)?.filter(|_| !full);
+        let catalog = self.live_catalog()?;
+        let base = if full { None } else { self.find_base(location, &catalog)? };
+        let notes =
+            location.list(ROWS)?.into_iter().filter(|file| file.bytes == 0).map(|file| file.name).collect();
         let prefix = format!("{ROWS}/{created}-{:08x}-", rand::random::<u32>());
-        let save = Save { transfers: self, location, catalog, base, prefix, is_direct };
+        let mut save = Save { transfers: self, location, catalog, base, notes, prefix, is_direct };
 
-        let written = save.write_rows(created);
+        let written = save.write_passes(created, needed);
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         // Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
@@ -62,24 +85,33 @@ impl Transfers {
             }
         }
         let mut checkpoint = written?;
-        checkpoint.publish(location).map(|()| checkpoint)
+        checkpoint.publish(location, lock).map(|()| checkpoint)
     }
 
-    /// The latest checkpoint, if it is sound and its log positions mean the same in this cluster.
+    fn live_catalog(&self) -> Result<Catalog> {
+        let mut catalog = self.catalog()?;
+        catalog.tables.retain(|table| !table.loading);
+        Ok(catalog)
+    }
+
+    /// The latest checkpoint, if it has its files and is of this cluster. Each shard checks that it is of its own log.
     fn find_base(&self, location: &Location, catalog: &Catalog) -> Result<Option<Checkpoint>> {
         let latest = manifest::ids(location)?.last().and_then(|&id| Checkpoint::read(location, id).ok());
-        let has_same_candidates = |saved: &SavedTable| {
-            catalog
-                .table(saved.id)
-                .is_none_or(|it| it.retention.has_admission() == saved.retention.has_admission())
-        };
         Ok(latest.filter(|base| {
-            (base.cluster, base.history, base.shards.len())
-                == (self.id, catalog.history, self.shards as usize)
-                && base.tables.iter().all(has_same_candidates)
+            (base.cluster, base.shards.len()) == (self.id, self.shards as usize)
+                && can_add_to(base, catalog)
                 && base.check_present(location).is_ok()
         }))
     }
+}
+
+fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
+    let has_same_candidates = |saved: &SavedTable| {
+        catalog
+            .table(saved.id)
+            .is_none_or(|it| it.retention.has_admission() == saved.retention.has_admission())
+    };
+    base.history == catalog.history && base.tables.iter().all(has_same_candidates)
 }
 
 struct Save<'a> {
@@ -87,19 +119,66 @@ struct Save<'a> {
     location: &'a Location,
     catalog: Catalog,
     base: Option<Checkpoint>,
+    /// The location's [notes of damage](manifest::damage_note).
+    notes: BTreeSet<String>,
     /// How the names of this checkpoint's own files start.
     prefix: String,
     is_direct: bool,
 }
 
 impl Save<'_> {
-    fn write_rows(&self, created: u64) -> Result<Checkpoint> {
+    fn write_passes(&mut self, created: u64, needed: Option<&[String]>) -> Result<Checkpoint> {
+        // The tables that were there at the start. One that has come since need not be in the checkpoint.
+        let names = BTreeSet::from_iter(self.catalog.tables.iter().map(|table| table.name.clone()));
+        let mut passes = 1;
+        loop {
+            let (checkpoint, dropped) = self.write_rows(created)?;
+            if dropped.is_empty() {
+                return Ok(checkpoint);
+            }
+            if let Some(name) = dropped.iter().find(|name| needed.is_some_and(|it| it.contains(name))) {
+                return Err(Cause::TableDropped { table: Some(name.clone()) }.into());
+            }
+            let mut catalog = self.transfers.live_catalog()?;
+            if catalog.history != self.catalog.history {
+                return Err(Error::HistoryChanged);
+            }
+            let Some(name) = dropped.iter().find(|name| catalog.named(name).is_some()) else {
+                return Ok(checkpoint);
+            };
+            if needed.is_some() && passes == MAX_PASSES_FOR_OTHERS {
+                tracing::warn!(
+                    "the checkpoint leaves out {dropped:?}, which kept being replaced while it was taken"
+                );
+                return Ok(checkpoint);
+            } else if passes == MAX_PASSES {
+                let why =
+                    format!("table {name:?} kept being replaced while the checkpoint was taken: try again");
+                return Err(Cause::Conflict(why).into());
+            }
+            if let Some(table) = (self.catalog.tables.iter()).find(|it| {
+                needed.is_some_and(|names| names.contains(&it.name)) && catalog.table(it.id).is_none()
+            }) {
+                return Err(Cause::TableDropped { table: Some(table.name.clone()) }.into());
+            }
+            catalog.tables.retain(|table| names.contains(&table.name));
+            self.base = Some(checkpoint).filter(|base| can_add_to(base, &catalog));
+            (self.catalog, passes) = (catalog, passes + 1);
+        }
+    }
+
+    /// One pass over the shards. Also returns the names of the tables that it lacks, because they were dropped.
+    fn write_rows(&self, created: u64) -> Result<(Checkpoint, Vec<String>)> {
         let threads = if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
         let saved = self.transfers.for_each_shard("checkpoint", threads, |shard, on_progress| {
             self.write_shard(shard, on_progress)
         })?;
         let (shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
-        let tables = self.catalog.tables.iter().enumerate().map(|(i, table)| {
+        let dropped: BTreeSet<TableId> =
+            snapshots.iter().flat_map(|it| &it.dropped).map(|id| id.owner()).collect();
+        let (gone, whole): (Vec<_>, Vec<_>) =
+            self.catalog.tables.iter().enumerate().partition(|(_, table)| dropped.contains(&table.id));
+        let tables = whole.into_iter().map(|(i, table)| {
             let TableStats { rows, versions, updates, retention: retention_counts, .. } =
                 total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
@@ -120,12 +199,14 @@ impl Save<'_> {
                 time_ms,
             }
         });
+        let own_files =
+            shards.iter().flat_map(|shard| &shard.files).filter(|it| it.name.starts_with(&self.prefix));
         let checkpoint = Checkpoint {
             id: 0,
             created,
             cluster: self.transfers.id,
             history: self.catalog.history,
-            bytes_written: shards.iter().filter_map(|shard| shard.files.last()).map(|file| file.bytes).sum(),
+            bytes_written: own_files.map(|file| file.bytes).sum(),
             tables: tables.collect(),
             shards,
         };
@@ -135,12 +216,13 @@ impl Save<'_> {
             }),
             false => error,
         })?;
-        Ok(checkpoint)
+        Ok((checkpoint, gone.into_iter().map(|(_, table)| table.name.clone()).collect()))
     }
 
     fn write_shard(&self, shard: ShardId, on_progress: OnProgress<'_>) -> Result<(SavedShard, SnapshotInfo)> {
         let base = self.base.as_ref().map(|base| (base, &base.shards[shard.0 as usize]));
-        let base = base.filter(|(_, saved)| is_worth_adding_to(saved));
+        let is_damaged = |file: &RowFile| self.notes.contains(&manifest::damage_note(&file.name));
+        let base = base.filter(|(_, saved)| is_worth_adding_to(saved) && !saved.files.iter().any(is_damaged));
         let since = |table: &TableInfo| match base {
             Some((base, saved)) if base.tables.iter().any(|saved| saved.id == table.id) => saved.position,
             _ => LogIndex(0),
@@ -149,27 +231,39 @@ impl Save<'_> {
         let with_candidates = self.catalog.tables.iter().filter(|table| table.retention.has_admission());
         tables.extend(with_candidates.map(|table| (table.id.candidates(), since(table))));
 
-        let history = self.catalog.history;
-        self.transfers.with_snapshot(shard, history, &tables, Pace::Gentle, |job, snapshot_info| {
-            let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
-            let file = if self.is_direct {
-                match job.run_on_server(
-                    &TransferRequest::Save { job: job.id, url: self.location.to_string(), name },
-                    on_progress,
-                )? {
-                    TransferReply::Saved(file) => file,
-                    other => return Err(unexpected(other)),
-                }
-            } else {
-                row_file::write(self.location, &name, || job.take(), on_progress)?
-            };
-            let base = base.filter(|_| !snapshot_info.is_whole);
-            let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
-            Ok((
-                SavedShard { position: snapshot_info.position, files: inherited.chain([file]).collect() },
-                snapshot_info,
-            ))
-        })
+        let (history, mark) = (self.catalog.history, base.map(|(_, saved)| saved.mark).unwrap_or_default());
+        self.transfers.with_snapshot(
+            shard,
+            history,
+            (&tables, mark),
+            Pace::Gentle,
+            |job, mut snapshot_info| {
+                let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
+                let (file, dropped) = if self.is_direct {
+                    match job.run_on_server(
+                        &TransferRequest::Save {
+                            job: job.id,
+                            url: self.location.to_string(),
+                            name,
+                            position: job.position,
+                        },
+                        on_progress,
+                    )? {
+                        TransferReply::Saved(file) => (file, Vec::new()),
+                        TransferReply::SavedWithout(file, dropped) => (file, dropped),
+                        other => return Err(unexpected(other)),
+                    }
+                } else {
+                    row_file::write(self.location, &name, || job.take(), on_progress)?
+                };
+                let base = base.filter(|_| !snapshot_info.is_whole);
+                let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
+                let (position, files) = (snapshot_info.position, inherited.chain([file]).collect());
+                let mark = snapshot_info.lineage.mark_at(position).unwrap_or_default();
+                snapshot_info.dropped.extend(dropped);
+                Ok((SavedShard { position, files, mark }, snapshot_info))
+            },
+        )
     }
 }
 

@@ -1,13 +1,20 @@
 //! Hidden tables that are filled and then put in place by one change of the map, or else dropped.
 
-use embank_rows::{TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Retention, Staleness, TableInfo};
+use std::time::Duration;
 
-use crate::transfers::Transfers;
+use embank_client::ControlClient;
+use embank_rows::{TableId, TableSpec};
+use embank_wire::control::Call;
+use embank_wire::{Catalog, Cause, Outage, Retention, Staleness, TableInfo};
+
+use crate::transfers::{Transfers, read_catalog};
 use crate::{Error, Result};
 
 /// How often a change to the catalog is tried, while others keep getting in first.
 const ATTEMPTS: usize = 20;
+
+/// How long each call may take that removes hidden tables after a failure, which may be that of the coordinators.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Between a hidden table's name to be and the token of the call that is filling it.
 /// It begins with a space, where [`TableInfo::shard_salt`] stops reading.
@@ -40,43 +47,72 @@ impl Transfers {
     ) -> Result<T> {
         let token = format!("{LOADING}{:016x})", rand::random::<u64>());
         let is_ours = |table: &TableInfo| table.loading && table.name.ends_with(&token);
-        let outcome =
-            self.change_catalog(|catalog| stage(catalog, tables, &token, swap)).and_then(|staged| {
-                let ids: Vec<_> =
-                    staged.tables.iter().filter(|table| is_ours(table)).map(|table| table.id).collect();
-                let filled = fill(&ids)?;
-                let placed =
-                    self.change_catalog(|catalog| put_in_place(catalog, &staged, tables, &ids, swap))?;
-                self.await_catalog(placed.revision).map(|()| filled)
-            });
-        // Out of reach, they stay hidden until the next load of the same name.
-        if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Unavailable(_))) {
-            let _ = self.change_catalog(|catalog| {
+        let unstage = || {
+            let control = self.control.with_timeout(CLEANUP_TIMEOUT)?;
+            change_catalog(&control, |catalog| {
                 catalog.tables.retain(|table| !is_ours(table));
                 Ok(())
-            });
-        }
-        outcome
+            })
+        };
+        let loaded = change_catalog(&self.control, |catalog| stage(catalog, tables, &token, swap)).and_then(
+            |staged| {
+                let ids: Vec<_> =
+                    staged.tables.iter().filter(|table| is_ours(table)).map(|table| table.id).collect();
+                Ok((fill(&ids)?, staged, ids))
+            },
+        );
+        // Out of reach, they stay hidden until the next load of the same name.
+        let (filled, staged, ids) = loaded.inspect_err(|_| drop(unstage()))?;
+        let placed =
+            change_catalog(&self.control, |catalog| put_in_place(catalog, &staged, tables, &ids, swap));
+        // A swap that got no answer may have been stored, or may be yet. Once the hidden tables are gone it cannot be.
+        let placed = placed.or_else(|error| match unstage() {
+            Ok(found) if is_in_place(&found, &ids) => Ok(found),
+            Ok(found) if found.revision > staged.revision => Err(error),
+            _ => Err(with_outcome(
+                error,
+                "the new tables may be in place or not, which `embank tables list` will show",
+            )),
+        })?;
+        let outcome = "the new tables are in place, but not every shard is known to use them yet";
+        self.await_catalog(placed.revision).map(|()| filled).map_err(|error| with_outcome(error, outcome))
     }
+}
 
-    /// Edits the catalog by compare-and-swap. An `edit` must leave alone a catalog that has it already,
-    /// since a swap whose answer was lost may have been stored.
-    fn change_catalog(&self, edit: impl Fn(&mut Catalog) -> Result<()>) -> Result<Catalog> {
-        let mut attempts = 1;
-        loop {
-            let found = self.catalog()?;
-            let mut next = found.clone();
-            edit(&mut next)?;
-            if next == found {
-                return Ok(found);
-            }
-            next.revision += 1;
-            match self.replace_catalog(next.clone()) {
-                Err(Error::Refused(Cause::Conflict(_))) if attempts < ATTEMPTS => attempts += 1,
-                outcome => return outcome.map(|()| next),
-            }
+/// Says of an `error` that it has not left the cluster as it was.
+fn with_outcome(error: Error, outcome: &str) -> Error {
+    match error {
+        Error::Unavailable(Outage { shards, detail }) => {
+            Outage { shards, detail: format!("{outcome}: {detail}") }.into()
+        }
+        other => {
+            tracing::warn!("{outcome}");
+            other
         }
     }
+}
+
+/// Edits the catalog by compare-and-swap. An `edit` must leave alone a catalog that has it already,
+/// since a swap whose answer was lost may have been stored.
+fn change_catalog(control: &ControlClient, edit: impl Fn(&mut Catalog) -> Result<()>) -> Result<Catalog> {
+    let mut attempts = 1;
+    loop {
+        let found = read_catalog(control)?;
+        let mut next = found.clone();
+        edit(&mut next)?;
+        if next == found {
+            return Ok(found);
+        }
+        next.revision += 1;
+        match control.call(Call::ReplaceCatalog(next.clone())) {
+            Err(Error::Refused(Cause::Conflict(_))) if attempts < ATTEMPTS => attempts += 1,
+            outcome => return outcome.map(|_| next),
+        }
+    }
+}
+
+fn is_in_place(catalog: &Catalog, ids: &[TableId]) -> bool {
+    ids.iter().any(|&id| catalog.table(id).is_some_and(|table| !table.loading))
 }
 
 fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: SwapOptions) -> Result<()> {
@@ -113,7 +149,7 @@ fn put_in_place(
     ids: &[TableId],
     swap: SwapOptions,
 ) -> Result<()> {
-    if ids.iter().any(|&id| catalog.table(id).is_some_and(|table| !table.loading)) {
+    if is_in_place(catalog, ids) {
         return Ok(());
     }
     if catalog.history != staged.history {

@@ -10,7 +10,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::{JobId, Pace, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
-use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Outage};
+use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Mark, Outage};
 
 use crate::task_pool::{self, TaskPool};
 use crate::{Error, Result};
@@ -27,7 +27,7 @@ const ATTEMPTS: usize = 4;
 /// Checkpoints, restores, exports and imports one cluster's tables. It needs the operator's token.
 pub struct Transfers {
     /// For the caller's own thread.
-    control: Arc<ControlClient>,
+    pub(crate) control: Arc<ControlClient>,
     /// For the threads of the task pool, whose calls give up when it stops.
     pool_control: ControlClient,
     pub(crate) pool: TaskPool,
@@ -46,15 +46,7 @@ impl Transfers {
     }
 
     pub(crate) fn catalog(&self) -> Result<Catalog> {
-        match self.control.call(Call::Catalog)? {
-            Answer::Catalog(catalog) => Ok(catalog),
-            other => Err(unexpected(other)),
-        }
-    }
-
-    /// Stores the catalog's next revision. It is refused if another change came first.
-    pub(crate) fn replace_catalog(&self, next: Catalog) -> Result<()> {
-        self.control.call(Call::ReplaceCatalog(next)).map(drop)
+        read_catalog(&self.control)
     }
 
     /// Waits until every shard has committed this `revision` of the catalog. Servers hear of it in their own time, and
@@ -64,15 +56,7 @@ impl Transfers {
         let asked = self.for_each_shard("switching", MAX_DIRECT_SHARDS, |shard, _| {
             self.pool_control.call_primary(shard, ask(shard))
         });
-        asked.map(drop).map_err(|error| match error {
-            Error::Unavailable(Outage { shards, detail }) => {
-                let detail = format!(
-                    "the new tables are in place, but not every shard is known to use them yet: {detail}"
-                );
-                Outage { shards, detail }.into()
-            }
-            other => other,
-        })
+        asked.map(drop)
     }
 
     /// Runs `task` for every shard.
@@ -110,26 +94,27 @@ impl Transfers {
         Ok((0..tables.len()).map(|i| total(shards.iter().map(|shard| &shard[i]))).collect())
     }
 
-    /// Gives `read` a snapshot of `shard`, and another if the primary fails before it is done.
+    /// Gives `read` a snapshot of `shard`, and another if the primary fails before it is done. The `mark` is that of the
+    /// positions in `tables`.
     pub(crate) fn with_snapshot<T>(
         &self,
         shard: ShardId,
         history: History,
-        tables: &[(TableId, LogIndex)],
+        (tables, mark): (&[(TableId, LogIndex)], Mark),
         pace: Pace,
         mut read: impl FnMut(&mut RemoteJob<'_>, SnapshotInfo) -> Result<T>,
     ) -> Result<T> {
         let mut attempts = 1;
         loop {
             let mut job = self.job(shard);
-            let begin = TransferRequest::Begin { job: job.id, history, tables: tables.into(), pace };
+            let begin = TransferRequest::Begin { job: job.id, history, tables: tables.into(), pace, mark };
             let snapshot_info = match self.request(shard, begin)? {
                 TransferReply::Begun(snapshot_info) if snapshot_info.tables.len() == tables.len() => {
                     snapshot_info
                 }
                 other => return Err(unexpected(other)),
             };
-            job.is_begun = true;
+            (job.is_begun, job.position) = (true, snapshot_info.position);
             match read(&mut job, snapshot_info) {
                 Err(Error::Unavailable(why)) if attempts < ATTEMPTS => {
                     tracing::warn!(%shard, %why, "starting again")
@@ -141,7 +126,14 @@ impl Transfers {
     }
 
     pub(crate) fn job(&self, shard: ShardId) -> RemoteJob<'_> {
-        RemoteJob { transfers: self, shard, id: JobId(rand::random()), calls: 0, is_begun: false }
+        RemoteJob {
+            transfers: self,
+            shard,
+            id: JobId(rand::random()),
+            position: LogIndex(0),
+            calls: 0,
+            is_begun: false,
+        }
     }
 
     /// Sets rows of a table that is being loaded, and waits until they are committed.
@@ -168,6 +160,8 @@ pub(crate) struct RemoteJob<'a> {
     transfers: &'a Transfers,
     shard: ShardId,
     pub id: JobId,
+    /// Of its snapshot.
+    pub position: LogIndex,
     calls: u64,
     /// Whether the primary is there to be told that the job has ended.
     is_begun: bool,
@@ -177,7 +171,11 @@ impl RemoteJob<'_> {
     /// The snapshot's next rows.
     pub fn take(&mut self) -> Result<RowChunk> {
         self.calls += 1;
-        match self.request(TransferRequest::Take { job: self.id, call: self.calls - 1 })? {
+        match self.request(TransferRequest::Take {
+            job: self.id,
+            call: self.calls - 1,
+            position: self.position,
+        })? {
             TransferReply::Rows(chunk) => Ok(chunk),
             other => Err(unexpected(other)),
         }
@@ -210,6 +208,13 @@ impl Drop for RemoteJob<'_> {
             // If this is lost, the server ends the job when it has heard nothing for a while.
             let _ = self.transfers.request(self.shard, TransferRequest::End { job: self.id });
         }
+    }
+}
+
+pub(crate) fn read_catalog(control: &ControlClient) -> Result<Catalog> {
+    match control.call(Call::Catalog)? {
+        Answer::Catalog(catalog) => Ok(catalog),
+        other => Err(unexpected(other)),
     }
 }
 

@@ -5,6 +5,7 @@
 //! has stopped doing so is taken for dead and its files are removed, which is also how it finds out if it was not.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ pub struct WriteLock<'a> {
     /// The host, the process id and a random number.
     holder: String,
     renewals: Mutex<u64>,
+    /// It stays lost, even if a request that S3 took late brings one of its files back.
+    is_lost: AtomicBool,
 }
 
 impl Location {
@@ -53,7 +56,8 @@ impl<'a> WriteLock<'a> {
     pub fn renew(&self) -> Result<()> {
         let mut renewals = self.renewals.lock();
         self.location.publish(&self.file(*renewals + 1), Bytes::new())?;
-        if !self.location.exists(&self.file(*renewals))? {
+        if self.is_lost.load(SeqCst) || !self.location.exists(&self.file(*renewals))? {
+            self.is_lost.store(true, SeqCst);
             let _ = self.location.remove(&self.file(*renewals + 1));
             let why = format!("this process stalled, and another has taken its lock on {}", self.location);
             return Err(Cause::Conflict(why).into());
@@ -67,7 +71,8 @@ impl<'a> WriteLock<'a> {
         // For each other holder, its newest file and since when that has been its newest.
         let mut watched = BTreeMap::<String, (u64, Instant)>::new();
         loop {
-            let lock = Self { location, holder: new_holder(), renewals: Mutex::new(0) };
+            let lock =
+                Self { location, holder: new_holder(), renewals: Mutex::new(0), is_lost: false.into() };
             location.publish(&lock.file(0), Bytes::new())?;
             let mut holders = list_holders(location)?;
             let ours = holders.remove(&lock.holder);
@@ -132,9 +137,6 @@ fn list_holders(location: &Location) -> Result<BTreeMap<String, BTreeMap<u64, Fi
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
-    use std::sync::atomic::Ordering::SeqCst;
-
     use super::*;
 
     #[test]

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile};
-use embank_wire::{Cause, ClusterId, History, LogIndex, Retention, RetentionCounts, Staleness, frame};
+use embank_wire::{
+    Cause, ClusterId, FileFault, History, LogIndex, Mark, Retention, RetentionCounts, Staleness, frame,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::location::Location;
-use crate::{Result, row_file};
+use crate::{Error, Result, WriteLock, row_file};
 
 /// The folder that holds all row files.
 pub const ROWS: &str = "rows";
@@ -76,6 +78,9 @@ pub struct SavedShard {
     pub position: LogIndex,
     /// All its rows as of some earlier position, and then the rows that changed or went, oldest first.
     pub files: Vec<RowFile>,
+    /// What tells the log that `position` is of from that of a copy of the cluster.
+    #[serde(default)]
+    pub mark: Mark,
 }
 
 /// A [`Checkpoint`] without its list of files, as commands print it and Python gets it.
@@ -171,15 +176,38 @@ impl Checkpoint {
         })
     }
 
-    /// Makes the checkpoint exist, under the next number that nobody else has taken.
-    pub fn publish(&mut self, location: &Location) -> Result<()> {
-        self.id = ids(location)?.last().copied().unwrap_or_default();
+    /// Makes the checkpoint exist, under the next number. The caller has held `lock` since it chose the files.
+    pub fn publish(&mut self, location: &Location, lock: &WriteLock<'_>) -> Result<()> {
+        Self::parse(self.text().as_bytes())
+            .map_err(|why| Cause::Internal(format!("the manifest could not be read back: {why}")))?;
         loop {
-            self.id += 1;
+            self.id = self.id.max(ids(location)?.last().copied().unwrap_or_default()) + 1;
+            if self.id > u32::MAX.into() {
+                return Err(
+                    Cause::Other(format!("{location} has used up its numbers: use another URL")).into()
+                );
+            }
+            // The number is chosen first, so that a writer which stalls from here on never comes after its successor.
+            lock.renew()?;
             if location.publish(&name(self.id), self.text().into())? {
-                return Ok(());
+                return lock.renew().or_else(|lost| self.withdraw_if_overtaken(location, lost));
             }
         }
+    }
+
+    /// Settles a manifest that may have appeared after its writer had `lost` the lock.
+    ///
+    /// Only a later checkpoint lets a prune take this one's files. Without one it has to stay, since a prune may have
+    /// removed all others for its sake.
+    fn withdraw_if_overtaken(&self, location: &Location, lost: Error) -> Result<()> {
+        let is_whole = match self.check_present(location) {
+            Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) => false,
+            checked => checked.map(|()| true)?,
+        };
+        if is_whole && ids(location)?.last() == Some(&self.id) {
+            return Ok(());
+        }
+        location.remove(&name(self.id)).and(Err(lost))
     }
 
     fn text(&self) -> String {
@@ -200,7 +228,63 @@ pub fn ids(location: &Location) -> Result<Vec<u64>> {
     Ok(ids)
 }
 
+/// The empty file which says that a row file was found damaged, so that no further checkpoint builds on it.
+pub fn damage_note(row_file: &str) -> String {
+    format!("{row_file}.damaged")
+}
+
 /// The file name of checkpoint `id`'s manifest.
 pub fn name(id: u64) -> String {
     format!("checkpoint-{id:06}.json")
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::{Init, Optimizer};
+    use embank_wire::Step;
+
+    use super::*;
+
+    fn with_tables(count: u32, rates: Vec<(Step, f32)>) -> Checkpoint {
+        let table = |id| SavedTable {
+            id: TableId(id),
+            name: format!("field-{id}"),
+            spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+            staleness: Staleness::default(),
+            rows: 0,
+            versions: 0,
+            updates: 0,
+            round_history: RoundHistory { rates: rates.clone(), ..Default::default() },
+            retention: Retention::default(),
+            retention_counts: RetentionCounts::default(),
+            time_ms: 0,
+        };
+        Checkpoint {
+            id: 0,
+            created: 0,
+            cluster: ClusterId(1),
+            history: History(0),
+            bytes_written: 0,
+            tables: (1..=count).map(table).collect(),
+            shards: vec![SavedShard { position: LogIndex(1), files: Vec::new(), mark: Mark(1) }],
+        }
+    }
+
+    #[test]
+    fn a_manifest_is_published_only_if_it_can_be_read_and_the_largest_can() {
+        let folder = tempfile::tempdir().unwrap();
+        let location = Location::open(folder.path().to_str().unwrap()).unwrap();
+        let publish =
+            |it: &mut Checkpoint| location.with_write_lock(|| false, |lock| it.publish(&location, lock));
+        assert!(publish(&mut with_tables(1, vec![(Step(0), f32::NAN)])).is_err());
+        assert!(location.publish(&name(1), vec![0; (1 << 30) + 1].into()).is_err());
+        assert_eq!(ids(&location), Ok(Vec::new()));
+
+        let steps = 0..=u64::from(Staleness::MAX_LEASE_STEPS);
+        let mut large = with_tables(1024, steps.map(|it| (Step(u64::MAX - it), 1.234_567_8e-5)).collect());
+        publish(&mut large).unwrap();
+        assert!(Checkpoint::load(&location, None).unwrap() == large);
+        // A cluster can have four times as many tables.
+        assert!((64 << 20..1 << 28).contains(&location.size(&name(1)).unwrap()));
+    }
 }

@@ -46,18 +46,20 @@ struct BlockHeader {
 /// Hears how far some work has come, and may stop it with an error.
 pub type OnProgress<'a> = &'a dyn Fn(Progress) -> Result<()>;
 
-/// Writes all that `take` gives to a new file.
+/// Writes all that `take` gives to a new file. Also returns the tables that were dropped before their rows were all there.
 pub fn write(
     location: &Location,
     name: &str,
     mut take: impl FnMut() -> Result<RowChunk>,
     on_progress: OnProgress<'_>,
-) -> Result<RowFile> {
+) -> Result<(RowFile, Vec<TableId>)> {
     let mut upload = location.create(name)?;
     upload.write(MAGIC)?;
     let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
+    let mut incomplete = Vec::new();
     loop {
-        let RowChunk { blocks, share, is_last, removed } = take()?;
+        let RowChunk { blocks, share, is_last, removed, dropped } = take()?;
+        incomplete.extend(dropped);
         let removed =
             removed.iter().map(|(table, ids)| (TableId(table.0 | REMOVED), ids.as_bytes().to_vec().into()));
         for (table, rows) in removed.chain(blocks.into_iter().map(|it| (it.0, it.1))) {
@@ -70,7 +72,7 @@ pub fn write(
         }
         on_progress(Progress { share, bytes: file.bytes })?;
         if is_last {
-            return upload.finish().map(|()| file);
+            return upload.finish().map(|()| (file, incomplete));
         }
     }
 }

@@ -78,7 +78,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     args.transfer.run(|transfers| {
         let saved = transfers.checkpoint(&location, SaveOptions { full: args.full, relay: args.relay })?;
         if let Some(keep) = args.keep {
-            embank_admin::prune(&location, keep as usize, || false)?;
+            transfers.prune(&location, keep as usize)?;
         }
         let written = size::show(saved.bytes_written);
         Ok((format!("saved {} to {location}, writing {written}", describe(&saved)), json!(saved.summary())))

@@ -9,7 +9,8 @@ use crate::checkpoint::{TransferArgs, describe};
 /// Load a checkpoint into a cluster of any size
 ///
 /// Without --table this starts a new history: every running worker gets an error, and must open its tables
-/// again. Tables that the checkpoint lacks keep their rows. If it fails, the cluster stays as it was.
+/// again. Tables that the checkpoint lacks keep their rows. If it fails, the cluster stays as it was,
+/// unless the error says that the new tables are in place, or may be.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -58,6 +58,11 @@ impl ControlClient {
         Self::new(&self.coordinators.join(","), Options { interrupted, ..self.options.clone() })
     }
 
+    /// Another client of the same cluster, whose calls take at most so long. It starts with the same coordinator.
+    pub fn with_timeout(&self, timeout: Duration) -> Result<Self> {
+        Self::new(&self.coordinators().join(","), Options { timeout, ..self.options.clone() })
+    }
+
     /// The options that it was made with.
     pub fn options(&self) -> &Options {
         &self.options

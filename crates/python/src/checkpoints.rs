@@ -25,12 +25,18 @@ impl Transfers {
         Ok(Self(Unforked::new(detached(py, || Operator::of(client).transfers(progress))?)))
     }
 
-    fn checkpoint(&self, py: Python<'_>, url: &str, full: bool) -> PyResult<String> {
+    fn checkpoint(
+        &self,
+        py: Python<'_>,
+        url: &str,
+        full: bool,
+        needed: Option<Vec<String>>,
+    ) -> PyResult<String> {
         let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false });
-        detached(
-            py,
-            || Ok(json!(transfers.checkpoint(&Location::open(url)?, options)?.summary()).to_string()),
-        )
+        detached(py, || {
+            Ok(json!(transfers.checkpoint_for(&Location::open(url)?, options, needed.as_deref())?.summary())
+                .to_string())
+        })
     }
 
     fn restore(

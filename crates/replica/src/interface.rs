@@ -35,6 +35,8 @@ pub struct ReplicaConfig {
     pub scrub_period: Duration,
     /// A writer that is silent for this long is closed. Its worker loses nothing by that.
     pub writer_expiry: Duration,
+    /// The [marks](embank_wire::Mark) of its epochs follow from this, so each process must draw its own at random.
+    pub mark_seed: u64,
 }
 
 impl Default for ReplicaConfig {
@@ -51,6 +53,7 @@ impl Default for ReplicaConfig {
             copy_bytes_per_s: 1 << 30,
             scrub_period: Duration::from_secs(24 * 3600),
             writer_expiry: Duration::from_secs(120),
+            mark_seed: 0,
         }
     }
 }

@@ -11,7 +11,7 @@ use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
 use embank_wire::status::Rebuild;
-use embank_wire::{Epoch, Full, LogIndex, Refusal, ServerId, Time};
+use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 
 use crate::Core;
 use crate::interface::time_for;
@@ -95,7 +95,10 @@ impl Primary {
             match granted_lease {
                 Some((_, until)) => core.wake_by(until),
                 // So whoever finds this entry in a log knows that all earlier leases are over.
-                None => self.start = Some(self.log(&LogEntry::Epoch, core)),
+                None => {
+                    let mark = Mark(embank_rows::mix(core.config.mark_seed ^ self.epoch.0));
+                    self.start = Some(self.log(&LogEntry::Mark(mark), core));
+                }
             }
         }
         if self.is_active && self.is_caught_up(core) {

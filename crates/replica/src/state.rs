@@ -177,11 +177,17 @@ impl AppliedState {
             && bytes < config.uncommitted_bytes
             && (bytes < SHORT_TURN_BYTES || applied.0 < at_least)
         {
+            if self.shard().is_some_and(Shard::awaits_snapshot) {
+                return false;
+            }
             applied = applied.next();
             let Some(record) = self.cursor.read(log, applied, config, out) else { return false };
             bytes += record_bytes(&record);
             let entry = LogEntry::decode(&record.payload)
                 .unwrap_or_else(|error| panic!("committed entry {applied} cannot be applied: {error}"));
+            if self.shard().is_some_and(|shard| !shard.make_room_for(&entry)) {
+                return false;
+            }
             if !self.apply_entry(applied, &entry, out) {
                 // The primary's rows are the ones that workers have seen.
                 out.stats.digests_mismatched += 1;

@@ -169,9 +169,7 @@ impl Reader {
             }
             Ok(())
         })?;
-        for (position, &until) in cursor.positions.iter_mut().zip(&delta.cursor.positions) {
-            *position = until.max(*position);
-        }
+        cursor.advance_to(&delta.cursor);
         *self.latest.lock() = Latest { url: path, created: delta.created };
         Ok(())
     }

@@ -56,6 +56,7 @@ impl Logs {
                 history: History(0),
                 table: TableId(1),
                 positions: indexes(until),
+                lineages: Vec::new(),
             },
             rows: parts.iter().map(|it| it.rows).sum(),
             removed: parts.iter().map(|it| it.removed).sum(),

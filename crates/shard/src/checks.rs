@@ -25,7 +25,11 @@ impl Shard {
     /// yet applied.
     pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
         match entry {
-            LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } | LogEntry::Tick { .. } => Ok(()),
+            LogEntry::Epoch
+            | LogEntry::Mark(_)
+            | LogEntry::Catalog(_)
+            | LogEntry::Close { .. }
+            | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
             LogEntry::Push(push) => self.check_push(push),

@@ -25,6 +25,12 @@ impl Snapshots {
         self.0.iter().filter_map(Weak::upgrade).any(|state| state.lock().backlog() > 1.0)
     }
 
+    /// Whether a committed entry waits for a reader to take the rows that have been saved for it.
+    pub fn hold_up(&self, index: LogIndex) -> bool {
+        let holds_up = |state: &SnapshotState| state.prepared.0 == index && state.backlog() > 1.0;
+        self.0.iter().filter_map(Weak::upgrade).any(|state| holds_up(&state.lock()))
+    }
+
     /// Runs `change`, which must show the guard each row of `table` before it changes it.
     pub fn guard(&mut self, table: TableId, change: impl FnOnce(&mut CopyOnWrite<'_>)) {
         self.0.retain(|state| state.strong_count() > 0);
@@ -67,6 +73,8 @@ pub(crate) struct SnapshotState {
     pub saved_bytes: u64,
     pub max_bytes: u64,
     pub overran: bool,
+    /// The last entry whose rows were saved ahead of it, and how many of them have been looked at.
+    pub prepared: (LogIndex, usize),
 }
 
 impl SnapshotState {
@@ -74,9 +82,23 @@ impl SnapshotState {
         (self.saved_bytes as f64 / self.max_bytes.max(1) as f64) as f32
     }
 
+    /// Saves a row now, so that neither the scan nor a change has to. It does not, and says so, if it is past its bound.
+    pub fn save_early(&mut self, table: TableId, slot: Slot, row: Row<'_>) -> bool {
+        if self.tables.get(&table).is_some_and(|part| part.cursor.will_visit(slot) && part.wants(slot, row)) {
+            if self.backlog() > 1.0 {
+                return false;
+            }
+            self.save(table, slot, row);
+            let saved_early = &mut self.tables.get_mut(&table).expect("it was just found").saved_early;
+            saved_early.resize(saved_early.len().max(slot.number() / 64 + 1), 0);
+            saved_early[slot.number() / 64] |= 1 << (slot.number() % 64);
+        }
+        true
+    }
+
     fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
         let Some(part) = self.tables.get_mut(&table) else { return };
-        if !part.cursor.will_visit(slot) || !part.wants(row) {
+        if !part.cursor.will_visit(slot) || !part.wants(slot, row) {
             return;
         }
         planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return);
@@ -97,14 +119,25 @@ pub(crate) struct TableSnapshot {
     pub cursor: RowCursor,
     /// Rows as they were before a push changed them. All blocks but the last are full.
     pub saved: VecDeque<RowBlockBuilder>,
+    /// A bit for each slot whose row was saved before its change, which may never come. Most snapshots need none.
+    pub saved_early: Vec<u64>,
 }
 
 impl TableSnapshot {
+    pub fn is_finished(&self) -> bool {
+        self.cursor.is_done() && self.saved.is_empty()
+    }
+
     /// A row that changed after `until` is not wanted as it is: it was saved before that change.
     #[inline]
-    pub fn wants(&self, row: Row<'_>) -> bool {
+    pub fn wants(&self, slot: Slot, row: Row<'_>) -> bool {
         let changed_at = changed_at(row.header);
-        self.since < changed_at && changed_at <= self.until
+        self.since < changed_at
+            && changed_at <= self.until
+            && self
+                .saved_early
+                .get(slot.number() / 64)
+                .is_none_or(|bits| bits >> (slot.number() % 64) & 1 == 0)
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Catalog, Malformed, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
+use embank_wire::{Catalog, Malformed, Mark, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
@@ -18,7 +18,7 @@ const ENVELOPE_BYTES: usize = 48;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum LogEntry {
-    /// The first entry of an epoch. It changes nothing.
+    /// It changes nothing, but its commit proves who the primary is.
     Epoch,
     /// Makes, changes and drops tables to match. An older revision changes nothing.
     Catalog(Catalog),
@@ -40,6 +40,8 @@ pub enum LogEntry {
     Resume(Vec<ResumedTable>),
     /// So much time has passed since the last such entry, not counting any without a primary.
     Tick { elapsed_ms: u32 },
+    /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
+    Mark(Mark),
 }
 
 impl LogEntry {

@@ -97,7 +97,7 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
         return Err(Malformed::Content("an impossible table"));
     }
     let mut shard = Shard::new(config);
-    shard.applied = head.position;
+    (shard.applied, shard.lineage) = (head.position, head.lineage);
     shard.adopt(&head.catalog);
     (shard.writers, shard.overlaps, shard.timeline) = (head.writers, head.overlaps, head.timeline);
     for (id, push_stats) in head.push_stats {

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use embank_rows::TableId;
 use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
-use embank_wire::{Catalog, LogIndex, frame};
+use embank_wire::{Catalog, Lineage, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::ages::Timeline;
@@ -37,6 +37,7 @@ pub(crate) struct ScanHeader {
     pub push_stats: Vec<(TableId, PushStats)>,
     pub overlaps: Overlaps,
     pub timeline: Timeline,
+    pub lineage: Lineage,
 }
 
 /// How far a fuzzy scan has come.
@@ -76,6 +77,7 @@ impl Shard {
             overlaps: self.overlaps.clone(),
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
             timeline: self.timeline.clone(),
+            lineage: self.lineage.clone(),
         };
         Block::Header(header).encode()
     }

@@ -3,7 +3,7 @@
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, InForecast, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
+    Catalog, History, InForecast, Lineage, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
     RemovalCause, ReplyBody, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows, WriterId,
     frame,
 };
@@ -39,6 +39,7 @@ pub struct Shard {
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
     pub(crate) timeline: Timeline,
+    pub(crate) lineage: Lineage,
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
@@ -56,6 +57,7 @@ impl Shard {
             writers: Writers::default(),
             overlaps: Overlaps::default(),
             timeline: Timeline::default(),
+            lineage: Lineage::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
         }
@@ -75,6 +77,11 @@ impl Shard {
     /// The latest catalog applied.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// The marks of the log so far.
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// What is known of a writer.
@@ -140,6 +147,7 @@ impl Shard {
         // An entry that an earlier one has made invalid since it was logged changes nothing.
         match entry {
             LogEntry::Epoch => {}
+            LogEntry::Mark(mark) => self.lineage.add(index, *mark),
             LogEntry::Catalog(catalog) => self.adopt(catalog),
             LogEntry::Open => self.writers.open(index),
             LogEntry::Push(push) => self.push(at, push),

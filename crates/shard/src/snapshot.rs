@@ -5,10 +5,12 @@
 //! once, and memory holds only what the reader has not yet taken.
 //!
 //! Saved rows are bounded. At the bound the shard refuses pushes as busy, until the reader catches up or drops
-//! its snapshot. At twice the bound, which only entries that were already logged can reach, the snapshot fails.
+//! its snapshot. An entry that is logged already, and would take them far past the bound, waits to be applied while its
+//! rows are saved and taken a part at a time. At twice the bound, which only an entry that did not wait can reach, the
+//! snapshot fails.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use embank_planted::planted;
 use embank_rows::{RowId, TableId};
@@ -18,6 +20,7 @@ use zerocopy::IntoBytes;
 
 use crate::block::{RowBlock, RowBlockBuilder};
 use crate::copy_on_write::{BLOCK_BYTES, SnapshotState, TableSnapshot, new_block};
+use crate::entry::LogEntry;
 use crate::shard::Shard;
 
 /// The most rows looked at for one block, since the shard serves nobody while a block is being taken.
@@ -54,6 +57,19 @@ impl Snapshot {
         self.state.lock().removed.pop_front().map(|(table, ids)| (table, ids.to_vec()))
     }
 
+    /// Goes on without the unfinished tables that `shard` has dropped, which would fail it, and returns them.
+    pub fn leave_out_dropped(&self, shard: &Shard) -> Vec<TableId> {
+        let state = &mut *self.state.lock();
+        let is_lost =
+            |id: &TableId, part: &mut TableSnapshot| !part.is_finished() && !shard.tables.contains_key(id);
+        let mut dropped = Vec::new();
+        for (id, part) in state.tables.extract_if(.., is_lost) {
+            state.saved_bytes -= part.saved.iter().map(|block| block.bytes() as u64).sum::<u64>();
+            dropped.push(id);
+        }
+        dropped
+    }
+
     /// How many rows the scan has still to look at.
     pub fn rows_left(&self) -> u64 {
         self.state.lock().tables.values().map(|part| part.cursor.rows_left()).sum()
@@ -84,13 +100,69 @@ impl Shard {
             let lost = table.removed.after(since).filter(|_| since > LogIndex(0));
             removed.extend(lost.into_iter().flatten().map(|ids| (id, ids)));
             let cursor = table.rows.scan();
-            tables.insert(id, TableSnapshot { since, until: self.applied, cursor, saved: VecDeque::new() });
+            tables.insert(
+                id,
+                TableSnapshot {
+                    since,
+                    until: self.applied,
+                    cursor,
+                    saved: VecDeque::new(),
+                    saved_early: Vec::new(),
+                },
+            );
         }
         let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
         planted!(Bug::CheckpointKeepsRemovedRows, removed.clear());
         let state = Arc::new(Mutex::new(SnapshotState { tables, removed, max_bytes, ..Default::default() }));
         self.snapshots.0.push(Arc::downgrade(&state));
         Ok(Snapshot { state, is_whole })
+    }
+
+    /// Whether the snapshots have room for the rows that the next `entry` changes. If they lack it, this saves as many of
+    /// those as fit: call it again once the shard no longer [waits](Self::awaits_snapshot) for their readers.
+    pub fn make_room_for(&self, entry: &LogEntry) -> bool {
+        if self.snapshots.0.is_empty() {
+            return true;
+        }
+        let blocks = || entry.pushes().iter().flat_map(|push| &push.tables);
+        let removed =
+            if let LogEntry::Remove { table, ids, .. } = entry { Some((*table, ids)) } else { None };
+        // A pushed id may change its count among the candidates instead of a row.
+        let stores = |id: TableId| {
+            [id.owner(), id.candidates()].into_iter().filter_map(|id| Some((id, self.tables.get(&id)?)))
+        };
+        let counts = blocks()
+            .map(|it| (it.table, it.rows.ids().len()))
+            .chain(removed.map(|(id, ids)| (id, ids.len())));
+        let most_bytes: u64 =
+            counts.flat_map(|(id, rows)| stores(id).map(move |(_, it)| it.row_bytes() * rows as u64)).sum();
+
+        let mut has_room = true;
+        for state in self.snapshots.0.iter().filter_map(Weak::upgrade) {
+            let state = &mut *state.lock();
+            if state.saved_bytes + most_bytes <= state.max_bytes + state.max_bytes / 2 {
+                continue;
+            }
+            if state.prepared.0 != self.applied.next() {
+                state.prepared = (self.applied.next(), 0);
+            }
+            let pushed = blocks().flat_map(|it| it.rows.ids().map(|id| (it.table, id)));
+            let ids = pushed
+                .chain(removed.into_iter().flat_map(|(table, ids)| ids.iter().map(move |&id| (table, id))));
+            has_room &= ids.skip(state.prepared.1).all(|(table, id)| {
+                let is_saved = stores(table).all(|(table, it)| {
+                    it.rows.search(id).is_none_or(|slot| state.save_early(table, slot, it.rows.row(slot)))
+                });
+                state.prepared.1 += usize::from(is_saved);
+                is_saved
+            });
+        }
+        has_room
+    }
+
+    /// Whether the next entry has found no room, and no reader has made any since.
+    pub fn awaits_snapshot(&self) -> bool {
+        self.snapshots.hold_up(self.applied.next())
     }
 
     /// More rows of `snapshot`, in no particular order; perhaps none yet. `None` once all have been taken.
@@ -111,8 +183,7 @@ impl Shard {
                 return Ok(Some((id, self.stamped(id, block))));
             }
         }
-        let unfinished = |part: &TableSnapshot| !part.cursor.is_done() || !part.saved.is_empty();
-        let Some((&id, part)) = state.tables.iter_mut().find(|(_, part)| unfinished(part)) else {
+        let Some((&id, part)) = state.tables.iter_mut().find(|(_, part)| !part.is_finished()) else {
             return Ok(None);
         };
         let table = self.tables.get(&id).ok_or(SnapshotError::Dropped)?;
@@ -121,9 +192,9 @@ impl Shard {
         state.saved_bytes -= block.bytes() as u64;
         for _ in 0..MAX_ROWS_SCANNED {
             table.rows.skip_unchanged(&mut part.cursor, part.since);
-            let Some((_, row)) = table.rows.resume(&mut part.cursor).next() else { break };
+            let Some((slot, row)) = table.rows.resume(&mut part.cursor).next() else { break };
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
-            if part.wants(row) {
+            if part.wants(slot, row) {
                 block.add(row.header, row.floats.as_bytes());
                 if block.bytes() >= BLOCK_BYTES {
                     break;

@@ -8,6 +8,7 @@ use embank_rows::{RowId, ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
+use crate::lineage::{Lineage, Mark};
 use crate::retention::RetentionCounts;
 use crate::worker::Step;
 
@@ -23,12 +24,14 @@ pub enum TransferRequest {
     /// Whether the server would use this location itself: [`TransferReply::Direct`].
     CheckLocation { url: String },
     /// Starts a snapshot of each table's rows that changed after the position given with it:
-    /// [`TransferReply::Begun`].
-    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace },
-    /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`].
-    Take { job: JobId, call: u64 },
-    /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`].
-    Save { job: JobId, url: String, name: String },
+    /// [`TransferReply::Begun`]. It takes all rows unless the shard's log has this `mark` at those positions.
+    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace, mark: Mark },
+    /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`]. The `position` is the one that
+    /// the caller was told, since a `Begin` that comes very late can start another snapshot under the same id.
+    Take { job: JobId, call: u64, position: LogIndex },
+    /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`]. The `position` is
+    /// as for `Take`.
+    Save { job: JobId, url: String, name: String, position: LogIndex },
     /// Loads the shard's rows from files: [`TransferReply::Working`] until [`TransferReply::Done`].
     Restore { job: JobId, url: String, plan: RestorePlan },
     /// Sets rows of a table that is being loaded: [`TransferReply::Done`] once they are committed.
@@ -66,6 +69,8 @@ pub enum TransferReply {
     Done,
     /// The job is gone, for this reason. A new one may succeed.
     Lost(String),
+    /// As `Saved`, but the file may lack rows of these tables, which were dropped meanwhile.
+    SavedWithout(RowFile, Vec<TableId>),
 }
 
 /// Where a snapshot cuts its shard's log.
@@ -76,12 +81,16 @@ pub struct SnapshotInfo {
     /// What each whole table held there, in the order asked for.
     pub tables: Vec<TableStats>,
     /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it. That is
-    /// so if the shard no longer knows which rows were removed after one of the positions.
+    /// so if the shard no longer knows which rows were removed after one of the positions, or if those are not of its log.
     pub is_whole: bool,
     /// What each table remembered of its rounds there.
     pub histories: Vec<RoundHistory>,
     /// Each table's time there, in milliseconds, against which the ages of its rows are measured.
     pub times_ms: Vec<u64>,
+    /// The log's marks, from the earliest position that was asked for, or else just that of `position`.
+    pub lineage: Lineage,
+    /// The tables that had been dropped already. It leaves them out, and has zeros for them in the lists above.
+    pub dropped: Vec<TableId>,
 }
 
 /// Some of a snapshot's rows.
@@ -96,6 +105,8 @@ pub struct RowChunk {
     /// Ids whose rows were removed after the table's position. All of these come before any of the snapshot's rows,
     /// among which are those that have come back since.
     pub removed: Vec<(TableId, Vec<RowId>)>,
+    /// Tables that have just been dropped, so that the rest of their rows will not come.
+    pub dropped: Vec<TableId>,
 }
 
 /// Rows of one table, which are not copied into their frame or out of it.

@@ -42,7 +42,7 @@ def save_tables(
         location = os.path.abspath(location)
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
-        checkpoint = ranks.on_first(lambda: client.checkpoint(location))
+        checkpoint = ranks.on_first(lambda: client._checkpoint(location, [it.name for it in tables]))
     assert checkpoint is not None
     step = first_step_of(modules)
     return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint), "step": step}

@@ -143,6 +143,7 @@ impl Plan {
                 wire: Some(Format::F32),
             },
             replica: ReplicaConfig {
+                mark_seed: 0,
                 uncommitted_bytes: 4096,
                 held_bytes: 8192,
                 window_bytes: 2048,

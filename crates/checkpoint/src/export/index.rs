@@ -1,7 +1,7 @@
 //! The index: one JSON file that makes an export exist, and says where it stands in the table's life.
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{ClusterId, History, LogIndex, Staleness, frame};
+use embank_wire::{ClusterId, History, Lineage, LogIndex, Staleness, frame};
 use serde::{Deserialize, Serialize};
 
 use super::Dtype;
@@ -48,6 +48,9 @@ pub struct Cursor {
     pub table: TableId,
     /// For each shard, the last log entry that is included.
     pub positions: Vec<LogIndex>,
+    /// For each shard, the marks of its log there, and in a delta of all that the delta covers. Older releases wrote none.
+    #[serde(default)]
+    pub lineages: Vec<Lineage>,
 }
 
 /// What a delta follows.
@@ -135,6 +138,10 @@ impl ExportIndex {
 }
 
 impl Cursor {
+    /// Why a cursor does not fit a log that has other entries at its positions.
+    pub const OF_ANOTHER_COPY: &str =
+        "is from another copy of the cluster, as when a data folder is put back from a backup";
+
     /// Why its positions cannot be compared with those of `other`, if they cannot.
     pub fn mismatch(&self, other: &Self) -> Option<&'static str> {
         if (self.cluster, self.positions.len()) != (other.cluster, other.positions.len()) {
@@ -143,8 +150,28 @@ impl Cursor {
             Some("is from another history, since the cluster was restored or accepted a loss in between")
         } else if self.table != other.table {
             Some("is of another table, or the table was dropped or replaced in between")
+        } else if (0..self.positions.len()).any(|shard| {
+            let reached_by_both = self.positions[shard].min(other.positions[shard]);
+            self.lineage(shard).differs_at(&other.lineage(shard), reached_by_both)
+        }) {
+            Some(Self::OF_ANOTHER_COPY)
         } else {
             None
+        }
+    }
+
+    /// The marks that it has of a shard's log.
+    pub fn lineage(&self, shard: usize) -> Lineage {
+        self.lineages.get(shard).cloned().unwrap_or_default()
+    }
+
+    /// Moves each shard on to where `later` is, unless it is past that.
+    pub fn advance_to(&mut self, later: &Self) {
+        self.lineages.resize(self.positions.len(), Lineage::default());
+        for (shard, position) in self.positions.iter_mut().enumerate() {
+            if later.positions[shard] > *position {
+                (*position, self.lineages[shard]) = (later.positions[shard], later.lineage(shard));
+            }
         }
     }
 }

@@ -26,7 +26,10 @@ impl Backend for Folder {
         draft.file.sync_all()?;
         // A link, unlike a rename, refuses to replace a file. Not every file system has them.
         match fs::hard_link(&draft.path, &path) {
-            Err(_) if path.exists() => return Err(io::ErrorKind::AlreadyExists.into()),
+            // It may be this very file, if the link was made and its answer lost.
+            Err(_) if path.try_exists()? => {
+                return sync_name(&path).and(Err(io::ErrorKind::AlreadyExists.into()));
+            }
             Err(_) => fs::rename(&draft.path, &path)?,
             Ok(()) => {}
         }
@@ -61,9 +64,20 @@ impl Backend for Folder {
         let mut files = Vec::new();
         for entry in entries {
             let entry = entry?;
-            // Another process may be removing files meanwhile.
-            if let Ok(found) = fs::metadata(entry.path())
-                && found.is_file()
+            // Another process may be removing files meanwhile. But were a manifest passed over for any other error,
+            // a prune would take its files for abandoned.
+            let found = match fs::metadata(entry.path()) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle
+                    ) =>
+                {
+                    continue;
+                }
+                found => found?,
+            };
+            if found.is_file()
                 && let Some(name) = Path::new(folder).join(entry.file_name()).to_str()
             {
                 files.push(FileInfo { name: name.into(), bytes: found.len(), modified: found.modified()? });

@@ -16,6 +16,10 @@ use embank_wire::{Cause, FileFault};
 pub use self::roots::CheckpointRoots;
 use crate::{Error, Result};
 
+/// The most that is published or read in one piece. A manifest of as many tables as a cluster can have, each with as many
+/// learning rates as it can remember, takes about 300 MB.
+const MAX_SMALL_BYTES: u64 = 1 << 30;
+
 /// A folder or an S3 prefix. Every error from it names the file and the cause.
 pub struct Location {
     url: Url,
@@ -86,10 +90,22 @@ impl Location {
         Ok(Upload { path: self.path(name), writer })
     }
 
-    /// Makes a small file appear whole and durable. Returns false, changing nothing, if the name is taken.
+    /// Makes a small file appear whole and durable. Returns false, changing nothing, if another file has the name.
+    ///
+    /// After an error the file may be there or not, and may still appear.
     pub fn publish(&self, name: &str, contents: Bytes) -> Result<bool> {
-        self.attempt("write", name, |backend| match backend.publish(name, contents) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+        let length = contents.len() as u64;
+        if length > MAX_SMALL_BYTES {
+            let why =
+                format!("it would take {length} bytes, and no more than {MAX_SMALL_BYTES} are read back");
+            return Err(failed("write", self.path(name), io::Error::other(why)));
+        }
+        self.attempt("write", name, |backend| match backend.publish(name, contents.clone()) {
+            // S3 and NFS repeat a request whose answer was lost, and the repeat then finds the first one's file.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                Ok(backend.size(name)? == length
+                    && (length == 0 || backend.read(name, 0..length)? == contents))
+            }
             result => result.map(|()| true),
         })
     }
@@ -124,9 +140,8 @@ impl Location {
 
     /// Reads a whole file that should be small.
     pub fn read_small(&self, name: &str) -> Result<Bytes> {
-        const MAX_BYTES: u64 = 64 << 20;
         match self.size(name)? {
-            size @ ..=MAX_BYTES => self.read(name, 0..size),
+            size @ ..=MAX_SMALL_BYTES => self.read(name, 0..size),
             _ => Err(self.damaged(name, "it is far too large")),
         }
     }

@@ -2,13 +2,15 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayloadMut, RetryConfig};
+use object_store::{
+    ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayloadMut, RetryConfig,
+};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
@@ -22,8 +24,20 @@ const PARTS_IN_FLIGHT: usize = 4;
 /// Long enough to ride out throttling, and short enough for a person to wait for the error.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The library's timeouts cannot be turned off by name.
+const NO_TIMEOUT: &str = "365days";
+
+/// The library does not tell how far an upload has come. So one goes on for as long as S3 answers other requests, which is
+/// tried this often, and for as long as it would take at the slowest pace that is of any use.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const SLOWEST_UPLOAD_BYTES_PER_S: usize = 16 << 10;
+
 pub(super) struct S3 {
+    /// Its requests fail once S3 has been silent for a while, and not because they take long.
     store: AmazonS3,
+    /// For writes, during which S3 is silent until it has the last byte. They are timed by [`Watch`].
+    uploads: OnceLock<AmazonS3>,
+    uploads_builder: AmazonS3Builder,
     prefix: String,
     runtime: Arc<Runtime>,
 }
@@ -40,13 +54,26 @@ impl S3 {
             .any(|it| it.starts_with("http://"));
         let builder = if names_http { builder.with_allow_http(true) } else { builder };
         let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-        let store = builder.with_retry(retry).build().map_err(io_error)?;
+        let [whole, silence] =
+            [ClientConfigKey::Timeout, ClientConfigKey::ReadTimeout].map(AmazonS3ConfigKey::Client);
+        let longest_silence = builder.get_config_value(&silence).or(builder.get_config_value(&whole));
+        let builder = builder.with_retry(retry).with_config(whole, NO_TIMEOUT);
+        let store = builder.clone().with_config(silence, longest_silence.unwrap_or("30s".into()));
+        let store = store.build().map_err(io_error)?;
+        let uploads_builder =
+            builder.with_config(silence, NO_TIMEOUT).with_credentials(store.credentials().clone());
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(PARTS_IN_FLIGHT)
             .thread_name("s3")
             .enable_all()
             .build()?;
-        Ok(Self { store, prefix: prefix.into(), runtime: Arc::new(runtime) })
+        Ok(Self {
+            store,
+            uploads: OnceLock::new(),
+            uploads_builder,
+            prefix: prefix.into(),
+            runtime: Arc::new(runtime),
+        })
     }
 
     fn path(&self, name: &str) -> io::Result<Path> {
@@ -56,12 +83,63 @@ impl S3 {
     fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
         self.runtime.block_on(call).map_err(io_error)
     }
+
+    /// It is made when it is first needed, since readers open a location again and again.
+    fn uploads(&self) -> io::Result<&AmazonS3> {
+        if let Some(store) = self.uploads.get() {
+            return Ok(store);
+        }
+        let store = self.uploads_builder.clone().build().map_err(io_error)?;
+        Ok(self.uploads.get_or_init(|| store))
+    }
+
+    fn watch(&self, name: &str) -> io::Result<Watch> {
+        Ok(Watch { store: self.store.clone(), path: self.path(name)? })
+    }
+}
+
+/// Tells a slow write of one file from a dead one.
+#[derive(Clone)]
+struct Watch {
+    store: AmazonS3,
+    path: Path,
+}
+
+impl Watch {
+    /// Waits for a request that sends so many `bytes`.
+    async fn send<T>(
+        self,
+        bytes: usize,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let patience = RETRY_TIMEOUT + Duration::from_secs((bytes / SLOWEST_UPLOAD_BYTES_PER_S) as u64);
+        let silence = async {
+            loop {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                if let Err(error @ object_store::Error::Generic { .. }) = self.store.head(&self.path).await {
+                    return io_error(error);
+                }
+            }
+        };
+        tokio::select! {
+            answer = request => answer.map_err(io_error),
+            error = silence => Err(error),
+            () = tokio::time::sleep(patience) => {
+                Err(io::Error::new(io::ErrorKind::TimedOut, format!("S3 has not answered for {patience:?}")))
+            }
+        }
+    }
 }
 
 impl Backend for S3 {
     fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+        let watch = self.watch(name)?;
         Ok(Box::new(Multipart {
-            upload: self.wait(self.store.put_multipart(&self.path(name)?))?,
+            upload: self
+                .runtime
+                .block_on(watch.clone().send(0, self.uploads()?.put_multipart(&watch.path)))?,
+            watch,
+            bytes: 0,
             part: PutPayloadMut::new(),
             parts_sent: 0,
             in_flight: JoinSet::new(),
@@ -71,7 +149,9 @@ impl Backend for S3 {
     }
 
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()> {
-        self.wait(self.store.put_opts(&self.path(name)?, contents.into(), PutMode::Create.into())).map(drop)
+        let (path, bytes) = (self.path(name)?, contents.len());
+        let put = self.uploads()?.put_opts(&path, contents.into(), PutMode::Create.into());
+        self.runtime.block_on(self.watch(name)?.send(bytes, put)).map(drop)
     }
 
     fn size(&self, name: &str) -> io::Result<u64> {
@@ -102,9 +182,11 @@ impl Backend for S3 {
 
 struct Multipart {
     upload: Box<dyn MultipartUpload>,
+    watch: Watch,
+    bytes: u64,
     part: PutPayloadMut,
     parts_sent: usize,
-    in_flight: JoinSet<object_store::Result<()>>,
+    in_flight: JoinSet<io::Result<()>>,
     is_finished: bool,
     runtime: Arc<Runtime>,
 }
@@ -113,14 +195,15 @@ impl Multipart {
     /// Sends the part so far, and waits until at most `in_flight` are on their way.
     fn send_part(&mut self, in_flight: usize) -> io::Result<()> {
         if !self.part.is_empty() {
-            let sending = self.upload.put_part(std::mem::take(&mut self.part).freeze());
+            let part = std::mem::take(&mut self.part).freeze();
+            let sending = self.watch.clone().send(part.content_length(), self.upload.put_part(part));
             self.in_flight.spawn_on(sending, self.runtime.handle());
             self.parts_sent += 1;
         }
         while self.in_flight.len() > in_flight
             && let Some(sent) = self.runtime.block_on(self.in_flight.join_next())
         {
-            sent?.map_err(io_error)?;
+            sent??;
         }
         Ok(())
     }
@@ -128,6 +211,7 @@ impl Multipart {
 
 impl FileWriter for Multipart {
     fn write(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.bytes += bytes.len() as u64;
         self.part.push(bytes);
         if self.part.content_length() >= FIRST_PART_BYTES * (1 + self.parts_sent / PARTS_OF_ONE_SIZE) {
             self.send_part(PARTS_IN_FLIGHT - 1)?;
@@ -137,7 +221,15 @@ impl FileWriter for Multipart {
 
     fn finish(&mut self) -> io::Result<()> {
         self.send_part(0)?;
-        self.runtime.block_on(self.upload.complete()).map_err(io_error)?;
+        // S3 may take minutes to join the parts. If its answer is lost, the repeat finds no upload, but the file is there.
+        let Watch { store, path } = &self.watch;
+        if let Err(error) =
+            self.runtime.block_on(self.watch.clone().send(FIRST_PART_BYTES, self.upload.complete()))
+            && (error.kind() != io::ErrorKind::NotFound
+                || !self.runtime.block_on(store.head(path)).is_ok_and(|found| found.size == self.bytes))
+        {
+            return Err(error);
+        }
         self.is_finished = true;
         Ok(())
     }
@@ -148,7 +240,7 @@ impl Drop for Multipart {
         if !self.is_finished {
             self.in_flight.abort_all();
             // Parts that are left behind cost money and cannot be listed as files.
-            let _ = self.runtime.block_on(self.upload.abort());
+            let _ = self.runtime.block_on(self.watch.clone().send(0, self.upload.abort()));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use embank_shard::{Shard, Snapshot};
 use embank_wire::LogIndex;
-use embank_wire::transfer::{Pace, Progress, RowChunk, TableBlock, TransferReply};
+use embank_wire::transfer::{Pace, Progress, RowChunk, SnapshotInfo, TableBlock, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
 use super::{PrimaryReplica, snapshot_error, visit};
@@ -32,6 +32,8 @@ const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Job {
+    /// Where its snapshot cuts the log, if it was begun with one.
+    pub info: Option<SnapshotInfo>,
     /// Gone once the job has ended, or if it never had one.
     reader: Mutex<Option<SnapshotReader>>,
     /// The latest call for rows and its answer, in case that is lost.
@@ -60,11 +62,18 @@ struct JobState {
 }
 
 impl Job {
-    pub fn new(reader: Option<SnapshotReader>) -> Self {
+    pub fn new(snapshot: Option<(SnapshotReader, SnapshotInfo)>) -> Self {
+        let (reader, info) = snapshot.unzip();
         let (heard_at, progress) = (Instant::now(), Progress::default());
         let state =
             Mutex::new(JobState { heard_at, has_thread: false, is_ended: false, progress, outcome: None });
-        Self { reader: Mutex::new(reader), last_chunk: Mutex::default(), state, finished: Condvar::new() }
+        Self {
+            info,
+            reader: Mutex::new(reader),
+            last_chunk: Mutex::default(),
+            state,
+            finished: Condvar::new(),
+        }
     }
 
     /// The snapshot's next rows.
@@ -162,7 +171,7 @@ impl SnapshotReader {
         if std::mem::replace(&mut self.position, shard.applied()) != shard.applied() {
             self.trained_until = self.taken_at + TRAINED_FOR;
         }
-        let mut chunk = RowChunk::default();
+        let mut chunk = RowChunk { dropped: self.snapshot.leave_out_dropped(shard), ..RowChunk::default() };
         for _ in 0..BLOCKS_PER_CHUNK {
             if let Some(removed) = self.snapshot.next_removed() {
                 chunk.removed.push(removed);

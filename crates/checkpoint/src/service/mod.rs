@@ -13,7 +13,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::ServerAnswer;
 use embank_wire::transfer::{JobId, SnapshotInfo, TransferReply, TransferRequest};
-use embank_wire::{Cause, History, LogIndex, Refusal};
+use embank_wire::{Cause, History, LogIndex, Mark, Refusal};
 use parking_lot::Mutex;
 
 use self::job::{Job, SnapshotReader};
@@ -32,7 +32,7 @@ pub trait PrimaryReplica: Send + Sync + 'static {
     /// Calls `visit` while the replica does nothing else; or not at all, if it has no exact state.
     fn visit(&self, visit: &mut dyn FnMut(&mut Shard));
 
-    /// Logs `entry`, and blocks until it is committed and applied.
+    /// Logs `entry`, and blocks until it is committed and applied, or it has waited too long for that.
     fn submit(&self, entry: LogEntry) -> Result<(), Refusal>;
 }
 
@@ -51,7 +51,7 @@ impl TransferService {
         Ok(service)
     }
 
-    /// Answers one call. It blocks, for a few seconds at most.
+    /// Answers one call. It blocks, for a few seconds at most unless the shard cannot commit.
     pub fn answer(
         &self,
         shard: ShardId,
@@ -82,21 +82,26 @@ impl TransferService {
             TransferRequest::CheckLocation { url } => {
                 self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
-            TransferRequest::Begin { job, history, tables, pace } => {
-                let (snapshot, snapshot_info) = begin(&*primary, history, tables)?;
-                self.end(job);
-                self.add(job, Job::new(Some(SnapshotReader::new(snapshot, snapshot_info.position, pace))))?;
-                Ok(TransferReply::Begun(snapshot_info))
+            TransferRequest::Begin { job, history, tables, pace, mark } => {
+                let (snapshot, info) = begin(&*primary, history, tables, mark)?;
+                // Of two copies of this call the first snapshot stays, and both are told of that one.
+                let reader = SnapshotReader::new(snapshot, info.position, pace);
+                let info = self.add(job, Job::new(Some((reader, info))))?.info.clone();
+                info.map(TransferReply::Begun).ok_or_else(|| Error::Invalid("that job is a restore".into()))
             }
-            TransferRequest::Take { job, call } => {
-                self.find(job)?.take_once(&*primary, call).map(TransferReply::Rows)
+            TransferRequest::Take { job, call, position } => {
+                self.find(job, position)?.take_once(&*primary, call).map(TransferReply::Rows)
             }
-            TransferRequest::Save { job, url, name } => {
-                let (job, roots) = (self.find(job)?, self.roots.clone());
+            TransferRequest::Save { job, url, name, position } => {
+                let (job, roots) = (self.find(job, position)?, self.roots.clone());
                 job.clone().in_background(move |on_progress| {
                     let location = roots.open(&url, [name.as_str()])?;
-                    row_file::write(&location, &name, || job.take(&*primary), on_progress)
-                        .map(TransferReply::Saved)
+                    let (file, dropped) =
+                        row_file::write(&location, &name, || job.take(&*primary), on_progress)?;
+                    Ok(match dropped.is_empty() {
+                        true => TransferReply::Saved(file),
+                        false => TransferReply::SavedWithout(file, dropped),
+                    })
                 })
             }
             TransferRequest::Restore { job: id, url, plan } => {
@@ -132,8 +137,11 @@ impl TransferService {
         Ok(jobs.entry(id).or_insert_with(|| Arc::new(job)).clone())
     }
 
-    fn find(&self, id: JobId) -> Result<Arc<Job>> {
-        self.jobs.lock().get(&id).cloned().ok_or_else(|| Error::unavailable("its primary changed"))
+    /// The job by this `id`, if its snapshot is the one at `position` that the caller knows of.
+    fn find(&self, id: JobId, position: LogIndex) -> Result<Arc<Job>> {
+        let job = self.jobs.lock().get(&id).cloned();
+        job.filter(|job| job.info.as_ref().is_some_and(|info| info.position == position))
+            .ok_or_else(|| Error::unavailable("its primary changed"))
     }
 
     fn end(&self, id: JobId) {
@@ -162,6 +170,7 @@ fn begin(
     primary: &dyn PrimaryReplica,
     history: History,
     tables: Vec<(TableId, LogIndex)>,
+    mark: Mark,
 ) -> Result<(Snapshot, SnapshotInfo)> {
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
     primary.submit(LogEntry::Epoch).map_err(refused)?;
@@ -174,19 +183,24 @@ fn begin(
         if tables.iter().any(is_yet_to_come) {
             return Err(refused(Refusal::Busy));
         }
-        if tables.iter().any(|&(_, since)| since > shard.applied()) {
-            return Err(Cause::Other(
-                "the last checkpoint is ahead of the shard's log: take a full one".into(),
-            )
-            .into());
+        let positions = || tables.iter().map(|&(_, since)| since).filter(|&since| since > LogIndex(0));
+        let is_of_this_log =
+            positions().all(|since| since <= shard.applied() && shard.lineage().mark_at(since) == Some(mark));
+        let (mut wanted, dropped): (Vec<_>, Vec<_>) =
+            tables.iter().partition(|(id, _)| shard.catalog().table(id.owner()).is_some());
+        if !is_of_this_log {
+            wanted.iter_mut().for_each(|(_, since): &mut (TableId, _)| *since = LogIndex(0));
         }
-        let snapshot = shard.snapshot(&tables).map_err(snapshot_error)?;
+        let snapshot = shard.snapshot(&wanted).map_err(snapshot_error)?;
+        let ids = || tables.iter().map(|&(id, _)| id);
         let info = SnapshotInfo {
             position: shard.applied(),
-            tables: tables.iter().filter_map(|&(table, _)| shard.table_stats(table)).collect(),
+            tables: ids().map(|id| shard.table_stats(id).unwrap_or_default()).collect(),
             is_whole: snapshot.is_whole(),
-            histories: tables.iter().filter_map(|&(table, _)| shard.round_history(table).cloned()).collect(),
-            times_ms: tables.iter().map(|&(table, _)| shard.time_ms(table)).collect(),
+            histories: ids().map(|id| shard.round_history(id).cloned().unwrap_or_default()).collect(),
+            times_ms: ids().map(|id| shard.time_ms(id)).collect(),
+            lineage: shard.lineage().since(positions().min().unwrap_or(shard.applied())),
+            dropped: dropped.into_iter().map(|(id, _)| id).collect(),
         };
         Ok((snapshot, info))
     })

@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_placement::{ClusterMap, ReplicaReport};
-use embank_replica::{MemoryShare, Output, Replica, ReplicaStats};
+use embank_replica::{MemoryShare, Output, Replica, ReplicaConfig, ReplicaStats};
 use embank_rows::ShardId;
 use embank_shard::LogEntry;
 use embank_store::Recovered;
@@ -16,6 +17,9 @@ use super::Server;
 use super::disk_queue::{DiskQueue, Synced};
 use super::peers::Peers;
 use crate::host;
+
+/// How long an operator's call waits for a commit. In an outage none comes, and its caller has long hung up.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct HostedReplica {
     pub shard: ShardId,
@@ -56,7 +60,8 @@ impl HostedReplica {
         disk: DiskQueue,
     ) -> Arc<HostedReplica> {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, rand::random());
-        let replica = Replica::new(settings, server.member, server.config.clone(), found, host::now());
+        let config = ReplicaConfig { mark_seed: rand::random(), ..server.config.clone() };
+        let replica = Replica::new(settings, server.member, config, found, host::now());
         let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();
         maps.mark_changed();
@@ -98,7 +103,7 @@ impl HostedReplica {
         }
     }
 
-    /// Logs an operator's entry, and returns once it is committed and applied.
+    /// Logs an operator's entry, and returns once it is committed and applied. After a refusal it may still be.
     pub async fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
         let (done, outcome) = oneshot::channel();
         self.run(|running, now| {
@@ -106,7 +111,8 @@ impl HostedReplica {
             running.submitted.insert(running.last_ticket, done);
             running.replica.submit(now, running.last_ticket, entry);
         });
-        outcome.await.unwrap_or(Err(Refusal::NotPrimary))
+        let outcome = tokio::time::timeout(COMMIT_TIMEOUT, outcome).await.map_err(|_| Refusal::Busy)?;
+        outcome.unwrap_or(Err(Refusal::NotPrimary))
     }
 
     pub fn summary(&self) -> Summary {

@@ -1,6 +1,7 @@
 //! An operator's connection to a server.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
@@ -11,9 +12,16 @@ use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
 use embank_wire::{ClusterId, Refusal, RemovalCause};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::Server;
 use super::hosted::HostedReplica;
+
+/// Each call of a transfer takes one of Tokio's 512 blocking threads, and in an outage keeps it. The same threads look up
+/// the names of other servers, without which the outage would never end.
+static TRANSFER_THREADS: Semaphore = Semaphore::const_new(128);
+/// A call that gets no thread for this long is refused as busy.
+const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     loop {
@@ -92,9 +100,13 @@ async fn transfer(
         server.transfers.clone(),
         Arc::new(BlockingReplica(replica(server, cluster, shard)?, Handle::current())),
     );
-    tokio::task::spawn_blocking(move || transfers.answer(shard, primary, call))
-        .await
-        .map_err(|_| Refusal::Busy)
+    let permit = tokio::time::timeout(THREAD_TIMEOUT, TRANSFER_THREADS.acquire()).await;
+    let permit = permit.map_err(|_| Refusal::Busy)?;
+    let answer = move || {
+        let _permit = permit;
+        transfers.answer(shard, primary, call)
+    };
+    tokio::task::spawn_blocking(answer).await.map_err(|_| Refusal::Busy)
 }
 
 /// A replica for the threads of a transfer, which wait instead of awaiting.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embank_rows::{RowId, TableId, Version};
 use embank_shard::{Loader, LogEntry, Round, Shard, ShardConfig, Snapshot, SnapshotError};
-use embank_wire::{LogIndex, Push, Refusal, Sequence, Staleness, Step};
+use embank_wire::{LogIndex, Mark, Push, Refusal, Sequence, Staleness, Step};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -195,6 +195,40 @@ fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
     logged.apply(touch(3, 0..100_000));
     assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Overrun));
     assert_eq!(logged.shard.check(&touch(4, 0..1)), Ok(()));
+}
+
+#[test]
+fn an_entry_that_changes_every_row_waits_for_a_snapshot_that_stays_exact_and_within_its_bound() {
+    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
+    let writer = logged.open();
+    let touch =
+        |sequence| push(TABLE, writer, sequence, &Vec::from_iter((0..100_000).rev().map(|id| (id, 1.0))));
+    logged.apply(touch(1));
+    let remove =
+        LogEntry::Remove { table: TABLE, ids: (0..90_000).map(RowId).collect(), cause: Default::default() };
+    // The first is a repeat, which changes none of the rows that were saved for it.
+    for entry in [touch(1), touch(2), remove] {
+        let (expected, mut rows, mut waits) = (all_rows(&mut logged.shard), Rows::new(), 0);
+        let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
+        while !logged.shard.make_room_for(&entry) {
+            assert!(logged.shard.awaits_snapshot() && snapshot.backlog() < 1.01);
+            take(&logged.shard, &snapshot, &mut rows);
+            waits += 1;
+        }
+        logged.apply(entry);
+        while take(&logged.shard, &snapshot, &mut rows) {}
+        assert!(waits > 1 && rows == expected);
+    }
+}
+
+#[test]
+fn a_copy_of_a_shard_knows_the_marks_of_its_log() {
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    logged.apply(LogEntry::Mark(Mark(7)));
+    let header = logged.shard.next_block(&mut logged.shard.scan(), 300).unwrap();
+    let loader = Loader::new(config(), Default::default(), header).unwrap();
+    let (copy, _) = loader.finish(logged.shard.applied()).unwrap();
+    assert_eq!([1, 2].map(|it| copy.lineage().mark_at(LogIndex(it))), [Some(Mark(0)), Some(Mark(7))]);
 }
 
 #[test]

@@ -46,6 +46,13 @@ const MAX_PREFETCH_BYTES: usize = 640;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 
+impl Slot {
+    /// Its place among the table's slots, which are numbered from 0 without gaps.
+    pub fn number(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// What precedes a row's floats, in memory and in extents alike.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C, packed)]

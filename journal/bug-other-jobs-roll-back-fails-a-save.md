@@ -1,0 +1,23 @@
+# Another job's roll-back failed this job's `save`
+
+## How it showed
+
+`embank.torch.save` and `embank checkpoint` raised `TableDropped` when any table of the cluster was dropped or replaced meanwhile.
+
+## The cause
+
+A snapshot failed as a whole once one of its tables had gone.
+
+## The fix
+
+A snapshot goes on without such a table, and says so. If another table has taken its name, the checkpoint makes a further pass on
+top of the first, with that table and whatever has changed. So a long checkpoint loses no work. A backup fails after 16 passes. A
+model's save fails at once for its own tables, and after three passes leaves out the others that keep being replaced.
+
+## What it cost
+
+New fields and a new reply in the calls of a transfer.
+
+## The test
+
+The first two tests in `tests/checkpoints/test_beside_others.py`.

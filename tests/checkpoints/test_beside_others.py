@@ -1,0 +1,166 @@
+"""Transfers beside other jobs, large steps, outages and a slow coordinator."""
+
+import subprocess
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+import embank.torch
+from harness import NO_CACHE, Cluster, embank_command
+from harness.disk import FaultyDisk
+from harness.faulty_s3 import FaultyS3
+
+URL = "s3://models/ads"
+
+
+@pytest.fixture
+def s3(monkeypatch: pytest.MonkeyPatch) -> Iterator[FaultyS3]:
+    with FaultyS3() as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+        server.shutdown()
+
+
+def put(client: embank.Client, name: str, rows: int) -> None:
+    client.import_table(name, np.full((rows, 2), rows, np.float32), optimizer=embank.Sgd(1.0), overwrite=True)
+
+
+def in_each_snapshot(s3: FaultyS3, act: Callable[[int], object]) -> None:
+    """Calls `act` with the count so far whenever a snapshot has begun, before any row is taken from it."""
+    seen: set[str] = set()
+    lock = threading.Lock()
+
+    def fault(method: str, key: str, stage: str) -> None:
+        with lock:
+            if (method, stage) == ("POST", "before") and key.endswith(".rows") and key not in seen:
+                seen.add(key)
+                act(len(seen))
+
+    s3.fault = fault
+
+
+# Rows are relayed from 16 shards at a time, so the last of 17 finds the tables gone before it begins.
+@pytest.mark.parametrize(("direct", "shards"), [(False, 17), (True, 2)], ids=["relayed", "direct"])
+def test_a_checkpoint_has_a_table_that_is_replaced_meanwhile_and_lacks_one_that_is_dropped(
+    s3: FaultyS3, tmp_path: Path, direct: bool, shards: int
+) -> None:
+    with (
+        Cluster(tmp_path, 1, shards, server_flags=["--checkpoint-root", URL] * direct) as cluster,
+        embank.connect(cluster.address) as client,
+        embank.connect(cluster.address) as other,
+    ):
+        for name in "dropped", "ours", "replaced":
+            put(client, name, 500)
+        in_each_snapshot(
+            s3, lambda count: count == 1 and (other.drop_table("dropped"), put(other, "replaced", 70))
+        )
+        saved = client.checkpoint(URL)
+        assert saved.tables == {"ours": 500, "replaced": 70} and saved.bytes == saved.bytes_written
+        client.restore(URL, overwrite=True)
+        for name, rows in saved.tables.items():
+            assert (client.table(name).read(np.arange(rows))[0] == rows).all()
+
+
+def test_a_models_save_outlasts_any_number_of_roll_backs_but_those_of_its_own_tables(s3: FaultyS3) -> None:
+    with embank.local(shards=1) as client, embank.connect(client.address) as other:
+        put(client, "ours", 500)
+        put(client, "theirs", 1)
+        model = embank.torch.Embedding(client.table("ours"))
+        in_each_snapshot(s3, lambda count: put(other, "theirs", count))
+        saved = embank.torch.save_tables(model, URL)
+        assert embank.verify_checkpoint(URL, saved["checkpoint"]).tables == {"ours": 500}
+        # A backup of the whole cluster is no use without them.
+        with pytest.raises(embank.Refused, match="kept being replaced"):
+            client.checkpoint(URL)
+
+        in_each_snapshot(s3, lambda count: count == 1 and put(other, "ours", 9))
+        with pytest.raises(embank.TableDropped):
+            embank.torch.save_tables(model, URL)
+        assert len(embank.list_checkpoints(URL)) == 1
+
+
+def test_a_checkpoint_is_exact_beside_steps_that_each_change_the_whole_shard(s3: FaultyS3) -> None:
+    # A row takes 80 bytes on the wire and 800 in a snapshot, which may hold 16 MiB.
+    ids, cache = np.arange(60_000), embank.CacheConfig(bytes=0, wire="int8")
+    with (
+        embank.local(shards=1, cache=cache) as client,
+        embank.connect(client.address) as operator,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        client.import_table("ads", np.zeros((len(ids), 64), np.float32), optimizer=embank.Adam(0.001))
+        table, steps = client.table("ads"), []
+
+        def step() -> None:
+            table.update(ids, np.ones((len(ids), 64), np.float32))
+            table.flush()
+
+        def begin_a_step(_: int) -> None:
+            steps.append(pool.submit(step))
+            with suppress(TimeoutError):
+                steps[-1].result(0.5)
+
+        in_each_snapshot(s3, begin_a_step)
+        operator.checkpoint(URL)
+        for it in steps:
+            it.result()
+        operator.restore(URL, overwrite=True)
+        assert len(set(operator.table("ads").read(ids)[1].tolist())) == 1
+
+
+def test_calls_that_an_outage_leaves_waiting_do_not_keep_the_survivor_from_its_partner(
+    tmp_path: Path,
+) -> None:
+    """They wait on the threads that also look up the partner's name, of which there are 512."""
+    with Cluster(tmp_path, 2, 16, server_flags=["--advertise", "localhost"]) as cluster:
+        survivor, failed = cluster.servers
+        with embank.connect(cluster.address) as client:
+            put(client, "ads", 1)
+        with embank.connect(cluster.address, timeout=0.5) as client, ThreadPoolExecutor(20) as pool:
+            failed.kill()
+            exports = [pool.submit(client.export, "ads", tmp_path / f"export-{it}") for it in range(100)]
+            assert all(isinstance(it.exception(), embank.Unavailable) for it in exports)
+        assert len(list(Path(f"/proc/{survivor.pid}/task").iterdir())) < 400
+        failed.start()
+        cluster.wait_until_redundant()
+
+
+def restore_with(fault: Callable[[], None], cluster: Cluster, s3: FaultyS3) -> tuple[int, str]:
+    """Lets `fault` strike once the hidden table has been made."""
+    struck = []
+
+    def strike(method: str, key: str, stage: str) -> None:
+        if method == "GET" and key.endswith(".rows") and not struck:
+            struck.append(fault())
+
+    s3.fault = strike
+    command = [*embank_command(), "restore", cluster.address, URL, "--overwrite", "--timeout", "3"]
+    done = subprocess.run(command, stderr=subprocess.PIPE, text=True)
+    assert struck, done.stderr
+    return done.returncode, done.stderr
+
+
+def test_a_restore_that_a_shard_fails_leaves_no_hidden_table(s3: FaultyS3, tmp_path: Path) -> None:
+    with Cluster(tmp_path, 1, 1) as cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        put(client, "ads", 9)
+        client.checkpoint(URL)
+        assert restore_with(cluster.servers[0].kill, cluster, s3)[0] == 1
+        assert [it["name"] for it in cluster.status()["tables"]] == ["ads"]
+
+
+def test_a_restore_whose_last_step_gets_no_answer_says_that_it_may_have_happened(
+    s3: FaultyS3, tmp_path: Path
+) -> None:
+    cluster = Cluster(tmp_path, 1, 1)
+    disk = FaultyDisk(cluster.coordinators[0], slow_sync_ms=60_000)
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        put(client, "ads", 9)
+        client.checkpoint(URL)
+        status, said = restore_with(disk.slow_down, cluster, s3)
+        assert status == 1 and "may be in place" in said

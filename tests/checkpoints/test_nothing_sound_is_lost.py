@@ -1,0 +1,133 @@
+"""Neither damage nor a writer that stalls leaves a URL with broken checkpoints in place of sound ones."""
+
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from trained import IDS, contents, files, train
+
+import embank
+from harness import NO_CACHE, embank_command, wait_until
+
+
+@pytest.fixture
+def client() -> Iterator[embank.Client]:
+    with embank.local(shards=2, cache=NO_CACHE) as client:
+        train(client, 1)
+        yield client
+
+
+@pytest.mark.parametrize("keep", [1, 2, 3])
+def test_a_sound_checkpoint_is_not_pruned_for_damaged_ones(
+    client: embank.Client, tmp_path: Path, keep: int
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    earlier = set(url.glob("rows/*"))
+    client.checkpoint(url, full=True)
+    for path in set(url.glob("rows/*")) - earlier:
+        data = bytearray(path.read_bytes())
+        data[len(data) // 2] ^= 1
+        path.write_bytes(data)
+    for _ in range(keep):
+        client.checkpoint(url)
+    before = files(url)
+    with pytest.raises(embank.FileDamaged, match="nothing was pruned"):
+        embank.prune_checkpoints(url, keep=keep)
+    assert before.items() <= files(url).items()
+
+    # Later ones leave the damage behind by themselves.
+    for seed in range(keep):
+        train(client, seed, IDS[:9])
+        latest = client.checkpoint(url)
+    assert len(embank.prune_checkpoints(url, keep=keep)) == 2 + keep
+    assert sum(map(len, files(url / "rows").values())) == latest.bytes and not list(
+        url.glob("rows/*.damaged")
+    )
+    expected = contents(client)
+    client.restore(url, overwrite=True)
+    assert contents(client) == expected
+
+
+def test_a_manifest_that_cannot_be_listed_does_not_lose_its_files(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    client.checkpoint(url, full=True)
+    for path in url.glob("rows/*"):
+        os.utime(path, (0, 0))
+    before, manifest = files(url / "rows"), url / "checkpoint-000002.json"
+    manifest.unlink()
+    manifest.symlink_to(manifest)  # It fails as under an I/O error, and needs no privilege.
+    with pytest.raises(embank.FileError):
+        embank.prune_checkpoints(url, keep=2)
+    assert files(url / "rows") == before
+
+
+STALL = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    static int manifests;
+    int stalls = strstr(to, "/checkpoint-0") && !manifests++;
+    if (stalls && !AFTER) raise(SIGSTOP);
+    int outcome = syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+    if (stalls && AFTER) raise(SIGSTOP);
+    return outcome;
+}
+"""
+
+
+@contextmanager
+def stalled_checkpoint(
+    client: embank.Client, url: Path, *, after: bool
+) -> Iterator["subprocess.Popen[bytes]"]:
+    """Stops a command just before or after its manifest appears, expires its lock, and lets it finish."""
+    library = url.with_suffix(".so")
+    compiler = ["cc", f"-DAFTER={after:d}", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
+    subprocess.run(compiler, input=STALL, text=True, check=True)
+    command = [*embank_command(), "checkpoint", client.address, str(url)]
+    stalled = subprocess.Popen(command, env=os.environ | {"LD_PRELOAD": str(library)})
+    try:
+        os.waitid(os.P_PID, stalled.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert stalled.poll() is None
+        for lock in url.glob("lock-*"):
+            os.utime(lock, (0, 0))
+        yield stalled
+        stalled.send_signal(signal.SIGCONT)
+        wait_until(lambda: stalled.poll() is not None, "the stalled command ends")
+    finally:
+        stalled.kill()
+        stalled.wait()
+
+
+@pytest.mark.parametrize("others", [1, 2], ids=["its number is taken", "its number is free again"])
+def test_a_writer_that_stalls_before_its_manifest_fails_and_leaves_none(
+    client: embank.Client, tmp_path: Path, others: int
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=False) as stalled:
+        for _ in range(others):
+            latest = client.checkpoint(url, full=True)
+            embank.prune_checkpoints(url, keep=1)
+    assert stalled.returncode == 1
+    assert embank.list_checkpoints(url) == [latest] == [embank.verify_checkpoint(url)]
+
+
+def test_a_writer_that_stalls_after_its_manifest_does_not_take_back_the_last_one(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=True) as stalled:
+        assert embank.prune_checkpoints(url, keep=1) == [1]
+    assert stalled.returncode == 0 and embank.verify_checkpoint(url).id == 2
