@@ -119,7 +119,7 @@ impl Transfers {
         check_vacant(location, &index)?;
 
         let folder = index.since.as_ref().map(|_| index.name().replace(".json", "/")).unwrap_or_default();
-        let prefix = format!("{folder}part-{:08x}-", rand::random::<u32>());
+        let prefix = format!("{folder}part-{:08x}-", embank_link::random::<u32>());
         let export = Export {
             location,
             index: &index,

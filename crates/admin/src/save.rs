@@ -69,7 +69,7 @@ impl Transfers {
         let base = if full { None } else { self.find_base(location, &catalog)? };
         let notes =
             location.list(ROWS)?.into_iter().filter(|file| file.bytes == 0).map(|file| file.name).collect();
-        let prefix = format!("{ROWS}/{created}-{:08x}-", rand::random::<u32>());
+        let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let mut save = Save { transfers: self, location, catalog, base, notes, prefix, is_direct };
 
         let written = save.write_passes(created, needed);

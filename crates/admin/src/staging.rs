@@ -45,7 +45,7 @@ impl Transfers {
         swap: SwapOptions,
         fill: impl FnOnce(&[TableId]) -> Result<T>,
     ) -> Result<T> {
-        let token = format!("{LOADING}{:016x})", rand::random::<u64>());
+        let token = format!("{LOADING}{:016x})", embank_link::random::<u64>());
         let is_ours = |table: &TableInfo| table.loading && table.name.ends_with(&token);
         let unstage = || {
             let control = self.control.with_timeout(CLEANUP_TIMEOUT)?;

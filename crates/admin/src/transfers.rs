@@ -129,7 +129,7 @@ impl Transfers {
         RemoteJob {
             transfers: self,
             shard,
-            id: JobId(rand::random()),
+            id: JobId(embank_link::random()),
             position: LogIndex(0),
             calls: 0,
             is_begun: false,

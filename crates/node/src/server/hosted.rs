@@ -59,8 +59,8 @@ impl HostedReplica {
         found: Recovered,
         disk: DiskQueue,
     ) -> Arc<HostedReplica> {
-        let settings = embank_shard::ShardConfig::new(shard, server.shards, rand::random());
-        let config = ReplicaConfig { mark_seed: rand::random(), ..server.config.clone() };
+        let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
+        let config = ReplicaConfig { mark_seed: embank_link::random(), ..server.config.clone() };
         let replica = Replica::new(settings, server.member, config, found, host::now());
         let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();
