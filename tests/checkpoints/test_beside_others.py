@@ -3,8 +3,7 @@
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -103,8 +102,7 @@ def test_a_checkpoint_is_exact_beside_steps_that_each_change_the_whole_shard(s3:
 
         def begin_a_step(_: int) -> None:
             steps.append(pool.submit(step))
-            with suppress(TimeoutError):
-                steps[-1].result(0.5)
+            wait(steps, timeout=0.5)
 
         in_each_snapshot(s3, begin_a_step)
         operator.checkpoint(URL)
