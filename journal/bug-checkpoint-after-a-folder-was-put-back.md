@@ -20,7 +20,7 @@ foreign.
 ## What it cost
 
 A new log entry and header field, which older servers cannot read. Manifests and indexes have a new optional field and keep their
-format numbers. Older files count as mark 0, so they are built upon, and a fork that ran past them wholly under the older release
+format numbers. Older files count as mark 0, so deltas may follow them, and a fork that ran past them wholly under the older release
 cannot be noticed. Nor can a copy of a running machine's memory.
 
 ## The test

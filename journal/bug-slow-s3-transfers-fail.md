@@ -14,6 +14,8 @@ The library's default limit is for a whole request, with its body.
 A download fails only after 30 s without a byte. The library does not tell how far an upload has come, so one goes on while S3
 answers a probe every 10 s, for up to 30 s and a second for each 16 KB.
 
+The caller also tells each shard every 10 s that it is still there, or a server would end its job during an upload of over a minute.
+
 ## What it cost
 
 `AWS_TIMEOUT` now bounds silence, and not a whole request. An upload that S3 swallows while it answers other requests fails after
@@ -21,5 +23,5 @@ about nine minutes, and not after 30 s.
 
 ## The test
 
-`test_a_download_may_take_any_time_while_it_flows` and `test_an_upload_may_take_longer_than_s3_may_be_silent` in
+`test_a_download_may_take_any_time_while_it_flows` and the two tests after it in
 `tests/checkpoints/test_s3_faults.py`.

@@ -92,7 +92,7 @@ def test_files_from_before_logs_had_marks_are_read_and_built_upon(tmp_path: Path
         assert (train(client, [2], 5.0) == rows).all()
         added = client.checkpoint(saved)
         assert client.export("ads", served, since=served) == 20
-    assert added.bytes == added.bytes_written + embank.list_checkpoints(saved)[1].bytes
+    assert added.bytes == added.bytes_written  # The rows of the older files carry no ages.
     assert embank.prune_checkpoints(saved, keep=1) == [1, 2]
     assert (restored(saved) == rows).all()
     assert reader.refresh() == 1 and (reader.lookup(IDS) == rows).all()

@@ -10,7 +10,9 @@ use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::{ShardId, TableId};
-use embank_wire::transfer::{Pace, RowFile, SnapshotInfo, TableStats, TransferReply, TransferRequest};
+use embank_wire::transfer::{
+    Pace, RowFile, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest,
+};
 use embank_wire::{Catalog, Cause, LogIndex, TableInfo};
 
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
@@ -18,6 +20,8 @@ use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
 const MAX_FILES: usize = 32;
+/// Shards' own histories of rounds are kept for so many pairs of a shard and a table, which bounds the manifest.
+const MAX_OWN_HISTORIES: usize = 1 << 19;
 
 /// How many passes a checkpoint makes, while tables keep being replaced.
 const MAX_PASSES: usize = 16;
@@ -100,6 +104,7 @@ impl Transfers {
         Ok(latest.filter(|base| {
             (base.cluster, base.shards.len()) == (self.id, self.shards as usize)
                 && can_add_to(base, catalog)
+                && base.shards.iter().all(|shard| shard.lags_ms.is_some())
                 && base.check_present(location).is_ok()
         }))
     }
@@ -173,18 +178,18 @@ impl Save<'_> {
         let saved = self.transfers.for_each_shard("checkpoint", threads, |shard, on_progress| {
             self.write_shard(shard, on_progress)
         })?;
-        let (shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
+        let (mut shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
         let dropped: BTreeSet<TableId> =
             snapshots.iter().flat_map(|it| &it.dropped).map(|id| id.owner()).collect();
         let (gone, whole): (Vec<_>, Vec<_>) =
             self.catalog.tables.iter().enumerate().partition(|(_, table)| dropped.contains(&table.id));
-        let tables = whole.into_iter().map(|(i, table)| {
+        let tables = whole.iter().map(|&(i, table)| {
             let TableStats { rows, versions, updates, retention: retention_counts, .. } =
                 total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
             let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
-            let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).min().unwrap_or(0);
+            let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
             SavedTable {
                 id,
                 name,
@@ -199,6 +204,15 @@ impl Save<'_> {
                 time_ms,
             }
         });
+        let tables = Vec::from_iter(tables);
+        for (shard, SnapshotInfo { times_ms, histories, .. }) in shards.iter_mut().zip(&snapshots) {
+            let placed = || tables.iter().zip(whole.iter().map(|&(i, _)| i));
+            let lags_ms = placed().map(|(table, i)| (table.id, table.time_ms - times_ms[i]));
+            shard.lags_ms = Some(TimeLags::new(lags_ms.collect()));
+            let histories =
+                placed().map(|(table, i)| (table, &histories[i])).take(MAX_OWN_HISTORIES / snapshots.len());
+            histories.for_each(|(table, own)| shard.set_round_history(table, own));
+        }
         let own_files =
             shards.iter().flat_map(|shard| &shard.files).filter(|it| it.name.starts_with(&self.prefix));
         let checkpoint = Checkpoint {
@@ -207,7 +221,7 @@ impl Save<'_> {
             cluster: self.transfers.id,
             history: self.catalog.history,
             bytes_written: own_files.map(|file| file.bytes).sum(),
-            tables: tables.collect(),
+            tables,
             shards,
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
@@ -261,7 +275,7 @@ impl Save<'_> {
                 let (position, files) = (snapshot_info.position, inherited.chain([file]).collect());
                 let mark = snapshot_info.lineage.mark_at(position).unwrap_or_default();
                 snapshot_info.dropped.extend(dropped);
-                Ok((SavedShard { position, files, mark }, snapshot_info))
+                Ok((SavedShard { position, files, mark, ..Default::default() }, snapshot_info))
             },
         )
     }

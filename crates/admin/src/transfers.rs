@@ -2,6 +2,8 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
 
 use embank_checkpoint::Location;
 use embank_checkpoint::row_file::OnProgress;
@@ -23,6 +25,10 @@ pub(crate) const MAX_DIRECT_SHARDS: usize = 256;
 
 /// How often a shard's snapshot is started, if its primary keeps failing over.
 const ATTEMPTS: usize = 4;
+
+/// A server ends a job after a minute without a call, and one write to a slow destination can take longer.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Checkpoints, restores, exports and imports one cluster's tables. It needs the operator's token.
 pub struct Transfers {
@@ -115,7 +121,7 @@ impl Transfers {
                 other => return Err(unexpected(other)),
             };
             (job.is_begun, job.position) = (true, snapshot_info.position);
-            match read(&mut job, snapshot_info) {
+            match self.keeping_alive(shard, job.id, || read(&mut job, snapshot_info)) {
                 Err(Error::Unavailable(why)) if attempts < ATTEMPTS => {
                     tracing::warn!(%shard, %why, "starting again")
                 }
@@ -123,6 +129,27 @@ impl Transfers {
             }
             attempts += 1;
         }
+    }
+
+    fn keeping_alive<T>(&self, shard: ShardId, job: JobId, work: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            let (_until_done, done) = channel::<()>();
+            scope.spawn(move || {
+                while done.recv_timeout(KEEP_ALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    let call = ServerCall::Transfer {
+                        cluster: self.id,
+                        shard,
+                        transfer: TransferRequest::KeepAlive { job },
+                    };
+                    // A failure that lasts is met again by the work.
+                    let _ = self
+                        .pool_control
+                        .with_timeout(KEEP_ALIVE_TIMEOUT)
+                        .and_then(|it| it.call_primary(shard, call));
+                }
+            });
+            work()
+        })
     }
 
     pub(crate) fn job(&self, shard: ShardId) -> RemoteJob<'_> {

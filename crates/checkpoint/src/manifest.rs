@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{TableId, TableSpec};
-use embank_wire::transfer::{RoundHistory, RowFile};
+use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
 use embank_wire::{
     Cause, ClusterId, FileFault, History, LogIndex, Mark, Retention, RetentionCounts, Staleness, frame,
 };
@@ -57,7 +57,7 @@ pub struct SavedTable {
     pub versions: u64,
     /// How many updates it had taken.
     pub updates: u64,
-    /// Its recent learning rates, and what else its leases follow from. A synchronous job leaves all shards the same.
+    /// Its recent learning rates, and what else its leases follow from. See also [`SavedShard::rounds`].
     pub round_history: RoundHistory,
     /// Which rows it keeps. With a `min_count`, the files also hold its [candidates](TableId::candidates).
     #[serde(default)]
@@ -66,13 +66,13 @@ pub struct SavedTable {
     #[serde(default)]
     pub retention_counts: RetentionCounts,
     /// The time against which the ages of its rows are measured. Shards differ by the time that each was out of
-    /// service. This is the earliest, so that a restore makes no row older.
+    /// service. This is the latest: see [`SavedShard::lags_ms`].
     #[serde(default)]
     pub time_ms: u64,
 }
 
 /// A shard in a checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedShard {
     /// The last log entry that its rows contain.
     pub position: LogIndex,
@@ -81,6 +81,35 @@ pub struct SavedShard {
     /// What tells the log that `position` is of from that of a copy of the cluster.
     #[serde(default)]
     pub mark: Mark,
+    /// How far its times are behind [`SavedTable::time_ms`]. Earlier releases saved none, and left most rows undated.
+    #[serde(default)]
+    pub lags_ms: Option<TimeLags>,
+    /// By table id, its [`RoundHistory::rounds`] where that differs from the table's. Synchronous jobs leave all shards
+    /// the same, but a free-running one or an accepted loss does not.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rounds: BTreeMap<u32, u64>,
+    /// The same for [`RoundHistory::peak_rate`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peak_rates: BTreeMap<u32, f32>,
+}
+
+impl SavedShard {
+    /// Notes what of its `own` history of a table's rounds the `table` does not have.
+    pub fn set_round_history(&mut self, table: &SavedTable, own: &RoundHistory) {
+        let (id, common) = (table.id.0, &table.round_history);
+        self.rounds.extend((own.rounds != common.rounds).then_some((id, own.rounds)));
+        self.peak_rates.extend((own.peak_rate != common.peak_rate).then_some((id, own.peak_rate)));
+    }
+
+    /// What its leases of a table's rows followed from.
+    pub fn round_history(&self, table: &SavedTable) -> RoundHistory {
+        let (id, common) = (table.id.0, &table.round_history);
+        RoundHistory {
+            rounds: self.rounds.get(&id).copied().unwrap_or(common.rounds),
+            peak_rate: self.peak_rates.get(&id).copied().unwrap_or(common.peak_rate),
+            ..common.clone()
+        }
+    }
 }
 
 /// A [`Checkpoint`] without its list of files, as commands print it and Python gets it.
@@ -266,7 +295,7 @@ mod tests {
             history: History(0),
             bytes_written: 0,
             tables: (1..=count).map(table).collect(),
-            shards: vec![SavedShard { position: LogIndex(1), files: Vec::new(), mark: Mark(1) }],
+            shards: vec![SavedShard { position: LogIndex(1), ..Default::default() }],
         }
     }
 

@@ -125,15 +125,14 @@ impl Shard {
             return true;
         }
         let blocks = || entry.pushes().iter().flat_map(|push| &push.tables);
-        let removed =
-            if let LogEntry::Remove { table, ids, .. } = entry { Some((*table, ids)) } else { None };
+        let removed = || entry.removals().map(|(table, ids, _)| (table, ids));
         // A pushed id may change its count among the candidates instead of a row.
         let stores = |id: TableId| {
             [id.owner(), id.candidates()].into_iter().filter_map(|id| Some((id, self.tables.get(&id)?)))
         };
         let counts = blocks()
             .map(|it| (it.table, it.rows.ids().len()))
-            .chain(removed.map(|(id, ids)| (id, ids.len())));
+            .chain(removed().map(|(id, ids)| (id, ids.len())));
         let most_bytes: u64 =
             counts.flat_map(|(id, rows)| stores(id).map(move |(_, it)| it.row_bytes() * rows as u64)).sum();
 
@@ -147,8 +146,7 @@ impl Shard {
                 state.prepared = (self.applied.next(), 0);
             }
             let pushed = blocks().flat_map(|it| it.rows.ids().map(|id| (it.table, id)));
-            let ids = pushed
-                .chain(removed.into_iter().flat_map(|(table, ids)| ids.iter().map(move |&id| (table, id))));
+            let ids = pushed.chain(removed().flat_map(|(table, ids)| ids.iter().map(move |&id| (table, id))));
             has_room &= ids.skip(state.prepared.1).all(|(table, id)| {
                 let is_saved = stores(table).all(|(table, it)| {
                     it.rows.search(id).is_none_or(|slot| state.save_early(table, slot, it.rows.row(slot)))
@@ -204,9 +202,9 @@ impl Shard {
         Ok(Some((id, self.stamped(id, block))))
     }
 
-    /// Rows whose ages matter take them along.
+    /// Rows take their ages along, since any table may yet get a retention.
     fn stamped(&self, id: TableId, mut block: RowBlockBuilder) -> RowBlock {
-        if let Some(table) = self.tables.get(&id).filter(|table| !table.retention.keeps_all()) {
+        if let Some(table) = self.tables.get(&id) {
             let ages = self.ages(id);
             block.change_headers(table.spec.row_floats(), |header| ages.stamp(header));
         }

@@ -87,7 +87,7 @@ impl Job {
 
     /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.
     pub fn take_once(&self, primary: &dyn PrimaryReplica, call: u64) -> Result<RowChunk> {
-        self.state.lock().heard_at = Instant::now();
+        self.keep_alive();
         let mut last = self.last_chunk.lock();
         match &*last {
             Some((answered, chunk)) if *answered == call => Ok(chunk.clone()),
@@ -122,6 +122,10 @@ impl Job {
         }
         self.finished.wait_while_for(&mut state, |state| state.outcome.is_none(), LONG_POLL);
         state.outcome.clone().unwrap_or(Ok(TransferReply::Working(state.progress)))
+    }
+
+    pub fn keep_alive(&self) {
+        self.state.lock().heard_at = Instant::now();
     }
 
     pub fn is_abandoned(&self) -> bool {

@@ -121,6 +121,10 @@ impl TransferService {
             TransferRequest::Resume(tables) => {
                 submit(&*primary, LogEntry::Resume(tables)).map(|()| TransferReply::Done)
             }
+            TransferRequest::KeepAlive { job } => {
+                self.jobs.lock().get(&job).inspect(|job| job.keep_alive());
+                Ok(TransferReply::Done)
+            }
             TransferRequest::End { job } => {
                 self.end(job);
                 Ok(TransferReply::Done)
