@@ -47,6 +47,12 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                 delete(server, cluster, shard, deletion).await
             }
             ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
+            ServerCall::IsHeld { cluster, shard, table, job } => {
+                replica(server, cluster, shard).and_then(|it| {
+                    let is_held = it.drive(|replica, _| replica.is_held(table, job)).flatten();
+                    is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
+                })
+            }
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
