@@ -44,7 +44,7 @@ def save_tables(
         location = os.path.abspath(location)
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
-        checkpoint = ranks.on_first(lambda: client.checkpoint(location))
+        checkpoint = ranks.on_first(lambda: client._checkpoint(location, [it.name for it in tables]))
     assert checkpoint is not None
     for table in tables:
         past_of(table).has_checkpoint = True
