@@ -15,10 +15,12 @@ mod entropy;
 mod framed;
 mod handshake;
 mod listener;
+mod progress;
 mod security;
 mod tls;
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use embank_wire::{Malformed, Role};
 
@@ -26,6 +28,7 @@ pub use entropy::{random, random_range};
 pub use framed::{Receiver, Sender};
 pub use handshake::connect;
 pub use listener::Listener;
+pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
 pub use tls::crypto_provider;
 
@@ -39,6 +42,10 @@ pub struct Link {
     pub role: Role,
     /// The other end.
     pub peer: SocketAddr,
+    /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.
+    pub opened: Instant,
+    /// How what is sent gets on. Only a worker's end knows.
+    pub progress: SendProgress,
 }
 
 /// Checks that `text` is one `host:port`, and returns it without the spaces around it.
@@ -71,4 +78,11 @@ pub enum Error {
     /// The network failed, or the handshake took too long.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether the node passed this side's checks, and then refused its token.
+    pub fn is_token_refused(&self) -> bool {
+        matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.ends_with(it)))
+    }
 }

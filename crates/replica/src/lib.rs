@@ -15,6 +15,7 @@ mod copy_pace;
 mod estimate;
 mod follower;
 mod growth;
+mod holders;
 mod interface;
 mod lag;
 mod log;
@@ -30,6 +31,7 @@ mod rounds;
 mod saving;
 mod scrubbing;
 mod service;
+mod service_time;
 mod short_ids;
 mod state;
 mod sweeper;
@@ -38,9 +40,10 @@ mod writes;
 
 use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
+use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
-use embank_wire::{Epoch, Refusal, Request, RoundTimes, ServerId, Time};
+use embank_wire::{Epoch, JobId, Refusal, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
 use crate::follower::Follower;
@@ -186,7 +189,7 @@ impl Replica {
         if placement.log_only_backup() == Some(core.me) {
             core.state.abandon_copy(&mut core.out);
         }
-        if placement.fully_replicated && !map.names(core.out.shard, core.me.server) {
+        if map.is_spare(core.out.shard, core.me) {
             core.out.push(Output::Retire);
         }
     }
@@ -204,6 +207,13 @@ impl Replica {
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if let Role::Primary(_, service) = &mut self.role {
             service.disconnect(connection);
+        }
+    }
+
+    /// Notes that a frame is taking long to arrive on a connection, whose writers are therefore not silent.
+    pub fn handle_slow_frame(&mut self, now: Time, connection: ConnectionId) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.note_slow_frame(connection, now);
         }
     }
 
@@ -347,6 +357,7 @@ impl Replica {
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
+            catalog: if let Role::Primary(_, service) = &self.role { service.oldest_catalog() } else { 0 },
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }
@@ -374,6 +385,12 @@ impl Replica {
     /// Whether it is the primary, has its lease, and holds all that was acknowledged.
     pub fn is_serving(&self) -> bool {
         matches!(&self.role, Role::Primary(primary, _) if primary.is_open(&self.core) && primary.has_lease(&self.core))
+    }
+
+    /// Whether a host of a synchronous job other than `own` may still push gradients that it holds for `table`.
+    /// Only a primary knows.
+    pub fn is_held(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
+        if let Role::Primary(_, service) = &self.role { Some(service.is_held(table, own)) } else { None }
     }
 
     /// The applied state, if the rows are in memory.

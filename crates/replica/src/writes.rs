@@ -10,17 +10,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableId};
-use embank_shard::{Admission, LogEntry, Shard, WriterState, is_repeated_push};
-use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
+use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
+use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Subject, Time, WriterId};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::growth::PendingGrowth;
+use crate::holders::Holders;
 use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
+use crate::service_time::ServiceTime;
 use crate::sweeper::Sweeper;
 use crate::timing::CommitTimer;
 
@@ -38,7 +39,9 @@ pub(crate) struct Writes {
     arrived: VecDeque<(Caller, Push, Time)>,
     arrived_bytes: usize,
     pub rounds: Rounds,
+    pub holders: Holders,
     admission: Admission,
+    pub time: ServiceTime,
     sweeper: Sweeper,
     commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
@@ -64,6 +67,8 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
+    /// The last one that it was opened or pushed on.
+    connection: Option<ConnectionId>,
 }
 
 enum Decision {
@@ -86,20 +91,22 @@ impl Writes {
         if self.arrived_bytes > 2 * core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
-        self.arrived_bytes += LogEntry::push_bytes(&part);
+        self.arrived_bytes += part.max_bytes();
         self.arrived.push_back((caller, part, core.now));
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.arrived.retain(|(caller, ..)| !caller.is_on(connection));
-        self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| LogEntry::push_bytes(part)).sum();
+        self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
         self.rounds.disconnect(connection);
+        self.holders.disconnect(connection);
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.
     pub fn end_history(&mut self, out: &mut Outbox) {
         // After an accepted loss, the log that these knew may be gone.
-        (self.admission, self.sweeper) = Default::default();
+        (self.admission, self.sweeper, self.holders) = Default::default();
+        self.time.end_history();
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -121,17 +128,27 @@ impl Writes {
         }
     }
 
+    /// The frame may hold a push of any writer on its `connection`, which must not expire meanwhile.
+    pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
+        let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
+        writers.for_each(|writer| writer.last_seen = now);
+    }
+
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
-        self.sweeper.advance(primary, core).into_iter().for_each(|entry| self.log(entry, primary, core));
+        let removals = self.sweeper.advance(&mut self.time, primary, core);
+        removals.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     /// Stages the parts that have come, and logs the rounds that are due.
     pub fn advance_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
         self.log_rounds(primary, core);
         while let Some((caller, part, _)) = self.arrived.pop_front() {
-            let bytes = LogEntry::push_bytes(&part);
+            let bytes = part.max_bytes();
             self.arrived_bytes -= bytes;
+            if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
+                self.holders.note(connection, &part, shard);
+            }
             match self.decide_push(caller, &part, core) {
                 Ok(Decision::Log) => {
                     let logged = self.writers[&part.writer].logged;
@@ -155,8 +172,9 @@ impl Writes {
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            let (growth, (spare_bytes, fullest)) =
-                (self.rounds.growth_bytes(job), primary.least_spare_memory(core));
+            let Some(shard) = core.state.shard() else { return };
+            let (spare_bytes, fullest) = primary.least_spare_memory(core);
+            let growth = self.rounds.growth_bytes(job, shard, spare_bytes);
             if growth > spare_bytes {
                 // All of its hosts are refused, so none is left waiting for the others.
                 let full = Refusal::Full(Full::Memory(fullest));
@@ -186,7 +204,7 @@ impl Writes {
 
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
         // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
-        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Remove { .. }));
+        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)));
         let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
@@ -205,15 +223,22 @@ impl Writes {
             && let Some(write) = self.held.pop()
         {
             self.stuck_since = None;
+            let growth = match (&write.entry, core.state.shard()) {
+                (LogEntry::Push(push), Some(shard)) if growth > spare_bytes => {
+                    Growth::new(shard).add(shard, push)
+                }
+                _ => growth,
+            };
             match self.decide(&write, primary, core) {
                 Ok(Decision::Log) if growth > spare_bytes => {
                     write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
                 }
                 Ok(Decision::Log) => {
-                    match &write.entry {
-                        LogEntry::Remove { table, ids, .. } => self.delete(*table, ids, primary, core),
-                        _ => self.log(write.entry, primary, core),
+                    // A checkpoint begins with this entry, and must find the rows' ages up to date.
+                    if write.entry == LogEntry::Epoch {
+                        self.time.tick(primary, core);
                     }
+                    self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);
                     self.wait(write.caller, write.bytes, core.log.tip());
                 }
@@ -254,6 +279,7 @@ impl Writes {
             LogEntry::Load { .. } | LogEntry::Open => {
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
+            LogEntry::Delete(deletion) if shard.has_settled(deletion) => return Ok(Decision::Reply),
             other => shard.check(other)?,
         }
         Ok(Decision::Log)
@@ -265,6 +291,7 @@ impl Writes {
         else {
             return Ok(Decision::Reply);
         };
+        writer.connection = writer.connection.max(caller.connection());
         if writer.is_closing {
             return Ok(Decision::Wait);
         } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
@@ -286,6 +313,7 @@ impl Writes {
             logged: applied,
             is_closing: false,
             last_seen: now,
+            connection: None,
         });
         writer.last_seen = now;
         Some((applied, writer))
@@ -293,6 +321,9 @@ impl Writes {
 
     fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
         let shard = core.state.shard().expect("the entry was checked against it");
+        if let LogEntry::Delete(deletion) = &mut entry {
+            shard.find_deleted(deletion);
+        }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
         primary.log(&entry, core);
@@ -305,22 +336,13 @@ impl Writes {
             // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
             self.rounds.unstage(push.writer);
         }
-        if let LogEntry::Remove { table, ids, cause } = &entry
-            && !table.is_candidates()
-        {
-            core.out.stats.retention.add_removed(*cause, ids.len());
+        for (_, ids, cause) in entry.removals().filter(|(table, ..)| !table.is_candidates()) {
+            core.out.stats.retention.add_removed(cause, ids.len());
         }
         if let LogEntry::Close { writer } = entry {
             self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
             self.rounds.forget(writer);
         }
-    }
-
-    fn delete(&mut self, table: TableId, ids: &[RowId], primary: &mut Primary, core: &mut Core) {
-        let mut entries = core.state.shard().map(|shard| shard.deletion(table, ids)).unwrap_or_default();
-        // Even if there is nothing to remove, only a commit proves that this is still the primary.
-        entries.extend(entries.is_empty().then_some(LogEntry::Epoch));
-        entries.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     fn wait(&mut self, caller: Caller, bytes: usize, index: LogIndex) {
@@ -371,6 +393,12 @@ impl Writes {
         self.growth.forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
         while let Some(waiter) = self.waiting.pop_front_if(|waiter| waiter.index <= applied) {
             self.waiting_bytes -= waiter.bytes;
+            if let Caller::Worker { connection, subject: Subject::Open(_), .. } = waiter.caller
+                && let Some(shard) = core.state.shard()
+                && let Some((_, writer)) = self.open_writer(shard, WriterId(waiter.index.0), core.now)
+            {
+                writer.connection = Some(connection);
+            }
             answer(waiter.caller, waiter.index, core);
         }
     }
@@ -381,7 +409,7 @@ impl Writes {
         while let Some((caller, part, _)) =
             self.arrived.pop_front_if(|(.., came)| core.now >= *came + longest_hold)
         {
-            self.arrived_bytes -= LogEntry::push_bytes(&part);
+            self.arrived_bytes -= part.max_bytes();
             caller.refuse(Refusal::Busy, &mut core.out);
         }
         self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
@@ -418,7 +446,7 @@ fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, LogEntry::Push(_) | LogEntry::Remove { .. })
+    matches!(write.entry, LogEntry::Push(_) | LogEntry::Delete(_))
         && core.state.shard().is_some_and(Shard::is_throttled)
 }
 

@@ -25,7 +25,11 @@ impl Shard {
     /// yet applied.
     pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
         match entry {
-            LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } | LogEntry::Tick { .. } => Ok(()),
+            LogEntry::Epoch
+            | LogEntry::Mark(_)
+            | LogEntry::Catalog(_)
+            | LogEntry::Close { .. }
+            | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
             LogEntry::Push(push) => self.check_push(push),
@@ -36,6 +40,7 @@ impl Shard {
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
+            LogEntry::Delete(deletion) => self.check_deletion(deletion),
         }
     }
 

@@ -5,20 +5,21 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Catalog, Malformed, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
+use embank_wire::{Catalog, Malformed, Mark, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
+use crate::deletion::Deletion;
 use crate::round::Round;
 
-/// Room for what surrounds an entry, a push, or one table's rows in a push.
+/// Room for what surrounds an entry.
 const ENVELOPE_BYTES: usize = 48;
 
 /// One change to a shard. Logs on disk hold these, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum LogEntry {
-    /// The first entry of an epoch. It changes nothing.
+    /// It changes nothing, but its commit proves who the primary is.
     Epoch,
     /// Makes, changes and drops tables to match. An older revision changes nothing.
     Catalog(Catalog),
@@ -38,8 +39,12 @@ pub enum LogEntry {
     Round(Round),
     /// What restored tables had besides their rows. It may be repeated.
     Resume(Vec<ResumedTable>),
-    /// So much time has passed since the last such entry, not counting any without a primary.
+    /// So much time has passed since the last such entry, not counting any out of service.
     Tick { elapsed_ms: u32 },
+    /// Removes rows that a caller has named. Its primary has made sure that it is no repeat.
+    Delete(Deletion),
+    /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
+    Mark(Mark),
 }
 
 impl LogEntry {
@@ -50,6 +55,16 @@ impl LogEntry {
             Self::Round(round) => &round.pushes,
             _ => &[],
         }
+    }
+
+    /// The rows or candidates that it removes, by table.
+    pub fn removals(&self) -> impl Iterator<Item = (TableId, &[RowId], RemovalCause)> {
+        let (swept, deletion) = match self {
+            Self::Remove { table, ids, cause } => (Some((*table, &ids[..], *cause)), None),
+            Self::Delete(deletion) => (None, Some(deletion)),
+            _ => (None, None),
+        };
+        swept.into_iter().chain(deletion.into_iter().flat_map(Deletion::removals))
     }
 
     pub(crate) fn pushes_mut(&mut self) -> &mut [Push] {
@@ -65,16 +80,13 @@ impl LogEntry {
         let own = match self {
             Self::Load { rows, .. } => rows.bytes(),
             Self::Remove { ids, .. } => size_of_val(&ids[..]),
+            Self::Delete(it) => {
+                ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
+            }
             Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };
-        ENVELOPE_BYTES + own + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
-    }
-
-    /// The most that `push` adds to an entry, and about the memory that it takes until then.
-    pub fn push_bytes(push: &Push) -> usize {
-        let rates = push.tag.as_ref().map_or(0, |tag| size_of_val(&tag.rates[..]));
-        push.row_bytes() + rates + (1 + push.tables.len()) * ENVELOPE_BYTES
+        ENVELOPE_BYTES + own + self.pushes().iter().map(Push::max_bytes).sum::<usize>()
     }
 
     /// The payload of its log record.

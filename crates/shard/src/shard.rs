@@ -3,9 +3,9 @@
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, InForecast, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
-    RemovalCause, ReplyBody, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows, WriterId,
-    frame,
+    Catalog, History, InForecast, Lineage, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
+    RemovalCause, ReplyBody, Retention, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows,
+    WriterId, frame,
 };
 
 use crate::admission::CANDIDATES;
@@ -39,6 +39,7 @@ pub struct Shard {
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
     pub(crate) timeline: Timeline,
+    pub(crate) lineage: Lineage,
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
@@ -56,6 +57,7 @@ impl Shard {
             writers: Writers::default(),
             overlaps: Overlaps::default(),
             timeline: Timeline::default(),
+            lineage: Lineage::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
         }
@@ -75,6 +77,11 @@ impl Shard {
     /// The latest catalog applied.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// The marks of the log so far.
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// What is known of a writer.
@@ -145,6 +152,7 @@ impl Shard {
         // An entry that an earlier one has made invalid since it was logged changes nothing.
         match entry {
             LogEntry::Epoch => {}
+            LogEntry::Mark(mark) => self.lineage.add(index, *mark),
             LogEntry::Catalog(catalog) => self.adopt(catalog),
             LogEntry::Open => self.writers.open(index),
             LogEntry::Push(push) => self.push(at, push),
@@ -153,7 +161,8 @@ impl Shard {
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
             LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
-            LogEntry::Tick { elapsed_ms } => self.timeline.tick(index, *elapsed_ms),
+            LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
+            LogEntry::Delete(deletion) => self.delete(at, deletion),
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))
@@ -183,7 +192,7 @@ impl Shard {
     /// Holding the read for `after` and `confirm` is the caller's job.
     pub fn read(&self, read: &Read, mut open: Option<&mut Preview>) -> Result<Rows, Refusal> {
         assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
-        if self.max_reply_bytes(read) > MAX_ROWS_BYTES {
+        if self.max_found_bytes(read) > MAX_ROWS_BYTES {
             return Err(invalid("the read is too large"));
         }
         let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {
@@ -264,7 +273,15 @@ impl Shard {
 
     fn change_settings(&mut self, listed: &TableInfo) {
         let was_in_use = self.listed(listed.id, false).is_ok();
+        let was_loading = self.listed(listed.id, true).is_ok();
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        if was_loading {
+            table.push_stats.loaded_at = self.applied;
+        }
+        let ttl = |retention: Retention| retention.ttl.unwrap_or(f64::INFINITY);
+        if was_in_use && ttl(listed.retention) < ttl(table.retention) {
+            table.push_stats.ttl_shortened_ms = Some(self.timeline.now_ms());
+        }
         if listed.retention.has_admission() {
             if was_in_use && !table.retention.has_admission() {
                 // Solo hosts may have stepped their copies of rows that will now not be admitted.
@@ -289,8 +306,18 @@ impl Shard {
     }
 
     pub(crate) fn ages(&self, table: TableId) -> Ages<'_> {
-        let offset_ms = self.tables.get(&table.owner()).map_or(0, |it| it.push_stats.time_offset_ms);
-        Ages { timeline: &self.timeline, offset_ms }
+        let stats = self.tables.get(&table.owner()).map(|it| &it.push_stats);
+        let (offset_ms, loaded_at) = stats.map(|it| (it.time_offset_ms, it.loaded_at)).unwrap_or_default();
+        Ages { timeline: &self.timeline, offset_ms, loaded_at }
+    }
+
+    /// The time of a table that is being loaded stands still.
+    fn tick(&mut self, index: LogIndex, elapsed_ms: u32) {
+        self.timeline.tick(index, elapsed_ms);
+        for listed in self.catalog.tables.iter().filter(|listed| listed.loading) {
+            let stats = &mut self.tables.get_mut(&listed.id).expect("a listed table exists").push_stats;
+            stats.time_offset_ms = stats.time_offset_ms.saturating_sub(elapsed_ms.into());
+        }
     }
 
     fn push(&mut self, at: ApplyContext, push: &Push) {
@@ -326,7 +353,7 @@ impl Shard {
         }
     }
 
-    fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
+    pub(crate) fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
         // Forgetting candidates changes no row, but it does change how the table trains. So hosts hear of it too.
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
         let Some(()) = owner.begin_generation() else { return };

@@ -3,11 +3,14 @@
 //!
 //! Each is safe to repeat. Work that outlasts a call is a *job*, which ends soon after its caller falls silent.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use embank_rows::{RowId, ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
+use crate::lineage::{Lineage, Mark};
 use crate::retention::RetentionCounts;
 use crate::worker::Step;
 
@@ -23,12 +26,14 @@ pub enum TransferRequest {
     /// Whether the server would use this location itself: [`TransferReply::Direct`].
     CheckLocation { url: String },
     /// Starts a snapshot of each table's rows that changed after the position given with it:
-    /// [`TransferReply::Begun`].
-    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace },
-    /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`].
-    Take { job: JobId, call: u64 },
-    /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`].
-    Save { job: JobId, url: String, name: String },
+    /// [`TransferReply::Begun`]. It takes all rows unless the shard's log has this `mark` at those positions.
+    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace, mark: Mark },
+    /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`]. The `position` is the one that
+    /// the caller was told, since a `Begin` that comes very late can start another snapshot under the same id.
+    Take { job: JobId, call: u64, position: LogIndex },
+    /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`]. The `position` is
+    /// as for `Take`.
+    Save { job: JobId, url: String, name: String, position: LogIndex },
     /// Loads the shard's rows from files: [`TransferReply::Working`] until [`TransferReply::Done`].
     Restore { job: JobId, url: String, plan: RestorePlan },
     /// Sets rows of a table that is being loaded: [`TransferReply::Done`] once they are committed.
@@ -37,6 +42,8 @@ pub enum TransferRequest {
     End { job: JobId },
     /// Sets what tables that are being loaded had besides their rows: [`TransferReply::Done`] once it is committed.
     Resume(Vec<ResumedTable>),
+    /// Says that a job's caller is still there, though its destination takes nothing: [`TransferReply::Done`].
+    KeepAlive { job: JobId },
 }
 
 /// How fast a snapshot is read while its shard is being trained.
@@ -66,6 +73,8 @@ pub enum TransferReply {
     Done,
     /// The job is gone, for this reason. A new one may succeed.
     Lost(String),
+    /// As `Saved`, but the file may lack rows of these tables, which were dropped meanwhile.
+    SavedWithout(RowFile, Vec<TableId>),
 }
 
 /// Where a snapshot cuts its shard's log.
@@ -76,12 +85,16 @@ pub struct SnapshotInfo {
     /// What each whole table held there, in the order asked for.
     pub tables: Vec<TableStats>,
     /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it. That is
-    /// so if the shard no longer knows which rows were removed after one of the positions.
+    /// so if the shard no longer knows which rows were removed after one of the positions, or if those are not of its log.
     pub is_whole: bool,
     /// What each table remembered of its rounds there.
     pub histories: Vec<RoundHistory>,
     /// Each table's time there, in milliseconds, against which the ages of its rows are measured.
     pub times_ms: Vec<u64>,
+    /// The log's marks, from the earliest position that was asked for, or else just that of `position`.
+    pub lineage: Lineage,
+    /// The tables that had been dropped already. It leaves them out, and has zeros for them in the lists above.
+    pub dropped: Vec<TableId>,
 }
 
 /// Some of a snapshot's rows.
@@ -96,6 +109,8 @@ pub struct RowChunk {
     /// Ids whose rows were removed after the table's position. All of these come before any of the snapshot's rows,
     /// among which are those that have come back since.
     pub removed: Vec<(TableId, Vec<RowId>)>,
+    /// Tables that have just been dropped, so that the rest of their rows will not come.
+    pub dropped: Vec<TableId>,
 }
 
 /// Rows of one table, which are not copied into their frame or out of it.
@@ -131,6 +146,27 @@ pub struct RestorePlan {
     pub tables: Vec<RestoredTable>,
     /// How many shards the cluster has.
     pub shards: u32,
+    /// By the name of a file, how far the times in it are behind those of its tables.
+    pub lags: BTreeMap<String, TimeLags>,
+}
+
+/// By how many milliseconds one shard's times were behind the latest shard's, as after an outage.
+///
+/// Each lag holds from its table on, since all tables that were made or restored together have the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeLags(Vec<(TableId, u64)>);
+
+impl TimeLags {
+    /// From each table's lag, in the order of their ids.
+    pub fn new(mut lags_ms: Vec<(TableId, u64)>) -> Self {
+        lags_ms.dedup_by_key(|(_, lag_ms)| *lag_ms);
+        Self(lags_ms)
+    }
+
+    /// The lag of a table, or of its candidates.
+    pub fn of(&self, table: TableId) -> u64 {
+        self.0.iter().rfind(|(from, _)| *from <= table.owner()).map_or(0, |&(_, lag_ms)| lag_ms)
+    }
 }
 
 /// Where one table's rows go in a restore.

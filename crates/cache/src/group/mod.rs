@@ -130,7 +130,7 @@ impl Group {
     /// Takes the cluster's current history, which ends all tables of an older one.
     pub fn handle_history(&mut self, history: History) {
         if history > self.tables.history {
-            self.end_history();
+            self.end_history(Error::HistoryChanged);
             self.tables.history = history;
         }
     }
@@ -162,8 +162,17 @@ impl Group {
                 self.discard_early_rows(table);
                 self.has_news = true;
             }
-            Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
-            Report::HistoryOver(_) => {}
+            Report::HistoryOver(history) if history == self.tables.history => {
+                self.end_history(Error::HistoryChanged)
+            }
+            Report::GoneBack(history) if history == self.tables.history => {
+                let why = format!(
+                    "shard {shard} has lost updates that it had acknowledged, as when both of its disks are put back to \
+                     an earlier state: restore a checkpoint, or connect again to go on without them"
+                );
+                self.end_history(Cause::Other(why).into());
+            }
+            Report::HistoryOver(_) | Report::GoneBack(_) => {}
             Report::Waiting(round) => self.steps.handle_waiting(shard, round),
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
@@ -202,7 +211,7 @@ impl Group {
     }
 
     fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
-        let PendingCall { rank, call, began, progress } = pending;
+        let PendingCall { rank, call, began, progress, consent } = pending;
         let rank = *rank;
         match call {
             Call::Open { table, history } => {
@@ -217,7 +226,7 @@ impl Group {
             Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
             Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
             Call::Read(batches) => return self.read(rank, batches, progress),
-            Call::Step(gradients) => return self.hand_over(now, rank, gradients, progress),
+            Call::Step(gradients) => return self.hand_over(now, rank, gradients, progress, *consent),
             Call::Flush(named) => {
                 let tables = named.clone().unwrap_or_else(|| self.tables.handles());
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
@@ -353,6 +362,7 @@ impl Group {
         rank: Rank,
         gradients: &mut Vec<Gradients>,
         progress: &mut Progress,
+        consent: fn() -> bool,
     ) -> Poll<Result<Outcome>> {
         self.steps.check_present(rank)?;
         let tables = self.tables.all_for_writing(gradients)?;
@@ -375,6 +385,9 @@ impl Group {
             return Poll::Pending;
         }
         self.steps.check_rates(rank, &tables, gradients)?;
+        if !consent() {
+            return Poll::Ready(Err(Error::Interrupted));
+        }
         let parts = tables.into_iter().zip(batches.drain(..)).zip(gradients.drain(..));
         let parts = parts.map(|((table, batch), it)| Handover { table, batch, values: it.values, lr: it.lr });
         let parts = Vec::from_iter(parts);
@@ -451,11 +464,11 @@ impl Group {
         }
     }
 
-    fn end_history(&mut self) {
-        let Some(tables) = self.tables.end_history() else { return };
+    fn end_history(&mut self, reason: Error) {
+        let Some(tables) = self.tables.end_history(&reason) else { return };
         self.out.send(Order::EndHistory);
         if self.config.job.is_some() {
-            self.end_job_with(Time::default(), Error::HistoryChanged);
+            self.end_job_with(Time::default(), reason);
         }
         tables.into_iter().for_each(|table| self.forget_batches(table));
     }

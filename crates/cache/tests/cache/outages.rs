@@ -299,6 +299,20 @@ fn a_stalled_shard_takes_only_so_many_updates() {
 }
 
 #[test]
+fn a_push_that_is_still_crossing_its_link_is_not_sent_again() {
+    let mut rig = Rig::new(SGD, fixed(4, 4), &[uncached()]);
+    rig.holds_pushes = true;
+    rig.update(0, &batch(0..10));
+    for _ in 0..100 {
+        rig.wait(Duration::from_secs(1));
+        (0..2).for_each(|shard| rig.workers[0].partition.handle_slow_link(rig.now, ShardId(shard)));
+    }
+    assert_eq!(rig.workers[0].retries, 0);
+    rig.wait(Duration::from_secs(3));
+    assert!(rig.workers[0].retries > 0, "a request that was dropped is sent again");
+}
+
+#[test]
 fn an_update_that_is_still_waiting_when_its_trainer_leaves_is_not_accepted() {
     let mut rig = Rig::new(SGD, fixed(1000, 1), &[uncached()]);
     rig.holds_pushes = true;
@@ -316,4 +330,35 @@ fn an_update_that_is_still_waiting_when_its_trainer_leaves_is_not_accepted() {
     assert!(matches!(group.poll(rig.now, &mut overwrite), Poll::Ready(Err(Error::Closed))));
     assert!(matches!(group.poll(rig.now, &mut leave), Poll::Ready(Ok(_))));
     assert_eq!((rig.workers[0].stats().updates_accepted, applied(&rig, 0..3)), (1, 1));
+}
+
+#[test]
+fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
+    let row = batch([1]);
+    let trained = |steps| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached(), uncached()]);
+        for _ in 0..steps {
+            rig.step(0, &row);
+            rig.flush(0);
+        }
+        rig
+    };
+    // After a long outage the worker takes a new writer. Another may have made the log as long as it was.
+    for (outage_s, is_log_regrown, begins_with_read) in
+        [(30, true, false), (0, true, false), (0, true, true), (0, false, true)]
+    {
+        let mut rig = trained(10);
+        rig.shards = trained(5).shards;
+        rig.wait(Duration::from_secs(outage_s));
+        for _ in 0..if is_log_regrown { 20 } else { 0 } {
+            rig.update(1, &row);
+            rig.flush(1);
+        }
+        if !begins_with_read {
+            rig.try_update(0, &row);
+            rig.wait(Duration::from_secs(10));
+        }
+        let Some(Err(error)) = rig.try_lookup(0, &row) else { panic!("the loss goes unnoticed") };
+        assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
+    }
 }

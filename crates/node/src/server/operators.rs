@@ -1,35 +1,57 @@
-//! An operator's connection to a server.
+//! An operator's connection to a server, and that of a worker who only counts a table's rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
-use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::{LogEntry, Shard};
-use embank_wire::control::{ServerAnswer, ServerCall};
+use embank_rows::{ShardId, TableId};
+use embank_shard::{Deletion, LogEntry, Shard};
+use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
-use embank_wire::{ClusterId, Refusal, RemovalCause};
+use embank_wire::{ClusterId, Refusal, Role};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::Server;
 use super::hosted::HostedReplica;
 
+/// Each call of a transfer takes one of Tokio's 512 blocking threads, and in an outage keeps it. The same threads look up
+/// the names of other servers, without which the outage would never end.
+static TRANSFER_THREADS: Semaphore = Semaphore::const_new(128);
+/// A call that gets no thread for this long is refused as busy.
+const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Ample for [`ServerCall::TableStats`].
+const MAX_COUNTER_FRAME_BYTES: usize = 1 << 10;
+
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
+    let limit = if link.role == Role::Operator { MAX_BODY_BYTES } else { MAX_COUNTER_FRAME_BYTES };
     loop {
-        let frame = server.buffers.receive(&mut link.receiver, MAX_BODY_BYTES).await?;
-        let call = read_message(&frame.body)?;
+        let frame = server.buffers.receive(&mut link.receiver, limit, || ()).await?;
+        let call: ServerCall = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);
         let outcome = match call {
+            _ if link.role != Role::Operator && call.role() != link.role => {
+                Err(Refusal::Invalid("this call needs the operator's token".into()))
+            }
             ServerCall::TableStats { cluster, shard, table } => {
                 table_stats(server, cluster, shard, table).await
             }
             ServerCall::Transfer { cluster, shard, transfer: call } => {
                 transfer(server, cluster, shard, call).await
             }
-            ServerCall::Delete { cluster, shard, table, ids } => {
-                delete(server, cluster, shard, table, ids).await
+            ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned } => {
+                let deletion = Deletion { table, ids, candidates: Vec::new(), ticket, abandoned };
+                delete(server, cluster, shard, deletion).await
+            }
+            ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
+            ServerCall::IsHeld { cluster, shard, table, job } => {
+                replica(server, cluster, shard).and_then(|it| {
+                    let is_held = it.drive(|replica, _| replica.is_held(table, job)).flatten();
+                    is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
+                })
             }
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
@@ -68,18 +90,19 @@ async fn has_catalog(
     (own.flatten() >= Some(revision)).then_some(ServerAnswer::HasCatalog).ok_or(Refusal::Busy)
 }
 
+async fn begin_delete(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<ServerAnswer, Refusal> {
+    let (hosted, id) = (proven_primary(server, cluster, shard).await?, DeletionId(embank_link::random()));
+    let ticket = hosted.drive(|replica, _| replica.shard().map(|shard| shard.deletion_ticket(id)));
+    ticket.flatten().map(ServerAnswer::Ticket).ok_or(Refusal::NotPrimary)
+}
+
 async fn delete(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    table: TableId,
-    ids: Vec<RowId>,
+    deletion: Deletion,
 ) -> Result<ServerAnswer, Refusal> {
-    if ids.len() > ServerCall::MAX_DELETED_IDS {
-        return Err(Refusal::Invalid("too many ids for one call".into()));
-    }
-    let entry = LogEntry::Remove { table, ids, cause: RemovalCause::Deleted };
-    replica(server, cluster, shard)?.submit(entry).await.map(|()| ServerAnswer::Deleted)
+    replica(server, cluster, shard)?.submit(LogEntry::Delete(deletion)).await.map(|()| ServerAnswer::Deleted)
 }
 
 async fn transfer(
@@ -92,9 +115,13 @@ async fn transfer(
         server.transfers.clone(),
         Arc::new(BlockingReplica(replica(server, cluster, shard)?, Handle::current())),
     );
-    tokio::task::spawn_blocking(move || transfers.answer(shard, primary, call))
-        .await
-        .map_err(|_| Refusal::Busy)
+    let permit = tokio::time::timeout(THREAD_TIMEOUT, TRANSFER_THREADS.acquire()).await;
+    let permit = permit.map_err(|_| Refusal::Busy)?;
+    let answer = move || {
+        let _permit = permit;
+        transfers.answer(shard, primary, call)
+    };
+    tokio::task::spawn_blocking(answer).await.map_err(|_| Refusal::Busy)
 }
 
 /// A replica for the threads of a transfer, which wait instead of awaiting.
