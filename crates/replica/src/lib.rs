@@ -210,6 +210,13 @@ impl Replica {
         }
     }
 
+    /// Notes that a frame is taking long to arrive on a connection, whose writers are therefore not silent.
+    pub fn handle_slow_frame(&mut self, now: Time, connection: ConnectionId) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.note_slow_frame(connection, now);
+        }
+    }
+
     /// Logs an operator's entry, and answers with [`Output::Submitted`]. An [`LogEntry::Epoch`] changes
     /// nothing, but its commit proves that the rows hold all that was acknowledged before this call.
     pub fn submit(&mut self, now: Time, ticket: u64, entry: LogEntry) {
@@ -302,7 +309,9 @@ impl Replica {
                 unneeded = primary.sent_to_all(core);
             }
         }
-        if let Some(at) = core.state.save(now, &mut core.log, &core.config, core.headroom, &mut core.out) {
+        if let Some(at) =
+            core.state.save(now, &mut core.log, &core.config, core.headroom, core.share, &mut core.out)
+        {
             core.wake_by(at);
         }
         core.log.trim(unneeded.min(core.state.saved()), &mut core.out);

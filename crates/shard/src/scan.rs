@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use embank_rows::TableId;
 use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
-use embank_wire::{Catalog, LogIndex, frame};
+use embank_wire::{Catalog, Lineage, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::ages::Timeline;
@@ -37,6 +37,7 @@ pub(crate) struct ScanHeader {
     pub push_stats: Vec<(TableId, PushStats)>,
     pub overlaps: Overlaps,
     pub timeline: Timeline,
+    pub lineage: Lineage,
 }
 
 /// How far a fuzzy scan has come.
@@ -76,6 +77,7 @@ impl Shard {
             overlaps: self.overlaps.clone(),
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
             timeline: self.timeline.clone(),
+            lineage: self.lineage.clone(),
         };
         Block::Header(header).encode()
     }
@@ -98,6 +100,12 @@ impl Walk {
     /// At most how many rows it has still to look at.
     pub fn rows_left(&self) -> u64 {
         self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()
+    }
+
+    /// At most how many bytes of rows it has still to take, given how many rows `at_most` it takes of a table.
+    pub fn bytes_left(&self, shard: &Shard, at_most: impl Fn(&RowStore) -> u32) -> u64 {
+        let tables = self.cursors.iter().filter_map(|(id, cursor)| Some((shard.tables.get(id)?, cursor)));
+        tables.map(|(it, cursor)| cursor.rows_left().min(at_most(&it.rows).into()) * it.row_bytes()).sum()
     }
 
     /// The next rows, perhaps none yet, which count as saved in `extent` from now on.

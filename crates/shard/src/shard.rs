@@ -3,7 +3,7 @@
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, InForecast, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
+    Catalog, History, InForecast, Lineage, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
     RemovalCause, ReplyBody, Retention, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows,
     WriterId, frame,
 };
@@ -39,6 +39,7 @@ pub struct Shard {
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
     pub(crate) timeline: Timeline,
+    pub(crate) lineage: Lineage,
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
@@ -56,6 +57,7 @@ impl Shard {
             writers: Writers::default(),
             overlaps: Overlaps::default(),
             timeline: Timeline::default(),
+            lineage: Lineage::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
         }
@@ -75,6 +77,11 @@ impl Shard {
     /// The latest catalog applied.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// The marks of the log so far.
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// What is known of a writer.
@@ -121,7 +128,12 @@ impl Shard {
 
     /// Gives back a little of the memory of removed rows, and says whether to call again at once. It changes no result.
     pub fn shrink(&mut self) -> bool {
-        self.tables.shrink()
+        self.tables.shrink(embank_store::SpareSlots::Usual)
+    }
+
+    /// As [`Self::shrink`], but it keeps no room for new rows in any table.
+    pub fn shrink_fully(&mut self) -> bool {
+        self.tables.shrink(embank_store::SpareSlots::None)
     }
 
     /// Whether pushes have to wait for a snapshot to catch up.
@@ -140,6 +152,7 @@ impl Shard {
         // An entry that an earlier one has made invalid since it was logged changes nothing.
         match entry {
             LogEntry::Epoch => {}
+            LogEntry::Mark(mark) => self.lineage.add(index, *mark),
             LogEntry::Catalog(catalog) => self.adopt(catalog),
             LogEntry::Open => self.writers.open(index),
             LogEntry::Push(push) => self.push(at, push),
@@ -179,7 +192,7 @@ impl Shard {
     /// Holding the read for `after` and `confirm` is the caller's job.
     pub fn read(&self, read: &Read, mut open: Option<&mut Preview>) -> Result<Rows, Refusal> {
         assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
-        if self.max_reply_bytes(read) > MAX_ROWS_BYTES {
+        if self.max_found_bytes(read) > MAX_ROWS_BYTES {
             return Err(invalid("the read is too large"));
         }
         let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {

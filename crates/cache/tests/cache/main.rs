@@ -5,8 +5,10 @@
 mod copies;
 mod early_rows;
 mod exactness;
+mod free_running;
 mod hostile_network;
 mod memory;
 mod outages;
 mod rig;
 mod rounds;
+mod shares;

@@ -30,6 +30,7 @@ pub use self::homes::{ExtentId, Selection};
 use self::homes::{Home, Homes};
 use self::index::{Index, NO_SLOT, Tag};
 use self::shrinking::FreeSlots;
+pub use self::shrinking::SpareSlots;
 use self::slab::Slab;
 
 /// The most slots that one call of [`RowStore::select`] looks at, so that it keeps nobody waiting.
@@ -45,6 +46,13 @@ const MAX_PREFETCH_BYTES: usize = 640;
 /// row is removed or the table shrinks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
+
+impl Slot {
+    /// Its place among the table's slots, which are numbered from 0 without gaps.
+    pub fn number(self) -> usize {
+        self.0 as usize
+    }
+}
 
 /// What precedes a row's floats, in memory and in extents alike.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
