@@ -6,7 +6,7 @@
 
 **The fix.** A round counts only if it has a rate for the table, and every shard hears of those. A round says by which rules it is applied, so an older log is replayed to the same bits.
 
-Shards can still differ after a free-running job, an accepted loss or an upgrade. So a manifest also has each shard's count and peak rate where they differ, for up to half a million pairs of a shard and a table.
+Shards can still differ after a free-running job, an accepted loss or an upgrade. So a manifest also has each shard's count and peak rate where they differ.
 A restore to as many shards gives them back.
 
 **The cost.** Training after a drain gives other bits than it did, since `rounds` is lower by up to 62 for each drain.

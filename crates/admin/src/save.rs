@@ -20,8 +20,6 @@ use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
 const MAX_FILES: usize = 32;
-/// Shards' own histories of rounds are kept for so many pairs of a shard and a table, which bounds the manifest.
-const MAX_OWN_HISTORIES: usize = 1 << 19;
 
 /// How many passes a checkpoint makes, while tables keep being replaced.
 const MAX_PASSES: usize = 16;
@@ -209,9 +207,7 @@ impl Save<'_> {
             let placed = || tables.iter().zip(whole.iter().map(|&(i, _)| i));
             let lags_ms = placed().map(|(table, i)| (table.id, table.time_ms - times_ms[i]));
             shard.lags_ms = Some(TimeLags::new(lags_ms.collect()));
-            let histories =
-                placed().map(|(table, i)| (table, &histories[i])).take(MAX_OWN_HISTORIES / snapshots.len());
-            histories.for_each(|(table, own)| shard.set_round_history(table, own));
+            placed().for_each(|(table, i)| shard.set_round_history(table, &histories[i]));
         }
         let own_files =
             shards.iter().flat_map(|shard| &shard.files).filter(|it| it.name.starts_with(&self.prefix));
