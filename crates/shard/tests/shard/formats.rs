@@ -179,3 +179,8 @@ fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
     let entry = LogEntry::Round(Round::new(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
     assert!(entry.encode().len() <= entry.bytes());
 }
+
+#[test]
+fn the_mark_of_an_epoch_keeps_its_bytes() {
+    assert_eq!(LogEntry::Mark(embank_wire::Mark(7)).encode()[..], [0x0b, 0x60, 7, 0x0c]);
+}
