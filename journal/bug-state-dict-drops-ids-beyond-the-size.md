@@ -16,12 +16,14 @@ unless `restore_tables` has just brought back those very rows. `revert` raises. 
 before the hook that saves the tables. `get_state_dict` keeps the key `weight` for users of `save_tables`, because a distributed checkpoint
 loads only into the keys that it has.
 
+A hook on the converted model asks every table first, so that nothing has been loaded when one of them refuses.
+
 ## What it cost
 
 A call to every shard for each small table in `state_dict()` and `load_state_dict()`. An earlier state dict of such a table is refused, as
 it lacks rows.
+A load reads each small table twice.
 
 ## The test
 
-In `tests/pytorch/test_state_dicts.py`, `test_a_state_dict_does_not_pass_for_whole_if_the_table_has_ids_beyond_its_size` and the two after
-it.
+In `tests/pytorch/test_state_dicts.py`, `test_a_state_dict_does_not_pass_for_whole_if_the_table_has_ids_beyond_its_size` and the three after it.

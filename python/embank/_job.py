@@ -63,6 +63,7 @@ class Job:
                     f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host"
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
+        self._drained_at = first_step
         self._native = self._connection.native.job(self, [table._open() for table in self.tables], first_step)
         self._step = OpenStep(name, self._native)
 
@@ -123,6 +124,7 @@ class Job:
                 f"the job {self.name!r} has updates in its current step: call step() before drain()"
             )
         self._native.drain()
+        self._drained_at = self.next_step
         for table in self.tables:
             table._warn_of_harm()
 

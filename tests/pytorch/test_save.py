@@ -204,6 +204,31 @@ def test_a_roll_back_inside_a_declared_job_is_refused_and_works_before_it(client
         resume(folder, state, tables="keep going")
 
 
+def test_a_save_drains_a_declared_job(client, tmp_path):
+    first_has_saved = threading.Event()
+
+    def host(number):
+        with embank.connect(client.address) as own:
+            state = state_of(own)
+            with own.job("run", state["model"].tables, host=number, hosts=2) as job:
+                optimizer = Optimizer(state["model"])
+                for _ in range(6):
+                    state["model"](torch.arange(10)).sum().backward()
+                    optimizer.step()
+                first_has_saved.wait(0.5 * number)  # Time in which the first must not get ahead.
+                save(tmp_path / str(number), state)
+                first_has_saved.set()
+                job.drain()
+
+    state = state_of(client, optimizer=embank.Adagrad(0.1), staleness=embank.Staleness(adaptive=False))
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(host, range(2)))
+    expected = client.table_stats("ads")
+    for number in range(2):
+        resume(tmp_path / str(number), state, tables="roll back")
+        assert client.table_stats("ads") == expected
+
+
 def resume_under_zero(folder: Path, table, rank):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Embedding(8, 4), nn.Linear(4, 4), nn.Linear(4, 1))

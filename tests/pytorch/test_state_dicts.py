@@ -1,6 +1,7 @@
 """PyTorch's own ways to keep a model either bring back all that was kept, or raise before any harm."""
 
 import io
+import pickle
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, nullcontext
@@ -90,6 +91,24 @@ def test_an_earlier_state_is_not_loaded_beside_later_rows_beyond_its_size(client
     with pytest.raises(RowsMismatch, match="rows beyond"):
         model.load_state_dict(best)
     assert torch.equal(model(ids), last)
+
+
+@pytest.mark.parametrize("steps_before", [0, 1], ids=["its weight", "its fingerprint"])
+def test_nothing_is_loaded_if_a_later_table_refuses_its_state(client, steps_before):
+    model, optimizer = start(client, nn.ModuleList([nn.Linear(4, 4), plain()[0], plain()[0]]))
+
+    def predict(ids):
+        return model[0](model[1](ids) * model[2](ids + FAR))
+
+    train(predict, optimizer, steps=steps_before)
+    with pytest.warns(RuntimeWarning) if steps_before else nullcontext():
+        [best] = kept(model)
+    last = train(predict, optimizer)
+    with pytest.raises(RowsMismatch, match="'2'"):
+        model.load_state_dict(best)
+    assert torch.equal(predict(IDS), last)
+    with accept_current_rows():
+        assert b"embank" not in pickle.dumps(embank.torch.revert(model))
 
 
 def test_revert_does_not_leave_rows_behind_unasked(client):

@@ -25,7 +25,7 @@ from torch import nn
 from embank import CheckpointNotFound, Table, _native, prune_checkpoints
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
-from embank.torch._job import refuse_declared_jobs
+from embank.torch._job import drain_declared_jobs, refuse_declared_jobs
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, table_modules
@@ -85,7 +85,9 @@ def save(
         torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
         find_checkpoint(reference)  # Another save may have pruned it, if locks do not reach its machine.
 
-    timeout = table_modules(models)[0].tables[0].client._options["timeout"]
+    tables = [table for module in table_modules(models) for table in module.tables]
+    timeout = tables[0].client._options["timeout"]
+    drain_declared_jobs(tables)  # Before the lock, which each of their trainers takes in turn.
     with ExitStack() as lock:
         ranks.on_first(lambda: lock.enter_context(_save_folder.locked(Path(folder), timeout)))
         reference = save_tables(models, tables_url or _own_tables(folder), group=group)

@@ -18,7 +18,7 @@ from torch import nn
 import embank
 from embank import Client, Staleness
 from embank._config import Init, Optimizer
-from embank.torch._converted import Converted, Plain, convert_in_place
+from embank.torch._converted import Converted, Plain, check_before_loading, convert_in_place
 from embank.torch._creating import NewTable, create_tables
 from embank.torch._fingerprint import current_check
 from embank.torch._guess import FetchTogether
@@ -129,6 +129,8 @@ def convert(
             forget_past(table)
         is_small = weight.parameter.nbytes <= small_table_bytes
         convert_in_place(weight.modules, table, device, is_small=is_small, steps_all_rows=step_all_rows)
+    if not isinstance(model, Converted):
+        model.register_load_state_dict_pre_hook(check_before_loading)  # type: ignore[no-untyped-call]
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
         inside = [it for it in parent.modules() if isinstance(it, TableModule)]

@@ -19,7 +19,7 @@ from embank import Table
 from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
-from embank.torch._loading import is_called_by, load_rows, note_handed_out
+from embank.torch._loading import differing_ids, is_called_by, load_rows, note_handed_out
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._past import past_of
@@ -193,6 +193,21 @@ def convert_in_place(
     weight.follow_padding()
 
 
+def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: str, *_args: Any) -> None:
+    """A hook of the converted model, so that a table refuses its state before anything is loaded."""
+    if not (check := _fingerprint.current_check()):
+        return
+    for name, module in model.named_modules():
+        if not name or not isinstance(module, Converted):
+            continue
+        weight, state = module.weight, state_dict.get(f"{prefix}{name}._extra_state")
+        rows: Any = state_dict.get(f"{prefix}{name}.weight")
+        if isinstance(state, Tensor):
+            check(weight.table, _fingerprint.decode(state, 1)[0])
+        elif weight.is_small and type(rows) in (Tensor, nn.Parameter) and rows.shape == weight.shape:
+            differing_ids(weight, rows.detach())
+
+
 def _options_of(module: Any) -> tuple[object, ...]:
     return module.padding_idx, module.max_norm, module.scale_grad_by_freq
 
@@ -244,6 +259,9 @@ def revert(model: M) -> M:
             attributes["_parameters"] = {"weight": parameter}
     for parent in model.modules():
         FetchTogether.detach(parent)
+        for key, hook in list(parent._load_state_dict_pre_hooks.items()):
+            if getattr(hook, "hook", None) is check_before_loading:
+                del parent._load_state_dict_pre_hooks[key]
     return model
 
 

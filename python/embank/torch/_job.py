@@ -134,6 +134,15 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     return end_jobs(list(jobs), ranks, drain=ranks.size > 1)
 
 
+def drain_declared_jobs(tables: Sequence[Table]) -> None:
+    """A checkpoint would lack the gradients that the other hosts of a synchronous job hold."""
+    for job in dict.fromkeys(table.job for table in tables):
+        if job is None or job in _OF_OPTIMIZERS:
+            continue
+        if job.synchronous and job.hosts > 1 and job._drained_at != job.next_step:
+            job.drain()
+
+
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:
     """A restored table is a new one, which would be outside the job."""
     for table in tables:

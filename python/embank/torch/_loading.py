@@ -122,7 +122,7 @@ def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
     job.drain()
     meet()
     try:
-        write, count = _prepare(weight, rows), len(_differing(weight, rows)[0])
+        write, count = _prepare(weight, rows), len(differing_ids(weight, rows))
     finally:
         meet()  # Nobody writes before all have looked.
     try:
@@ -142,14 +142,7 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
     """
     table = weight.table
     _wait_for_other_jobs(table)
-    ids, has_rows_beyond = _differing(weight, rows)
-    if has_rows_beyond and (len(ids) or not past_of(table).is_just_restored):
-        raise RowsMismatch(
-            f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "
-            "leave as they are now. Keep such a model with embank.torch.save and resume. To set these rows "
-            "and keep the others, use table.overwrite, and load the dense weights inside "
-            "`with embank.torch.accept_current_rows():`."
-        )
+    ids = differing_ids(weight, rows)
     if len(ids) and not weight.owner()._value.is_checked:
         raise RowsMismatch(
             f"this copy of a model shares the live rows of {table.name!r}, so loading other rows would "
@@ -183,10 +176,18 @@ def _wait_for_other_jobs(table: Table) -> None:
         time.sleep(0.05)
 
 
-def _differing(weight: Weight, rows: Tensor) -> tuple[Tensor, bool]:
-    """The ids at which the table is not as in ``rows``, and whether it has rows beyond them."""
-    now, has_rows_beyond = weight.read_and_look_beyond()
-    return torch.nonzero((rows.to(now) != now).any(dim=1)).flatten().cpu(), has_rows_beyond
+def differing_ids(weight: Weight, rows: Tensor) -> Tensor:
+    """The ids at which the table is not as in ``rows``. Raises if setting those would not be enough."""
+    table, (now, has_rows_beyond) = weight.table, weight.read_and_look_beyond()
+    ids = torch.nonzero((rows.to(now) != now).any(dim=1)).flatten().cpu()
+    if has_rows_beyond and (len(ids) or not past_of(table).is_just_restored):
+        raise RowsMismatch(
+            f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "
+            "leave as they are now. Keep such a model with embank.torch.save and resume. To set these rows "
+            "and keep the others, use table.overwrite, and load the dense weights inside "
+            "`with embank.torch.accept_current_rows():`."
+        )
+    return ids
 
 
 def _has_fallen_behind(rows: Tensor) -> bool:

@@ -13,7 +13,7 @@ from torch import nn
 
 from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
 from embank.torch._fingerprint import RowsMismatch
-from embank.torch._job import end_jobs, refuse_declared_jobs
+from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, table_modules
@@ -42,6 +42,7 @@ def save_tables(
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
         location = os.path.abspath(location)
+    drain_declared_jobs(tables)
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
         checkpoint = ranks.on_first(lambda: client._checkpoint(location, [it.name for it in tables]))
