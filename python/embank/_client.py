@@ -19,6 +19,7 @@ from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
 from embank._config import (
     DEFAULTS,
+    Adam,
     CacheConfig,
     Init,
     Normal,
@@ -162,6 +163,8 @@ class Client:
     ) -> Table:
         """`table`, for a caller who has listed the tables already, and found this `info` or none."""
         lr = None
+        if info and isinstance(optimizer, Adam) and getattr(info.optimizer, "corrects_eps", False):
+            optimizer = replace(optimizer, corrects_eps=True)  # `convert` has set it, and not the caller.
         if (
             info
             and isinstance(optimizer, type(info.optimizer))

@@ -44,12 +44,17 @@ class RowwiseAdagrad:
 
 @dataclass(frozen=True)
 class Adam:
-    """Lazy Adam, as `torch.optim.SparseAdam`, but each row corrects its bias by its own steps."""
+    """Lazy Adam, as `torch.optim.SparseAdam`, but each row corrects its bias by its own steps.
+
+    `SparseAdam` adds `eps` before it corrects the bias, and `torch.optim.Adam` afterwards. `corrects_eps`
+    chooses the second, and `embank.torch.convert` sets it for `step_all_rows`.
+    """
 
     lr: float = 1e-3
     betas: tuple[float, float] = DEFAULTS["adam_betas"]
     eps: float = DEFAULTS["adam_eps"]
     weight_decay: float = 0.0
+    corrects_eps: bool = False
 
 
 @dataclass(frozen=True)

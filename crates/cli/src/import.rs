@@ -90,9 +90,14 @@ impl Args {
             OptimizerKind::RowwiseAdagrad => {
                 Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay }
             }
-            OptimizerKind::Adam => {
-                Optimizer::Adam { lr, beta1, beta2, eps: Optimizer::ADAM_EPS, weight_decay }
-            }
+            OptimizerKind::Adam => Optimizer::Adam {
+                lr,
+                beta1,
+                beta2,
+                eps: Optimizer::ADAM_EPS,
+                weight_decay,
+                corrects_eps: false,
+            },
             OptimizerKind::Ftrl => Optimizer::Ftrl { lr, l1, l2, beta: eps, initial_accumulator },
         })
     }

@@ -45,6 +45,9 @@ impl Display for Optimizer {
         if self.decays() {
             write!(f, ", weight_decay={:?}", self.weight_decay())?;
         }
+        if let Self::Adam { corrects_eps: true, .. } = self {
+            write!(f, ", corrects_eps=True")?;
+        }
         write!(f, ")")
     }
 }

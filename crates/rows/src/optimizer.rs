@@ -56,6 +56,9 @@ pub enum Optimizer {
         eps: f32,
         #[serde(default)]
         weight_decay: f32,
+        /// Adds `eps` after the squares' bias is corrected, as `torch.optim.Adam` does, and not before.
+        #[serde(default)]
+        corrects_eps: bool,
     },
     /// FTRL-Proximal (McMahan and others, 2013): Adagrad with penalties, of which `l1` makes values exactly zero.
     Ftrl { lr: f32, l1: f32, l2: f32, beta: f32, initial_accumulator: f32 },
@@ -148,7 +151,7 @@ impl Optimizer {
     /// Adam with the default settings.
     pub fn adam(lr: f32) -> Self {
         let [beta1, beta2] = Self::ADAM_BETAS;
-        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS, weight_decay: 0.0 }
+        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS, weight_decay: 0.0, corrects_eps: false }
     }
 
     /// The optimizer of a table with rows of `dim`, unless the user says otherwise.
@@ -239,11 +242,11 @@ impl Optimizer {
             Self::RowwiseAdagrad { eps, .. } => vectorised_row!(gradient.len(), |dim| {
                 rowwise_step(&mut values[..dim], &mut state[0], &gradient[..dim], lr, eps);
             }),
-            Self::Adam { beta1, beta2, eps, .. } => vectorised!({
+            Self::Adam { beta1, beta2, .. } => vectorised!({
                 let (corrections, moments) = state.split_at_mut(2);
                 corrections[0] = next_correction(corrections[0], beta1);
                 corrections[1] = next_correction(corrections[1], beta2);
-                let scale = lr * corrections[1].sqrt() / corrections[0];
+                let (scale, eps) = self.adam_terms(corrections, lr);
                 let (means, squares) = moments.split_at_mut(gradient.len());
                 for (((value, mean), squares), &g) in values.iter_mut().zip(means).zip(squares).zip(gradient)
                 {
@@ -270,14 +273,21 @@ impl Optimizer {
     /// Under Adam: moves `values` as a step at `lr` does that leaves `state` behind.
     #[inline(always)]
     pub(crate) fn adam_move(&self, values: &mut [f32], state: &[f32], lr: f32) {
-        let Self::Adam { eps, .. } = *self else { unreachable!("only Adam has moments") };
-        let scale = lr * state[1].sqrt() / state[0];
+        let (scale, eps) = self.adam_terms(state, lr);
         let (means, squares) = state[2..].split_at(values.len());
         vectorised!({
             for ((value, mean), squares) in values.iter_mut().zip(means).zip(squares) {
                 *value -= scale * (mean / (squares.sqrt() + eps)).clamp(-MAX_LR, MAX_LR);
             }
         })
+    }
+
+    /// Adam moves a value by `scale * mean / (squares.sqrt() + eps)`. These are that `scale` and that `eps`.
+    #[inline(always)]
+    fn adam_terms(&self, corrections: &[f32], lr: f32) -> (f32, f32) {
+        let Self::Adam { eps, corrects_eps, .. } = *self else { unreachable!("only Adam has moments") };
+        let root = corrections[1].sqrt();
+        (lr * root / corrections[0], if corrects_eps { (eps * root).max(MIN_EPS) } else { eps })
     }
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
@@ -387,7 +397,14 @@ pub(crate) mod tests {
         Optimizer::sgd(0.1),
         Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
         Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
-        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS, weight_decay: 0.0 },
+        Optimizer::Adam {
+            lr: 0.1,
+            beta1: 0.9,
+            beta2: 0.999,
+            eps: MIN_EPS,
+            weight_decay: 0.0,
+            corrects_eps: false,
+        },
         Optimizer::Ftrl { lr: 0.1, l1: 1.5, l2: 2.0, beta: MIN_EPS, initial_accumulator: 0.0 },
     ];
 
@@ -493,10 +510,36 @@ pub(crate) mod tests {
 
     #[test]
     fn adams_bias_corrections_reach_one() {
-        let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.9999, eps: 1e-8, weight_decay: 0.0 };
+        let optimizer = Optimizer::Adam {
+            lr: 0.1,
+            beta1: 0.9,
+            beta2: 0.9999,
+            eps: 1e-8,
+            weight_decay: 0.0,
+            corrects_eps: false,
+        };
         let mut row = [0.0; 5];
         (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
         assert_eq!(row[1..3], [1.0, 1.0]);
+    }
+
+    #[test]
+    fn adam_adds_eps_before_or_after_its_correction() {
+        // The first step on a gradient as small as eps, under `SparseAdam` and under `Adam`.
+        for (corrects_eps, share) in [(false, 1.0 / 11.0), (true, 0.5)] {
+            let adam = Optimizer::Adam {
+                lr: 1.0,
+                beta1: 0.9,
+                beta2: 0.99,
+                eps: 1e-8,
+                weight_decay: 0.0,
+                corrects_eps,
+            };
+            let (mut row, mut moved) = ([0.0; 5], [0.0]);
+            adam.step(&mut row, &[1e-8], 1.0);
+            adam.adam_move(&mut moved, &row[1..], 1.0);
+            assert!((row[0] + share).abs() < 1e-5 && moved[0] == row[0], "{row:?} {moved:?}");
+        }
     }
 
     #[test]

@@ -62,7 +62,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut trainers = [0, 1].map(Rank).map(|rank| {
         let (mut memory, arena) = shared_memory();
         // It starts as valid batches of up to eight rows, so that short inputs get past the checks.
-        for (part, row) in (0..MEMORY_BYTES).step_by(256).flat_map(|part| (0..8).map(move |row| (part, row))) {
+        for (part, row) in (0..MEMORY_BYTES).step_by(256).flat_map(|part| (0..8).map(move |row| (part, row)))
+        {
             (memory[part + 8 * row], memory[part + 64 + 4 * row]) = (row as u8, 1);
         }
         let arena = Arc::new(arena);
@@ -83,7 +84,11 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                     Operation::Step | Operation::Overwrite => Payload::Gradients(0.1),
                     _ => Payload::Versions,
                 };
-                let part = |(table, rows): (u8, u8)| Part { table: Handle((table % 4).into()), rows: rows.into(), payload };
+                let part = |(table, rows): (u8, u8)| Part {
+                    table: Handle((table % 4).into()),
+                    rows: rows.into(),
+                    payload,
+                };
                 (trainer, call(operation, shapes.into_iter().map(part).collect()))
             }
             Input::Request(trainer, request) => (trainer, request),

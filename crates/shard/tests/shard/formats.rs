@@ -13,7 +13,14 @@ use embank_wire::{
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
 fn entries() -> Vec<LogEntry> {
-    let optimizer = Optimizer::Adam { lr: 0.5, beta1: 0.25, beta2: 0.125, eps: 1.0, weight_decay: 0.0625 };
+    let optimizer = Optimizer::Adam {
+        lr: 0.5,
+        beta1: 0.25,
+        beta2: 0.125,
+        eps: 1.0,
+        weight_decay: 0.0625,
+        corrects_eps: false,
+    };
     let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
     let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
     let tables = vec![TableInfo {
