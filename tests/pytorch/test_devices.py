@@ -195,4 +195,10 @@ def test_an_overflow_shows_only_in_the_table_that_has_it(client, device):
         gradients = [torch.ones_like(it) for it in outputs]
         gradients[3][0, 0, 0] = gradients[4][0, 0, 0] = torch.inf  # The second is the padding's.
         torch.autograd.backward(outputs, gradients)
-        assert [bool(it.grad.isfinite()) for it in model.parameters()] == [True, True, True, False, True]
+        assert [it.grad.isfinite().unique().item() for it in model.parameters()] == [
+            True,
+            True,
+            True,
+            False,
+            True,
+        ]

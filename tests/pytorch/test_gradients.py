@@ -36,7 +36,9 @@ def pushed(table):
 
 def test_autograd_grad_stores_no_gradient(table, model):
     loss = model(ONE).sum()
-    torch.autograd.grad(loss, list(model.parameters()), retain_graph=True)
+    torch.autograd.grad(loss, list(model[1].parameters()), retain_graph=True)
+    with pytest.raises(embank.torch.WeightError, match=r"autograd\.grad.*dense_parameters"):
+        torch.autograd.grad(loss, list(model.parameters()), retain_graph=True)
     loss.backward()
     Optimizer(model).step()
     assert pushed(table) == 1
@@ -47,7 +49,9 @@ def test_a_compiled_models_gradient_is_a_parameters_too(table, model):
     compiled = torch.compile(model, backend="aot_eager", fullgraph=True)
     (100 * compiled(ONE)).sum().backward()
     model.zero_grad()
-    torch.autograd.grad(10 * compiled(ONE).sum(), list(model.parameters()))
+    torch.autograd.grad(10 * compiled(ONE).sum(), list(model[1].parameters()))
+    with pytest.raises(embank.torch.WeightError, match=r"autograd\.grad"):
+        torch.autograd.grad(10 * compiled(ONE).sum(), list(model.parameters()))
     with embank.torch.accept_current_rows():
         teacher = torch.compile(copy.deepcopy(model), backend="aot_eager", fullgraph=True)
     (compiled(ONE) + 1000 * teacher(ONE)).sum().backward()
@@ -216,3 +220,24 @@ def test_prefetching_refuses_a_loader_that_refills_one_buffer(model):
     loader = embank.torch.prefetch((buffer.fill_(n) for n in range(3)), {model[0]: lambda ids: ids})
     with pytest.raises(RuntimeError, match="overwritten"):
         next(iter(loader))
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning", "ignore::DeprecationWarning")
+@pytest.mark.parametrize("is_model_compiled", [False, True])
+def test_compiled_autograd_is_refused_by_name(table, model, is_model_compiled):
+    torch.compiler.reset()
+    loss = (torch.compile(model, backend="aot_eager") if is_model_compiled else model)(ONE).sum()
+    compiled_autograd = torch._dynamo.compiled_autograd._enable(torch.compile(backend="eager"))
+    with pytest.raises(embank.torch.WeightError, match="compiled_autograd off"), compiled_autograd:
+        loss.backward()
+    model.zero_grad()
+    model(ONE).sum().backward()
+    Optimizer(model).step()
+    assert pushed(table) == 1
+
+
+def test_a_step_that_a_hook_takes_during_the_backward_pass_has_its_gradient(table, model):
+    sparse, late = Optimizer(model), torch.ones(1, requires_grad=True).clone()
+    late.register_hook(lambda _: sparse.step())
+    (model(ONE).sum() + late.sum()).backward()
+    assert pushed(table) == 1

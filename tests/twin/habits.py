@@ -6,11 +6,14 @@ one of embank's errors, and its rows must then be as they were. None may differ 
 
 import copy
 from collections.abc import Callable
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from unittest import mock
 
 import torch
 from torch import Tensor, nn
+from torch.utils.checkpoint import checkpoint
 
 import embank
 import embank.torch
@@ -478,3 +481,122 @@ def assign_gradients_from_autograd_grad(job):
     for parameter, gradient in zip(parameters, torch.autograd.grad(job.loss(), parameters), strict=True):
         parameter.grad = gradient
     job.step()
+
+
+@works
+def run_out_of_memory_between_two_backward_passes(job):
+    def run_out(_gradient):
+        raise MemoryError
+
+    job.backward()
+    early = torch.ones(1, requires_grad=True).clone()
+    early.register_hook(run_out)
+    with suppress(MemoryError):
+        (job.loss() * early * 0).sum().backward()  # It adds only zeros, wherever it fails.
+    if job.pick(False, True):
+        job.model.zero_grad(set_to_none=job.pick(False, True))
+    job.loss().backward()
+    job.step()
+
+
+@works
+def use_the_model_in_another_thread_during_a_backward_pass(job):
+    work = job.pick(job.loss, lambda: job.loss().backward())
+    late = torch.ones(1, requires_grad=True).clone()
+    with ThreadPoolExecutor(1) as other:
+        late.register_hook(lambda gradient: (other.submit(work).result(), gradient)[1])
+        job.dense.zero_grad()
+        (job.loss() * late).sum().backward()
+    job.step()
+
+
+@works
+def accumulate_in_several_threads(job):
+    job.dense.zero_grad()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(Tensor.backward, [job.loss() / 8 for _ in range(8)]))
+    job.step()
+
+
+@works
+def freeze_a_table_between_forward_and_backward(job):
+    job.dense.zero_grad()
+    loss = job.loss()
+    job.model.users.requires_grad_(False)
+    loss.backward()
+    job.step()
+    job.model.users.requires_grad_(True)
+
+
+@works
+def name_the_weights_that_a_backward_pass_is_for(job):
+    job.dense.zero_grad()
+    weights = [job.model.users.weight, job.model.top.weight]
+    job.pick(Tensor.backward, torch.autograd.backward)(job.loss(), inputs=weights)
+    job.step()
+
+
+@works
+def recompute_the_same_ids_in_and_out_of_training_mode(job):
+    ids, scale, kept = job.ids(), torch.ones(1, requires_grad=True), []
+    for is_training in True, True, False, False:
+        job.model.train(is_training)
+        output = checkpoint(lambda scale: job.model(ids) * scale, scale, use_reentrant=True)
+        kept.append(job.model(ids) if is_training else output)  # As a list of losses keeps their graphs.
+        job.train(output.square().mean())
+    job.model.train()
+
+
+@may_raise
+def constrain_every_parameter(job):
+    for parameter in job.model.parameters():
+        job.pick(
+            lambda it: it.clamp_(min=0),
+            lambda it: it.masked_fill_(it.abs() < 0.3, 0),
+            lambda it: it.abs_(),
+            lambda it: it.mul_(4).round_().div_(4),
+        )(parameter.data)
+
+
+@may_raise
+def penalise_negative_parameters(job):
+    job.train(0.01 * sum((-it).relu().sum() for it in job.model.parameters()))
+
+
+@may_raise
+def penalise_the_gradients_norm(job):
+    gradients = torch.autograd.grad(job.loss(), list(job.model.parameters()), create_graph=True)
+    job.train(sum(it.square().sum() for it in gradients))
+
+
+@may_raise
+def step_by_hand_with_autograd_grad(job):
+    parameters = list(job.model.parameters())
+    for parameter, gradient in zip(parameters, torch.autograd.grad(job.loss(), parameters), strict=True):
+        parameter.data.sub_(LR * gradient)
+
+
+@may_raise
+def hook_every_parameter_after_the_lookup(job):
+    def clamp(parameter):
+        parameter.grad.clamp_(-0.002, 0.002)
+
+    job.dense.zero_grad()
+    loss, after_accumulation = job.loss(), job.pick(False, True)
+    with ExitStack() as hooks:
+        for it in job.model.parameters():
+            hooks.enter_context(
+                it.register_post_accumulate_grad_hook(clamp)
+                if after_accumulation
+                else it.register_hook(lambda gradient: gradient.clamp(-0.002, 0.002))
+            )
+        loss.backward()
+    job.step()
+
+
+@may_raise
+def decay_the_last_parameter_group(job):
+    """Under embank that is a table's own."""
+    group = job.optimizers[-1].param_groups[-1]
+    with mock.patch.dict(group, weight_decay=0.1):
+        job.train()

@@ -7,6 +7,7 @@ flush, and most bugs need updates that are still buffered when the next thing ha
 import copy
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -160,8 +161,11 @@ class Session:
     def log_a_gradient(self) -> None:
         """`autograd.grad` must leave nothing behind for the next step."""
         _, prediction = self._predict(self.traffic.batch(16))
+        dense = list(embank.torch.dense_parameters(self.remote.model))
+        torch.autograd.grad(prediction.sum(), dense, allow_unused=True, retain_graph=True)
         trained = [it for it in self.remote.model.parameters() if it.requires_grad]
-        torch.autograd.grad(prediction.sum(), trained, allow_unused=True)
+        with suppress(embank.torch.WeightError):  # Unless the batch has only frozen tables.
+            torch.autograd.grad(prediction.sum(), trained, allow_unused=True)
 
     @action(1)
     def update_without_a_module(self) -> None:

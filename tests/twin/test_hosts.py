@@ -40,6 +40,7 @@ class Plan:
     prefetch: tuple[int, int]
     """Its depth, and how many batches it is told make a step, which may be wrong."""
     fatal_step: int
+    max_norm: float | None
 
     def rate(self, table, step: int) -> float:
         return table.optimizer.lr * 0.97**step
@@ -59,7 +60,9 @@ def draw_plan(seed: int) -> Plan:
     batches = [[traffic.batch(pick(rng, 1, 16, 64)) for _ in range(STEPS * passes)] for _ in host_of_rank]
     prefetch = pick(rng, 0, 1, 2, 2, 3), pick(rng, passes, passes, 1, 3)
     fatal_step = int(rng.integers(2, STEPS - 4))
-    return Plan(seed, features, host_of_rank, caches, batches, passes, prefetch, fatal_step)
+    return Plan(
+        seed, features, host_of_rank, caches, batches, passes, prefetch, fatal_step, pick(rng, None, 0.2)
+    )
 
 
 def dense_gradients(head: torch.nn.Module) -> list[Tensor]:
@@ -87,6 +90,8 @@ def train_rank(rank: int, seed: int, address: str, folder: Path) -> None:
                 dist.all_reduce(gradient.div_(ranks))
             for table in plan.tables:
                 trainer.set_lr(table, plan.rate(table, step))
+            if plan.max_norm:
+                trainer.clip(plan.max_norm)
             if (rank, step) == (0, plan.fatal_step):  # The other hosts' parts of this round are on their way.
                 (folder / "kill-now").touch()
                 wait_until((folder / "killed").exists, "the server is killed")
@@ -112,6 +117,8 @@ def train_in_one_process(plan: Plan, weights) -> tuple[PlainTrainer, list[Tensor
         dense_gradients(plain.head)
         for table in plan.tables:
             plain.set_lr(table, plan.rate(table, step))
+        if plan.max_norm:
+            plain.clip(plan.max_norm)
         plain.step()
     return plain, [torch.cat(it).detach() for it in predictions]
 

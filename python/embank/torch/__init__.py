@@ -16,13 +16,14 @@ them on the model's device; ``backward`` leaves their gradients with the module;
 
 from embank.torch._anchor import WeightError
 from embank.torch._checkpoint import resume, save
+from embank.torch._clipping import clip_grad_norm_
 from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch._convert import convert
 from embank.torch._converted import revert
 from embank.torch._dense import dense_parameters
 from embank.torch._fingerprint import RowsMismatch, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
-from embank.torch._optimizer import Optimizer, clip_grad_norm_
+from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
 from embank.torch._table_checkpoint import restore_tables, save_tables
 

@@ -1,9 +1,10 @@
-"""The anchor: the one-number parameter that takes the place of a table's weight in ``model.parameters()``.
+"""The anchor: the tiny parameter that takes the place of a table's weight in ``model.parameters()``.
 
 Code that handles "every parameter" gets the anchor, and means the rows. Whatever it does must therefore reach
 the rows, or raise. A parameter can be handled in four ways, and each is watched in one place:
 
 - Its value is written. :func:`refuse_changes` sees that at the next lookup or step.
+- It is copied or averaged into a plain model's weight. Its shape fits no table's, so PyTorch raises.
 - Its value enters the loss. That leaves a gradient which no lookup gave, for :func:`is_foreign` to find.
 - Its gradient is read or written. :class:`AnchorGradient` passes that on to the rows' gradient.
 - An optimizer has settings for it. ``_dense.py`` compares those with the table's.
@@ -11,6 +12,7 @@ the rows, or raise. A parameter can be handled in four ways, and each is watched
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Callable, Sequence
 from functools import cache
 from typing import Any, Protocol
@@ -21,6 +23,7 @@ import torch
 from torch import Tensor, nn
 
 import embank
+from embank.torch._sharded import is_sharded
 
 NAME = "anchor_weight"
 """Much code picks the weights out of ``named_parameters()`` by this word, or by their two dimensions."""
@@ -32,8 +35,12 @@ MOVE_THE_PENALTY = (
     "penalty did, also pass step_all_rows=True to convert."
 )
 
-# Zeroing, decaying, clamping to [-1, 1] and normalising all change this, and every dtype holds it exactly.
-_FIRST_VALUE = 4.0
+# Each row of an anchor has these values: large and small ones of both signs, and zero. So a decay, a bound, a
+# threshold or a penalty meets one that it does not leave alone. Every dtype holds them exactly.
+_FIRST_VALUE = 64.0
+_OTHER_VALUES = [-_FIRST_VALUE, 2.0**-10, -(2.0**-10), 0.0]
+WIDTH = 1 + len(_OTHER_VALUES)
+_HEIGHT = 2
 # The anchor's gradient is minus this: too small to matter, but unlike zero it shows a later `zero_()`.
 _GRADIENT = 2.0**-60
 
@@ -44,12 +51,16 @@ class WeightError(embank.Error, RuntimeError):
     __module__ = "embank.torch"
 
 
-def new_anchor(device: torch.device | str | None, dtype: torch.dtype | None) -> nn.Parameter:
-    return nn.Parameter(torch.full((1, 1), _FIRST_VALUE, device=device, dtype=dtype))
+def new_anchor(device: torch.device | str | None, dtype: torch.dtype | None, rows: int = 0) -> nn.Parameter:
+    """Its shape does not broadcast to that of a weight with so many ``rows``."""
+    values = [[_FIRST_VALUE, *_OTHER_VALUES]] * (_HEIGHT + (rows == _HEIGHT))
+    return nn.Parameter(torch.tensor(values, device=device, dtype=dtype))
 
 
 class AnchorValue:
-    """The value that an anchor should have."""
+    """The value that an anchor should have. Only its first column varies."""
+
+    stepping_thread = 0
 
     def __init__(self) -> None:
         self.expected = _FIRST_VALUE
@@ -57,71 +68,118 @@ class AnchorValue:
 
     def advance(self, dtype: torch.dtype) -> None:
         """The rows have changed, so an earlier value that is copied back, or an average, must differ too."""
+        self.before_step()
         self.expected += _spacing(dtype)
         if self.expected >= 2 * _FIRST_VALUE:
             self.expected = _FIRST_VALUE
 
-    def is_changed(self, found: float, dtype: torch.dtype) -> bool:
-        if found == self.expected or not self.is_checked:
+    def adopt(self, anchor: Tensor) -> None:
+        """DDP has copied another rank's anchor over this one, and that rank may have taken more steps."""
+        if type(anchor) is nn.Parameter and _FIRST_VALUE <= (found := anchor[0, 0].item()) < 2 * _FIRST_VALUE:
+            self.expected = found
+
+    def before_step(self) -> None:
+        self.stepping_thread = threading.get_ident()
+
+    def may_be_in_a_step(self) -> bool:
+        """Whether another thread steps the anchor, which changes it for a moment, and checks it too."""
+        others = (it.ident for it in threading.enumerate() if it.ident != threading.get_ident())
+        return self.stepping_thread in others
+
+    def is_changed(self, found: list[list[float]], dtype: torch.dtype) -> bool:
+        if not self.is_checked or found.count([self.expected, *_OTHER_VALUES]) == len(found):
             return False
-        return found != torch.tensor(self.expected, dtype=dtype, device="cpu").item()
+        rounded = torch.tensor(self.expected, dtype=dtype, device="cpu").item()
+        return found.count([rounded, *_OTHER_VALUES]) < len(found)
 
 
 def put_back(modules: Sequence[Any]) -> None:
     """Gives these modules' anchors the values that they should have."""
-    groups: dict[tuple[float, torch.dtype, torch.device], list[Tensor]] = {}
+    groups: dict[tuple[float, torch.dtype, torch.device, int], list[Tensor]] = {}
     with torch.no_grad():
         for module in modules:
-            anchor, value = module.anchor, module._value.expected
-            if type(anchor) is nn.Parameter:
-                groups.setdefault((value, anchor.dtype, anchor.device), []).append(anchor)
-            else:  # A sharded one.
-                anchor.fill_(value)
-        for (value, _, _), (first, *others) in groups.items():
-            first.fill_(value)
+            anchor = module.anchor
+            if is_sharded(anchor):
+                anchor = anchor._local_tensor
+            if anchor.numel():
+                kind = module._value.expected, anchor.dtype, anchor.device, anchor.shape[0]
+                groups.setdefault(kind, []).append(anchor)
+        for (value, dtype, device, _), (first, *others) in groups.items():
+            is_plain = type(first) in (nn.Parameter, Tensor)  # A tracer's tensors must not be kept.
+            first.copy_((_first_row if is_plain else _first_row.__wrapped__)(dtype, device))
+            first[:, 0] = value
             if others:  # One kernel on a GPU.
                 torch._foreach_copy_(others, [first] * len(others))
 
 
-def refuse_changes(module: Any, found: float | None = None) -> None:
-    """Raises, once, if the anchor was written to. Unless its value was ``found``, this waits for a GPU."""
+def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
+    """Raises, once, if the anchor was written to. Unless its values were ``found``, this waits for a GPU."""
     anchor = module.anchor
     if found is None and (anchor.is_meta or type(anchor) is not nn.Parameter):
         return
-    if module._value.is_changed(anchor.item() if found is None else found, anchor.dtype):
+    if module._value.is_changed(anchor.tolist() if found is None else found, anchor.dtype):
+        if found is None and module._value.may_be_in_a_step():
+            return
         put_back([module])
         names = module._gradients.names
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
-            "initialiser, a decay or a saved copy of model.parameters(). The rows are on the cluster, and "
-            "have not changed. Set their first values before convert, or with the table's `init`, and keep "
-            f"earlier ones with embank.torch.save. {LEAVE_IT_OUT}"
+            "initialiser, a decay, a constraint or a saved copy of model.parameters(). The rows are on the "
+            "cluster, and have not changed. Set their first values before convert, or with the table's "
+            f"`init`, and keep earlier ones with embank.torch.save. {LEAVE_IT_OUT}"
         )
 
 
-def anchor_gradient(of_rows: Tensor, dtype: torch.dtype) -> Tensor:
+def refuse_hooks(module: Any) -> None:
+    """Raises if the user has put a gradient hook on the anchor."""
+    anchor, pending = module.anchor, module._gradients
+    before, after = anchor._backward_hooks, anchor._post_accumulate_grad_hooks
+    if (before and len(before) > bool(pending.early_push)) or (
+        after and not all(hasattr(it, "is_embanks") for it in after.values())
+    ):
+        raise WeightError(
+            f"a hook on the parameter that stands in for the rows of {pending.names} would never see their "
+            f"gradient. Register it on the module's output. {LEAVE_IT_OUT}"
+        )
+
+
+def own_hook(hook: Any) -> Any:
+    """Exempts a hook that runs after accumulation from :func:`refuse_hooks`."""
+    hook.is_embanks = True
+    return hook
+
+
+def anchor_gradient(of_rows: Tensor, dtype: torch.dtype, height: int) -> Tensor:
     """Next to nothing, or NaN after an overflow.
 
     DDP averages it with the dense gradients, so every rank's ``GradScaler`` sees an overflow that only
     this rank's rows had. Otherwise the ranks' scales would part, and their dense weights with them.
     """
-    return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).reshape(1, 1)
+    return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).expand(height, WIDTH).contiguous()
 
 
-def anchor_gradients(of_rows: list[Tensor], dtype: torch.dtype) -> Sequence[Tensor]:
-    """:func:`anchor_gradient` of each table, in a few kernels for all of them."""
-    sums = torch.stack(torch._foreach_norm(of_rows, 1))
-    return sums.mul_(0).sub_(_next_to_nothing(dtype)).view(-1, 1, 1).unbind()
+def anchor_gradients(of_rows: list[Tensor], anchors: list[Tensor]) -> Sequence[Tensor]:
+    """:func:`anchor_gradient` of each table, in a few kernels for all of them. They have one dtype."""
+    sums = torch.stack(torch._foreach_norm(of_rows, 1)).mul_(0).sub_(_next_to_nothing(anchors[0].dtype))
+    heights = [it.shape[0] for it in anchors]
+    tallest = sums.view(-1, 1, 1).expand(-1, max(heights), WIDTH).contiguous().unbind()
+    return [it if it.shape[0] == height else it[:height] for it, height in zip(tallest, heights, strict=True)]
 
 
-def finite_anchor_gradient(dtype: torch.dtype) -> Tensor:
+def finite_anchor_gradient(anchor: Tensor) -> Tensor:
     """:func:`anchor_gradient` on the CPU, if there was no overflow."""
-    return torch.from_numpy(np.array([[-_next_to_nothing(dtype)]], np.float32))
+    return torch.from_numpy(np.full(anchor.shape, -_next_to_nothing(anchor.dtype), np.float32))
 
 
-def is_foreign(gradient: float, dtype: torch.dtype) -> bool:
+def is_foreign(gradient: list[list[float]], dtype: torch.dtype) -> bool:
     """Whether no number of lookups in this ``dtype`` add up to this gradient of an anchor."""
-    return gradient > 0 or gradient < -_largest_sum(dtype)
+    least = -_largest_sum(dtype)
+    return any(value > 0 or value < least for row in gradient for value in row)
+
+
+@cache
+def _first_row(dtype: torch.dtype, device: torch.device) -> Tensor:
+    return torch.tensor([_FIRST_VALUE, *_OTHER_VALUES], dtype=dtype, device=device)
 
 
 @cache
@@ -184,13 +242,14 @@ class AnchorGradient(Tensor):
 
     _rows: ref[Rows]
     _plain_class: type[Tensor] = Tensor
-    was_zeroed: bool
+    was_zeroed = False
+    """Whether that has happened since the last backward pass."""
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
         if not isinstance(gradient, AnchorGradient):
             gradient.__class__ = _watched_class(type(gradient))
-        gradient._rows, gradient.was_zeroed = ref(rows), False  # type: ignore[attr-defined]
+        gradient._rows = ref(rows)  # type: ignore[attr-defined]
 
     @staticmethod
     def unwatch(anchor: Tensor) -> Tensor | None:

@@ -8,6 +8,7 @@ import warnings
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any, Literal, TypeVar
 
 import torch
@@ -102,7 +103,9 @@ def convert(
     if if_exists == "replace":
         ranks.on_all(lambda: _flush_existing(client, weights))
 
-    settings = optimizer, init, staleness, if_exists
+    is_dense_adam = isinstance(optimizer, embank.Adam) and step_all_rows
+    rule = replace(optimizer, corrects_eps=True) if is_dense_adam else optimizer  # type: ignore[type-var]
+    settings = rule, init, staleness, if_exists
     ranks.on_all(lambda: create_tables(client, [it for it in weights if it.name in ours], *settings))
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
     listed = {it.name: it for it in client.tables()}
@@ -110,6 +113,8 @@ def convert(
         client._open_table(listed.get(it.name), it.name, it.parameter.shape[1], optimizer, None, staleness)
         for it in weights
     ]
+    if step_all_rows:
+        _warn_of_sparse_eps(tables)
     for module in earlier:
         module._is_superseded = True
     for weight, table in zip(weights, tables, strict=True):
@@ -230,6 +235,18 @@ def _warn_of_lazy_adam(weights: list[NewTable]) -> None:
             f"{dense} will not train as under torch.optim.Adam. One model ended with 5% to 7% more log "
             "loss. For small tables pass step_all_rows=True, which matches PyTorch, as Adagrad does at any "
             "size. If lazy Adam is what you want, make the embeddings with sparse=True.",
+            RuntimeWarning,
+            stacklevel=3,
+        )
+
+
+def _warn_of_sparse_eps(tables: list[embank.Table]) -> None:
+    """A table keeps its rule, so that a job that has begun on it can go on."""
+    if names := [it.name for it in tables if not getattr(it.optimizer, "corrects_eps", True)]:
+        warnings.warn(
+            f"the tables {names} exist with the Adam of torch.optim.SparseAdam, whose eps is up to 32 times "
+            "that of torch.optim.Adam in a row's first steps. To start afresh with the latter, pass "
+            'optimizer=embank.Adam(...) and if_exists="replace".',
             RuntimeWarning,
             stacklevel=3,
         )

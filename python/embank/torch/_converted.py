@@ -48,6 +48,15 @@ class Converted(TableModule):
     def weight(self, _value: object) -> None:
         raise cannot_write(self.tables[0].name)
 
+    @property
+    def sparse(self) -> bool:
+        """DDP asks this about the anchor's gradient. The module's own answer is kept for ``revert``."""
+        return False
+
+    @sparse.setter
+    def sparse(self, value: bool) -> None:
+        vars(self)["sparse"] = value
+
     def reset_parameters(self) -> None:
         if self._has_imported_rows:
             raise cannot_write(self.tables[0].name)
@@ -102,6 +111,8 @@ class Converted(TableModule):
     def _before_lookup(self, training: bool) -> None:
         if training:
             self._weight.snapshot.drop()  # It is about to be out of date, and takes memory.
+            if self._gradients.has_optimizer and self.anchor.requires_grad:
+                self._weight.warn_of_old_memory()
         if self._is_superseded:
             raise WeightError(
                 f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
@@ -133,6 +144,7 @@ def convert_in_place(
     options: dict[str, Any] = {"device": device if is_meta else parameter.device, "dtype": parameter.dtype}
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
+    first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
     shared = {"_gradients": first._gradients, "_value": first._value}
     # PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
     pads_with_zeros = [

@@ -7,6 +7,8 @@ reports those that were meant for them.
 
 from __future__ import annotations
 
+import inspect
+import math
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
@@ -17,12 +19,11 @@ import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from embank import Table
+from embank import Adam, Table
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
 from embank.torch._gradients import check_anchors
+from embank.torch._groups import Group
 from embank.torch._table_module import MODULES, TableModule, live_modules
-
-Group = dict[str, Any]
 
 
 def dense_parameters(model: nn.Module) -> Iterator[nn.Parameter]:
@@ -48,22 +49,52 @@ def unscale_as_asked(optimizer: torch.optim.Optimizer, modules: Sequence[TableMo
 
 
 class Settings:
-    """Compares each table's parameter group with the dense optimizer's group that holds its anchor."""
+    """Compares each table's parameter group with its rule, and with the dense group that holds its anchor."""
 
-    def __init__(self, tables: Sequence[Table]) -> None:
+    def __init__(self, tables: Sequence[Table], groups: list[Group], all_rows: set[str]) -> None:
+        """The tables in ``all_rows`` were converted with ``step_all_rows``."""
+        self._rules, self._all_rows = {it.name: it.optimizer for it in tables}, all_rows
         self._decaying = {it.name for it in tables if getattr(it.optimizer, "weight_decay", 0)}
+        self._first_groups = {it["table"]: it | {"lr": float(it["lr"])} for it in groups}
         self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
+        self._changed, self._scheduled = set[str](), set[str]()
+        """The tables whose user has given them another rate, and those that have a scheduler."""
         self._has_warned = False
 
-    def check(self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]], steered: set[str]) -> None:
-        """``tables`` has the groups of each anchor's tables, by its ``id``.
+    def check_tables(self, groups: list[Group]) -> None:
+        """The rows take only the rate from their group. Raises for anything else that was set there."""
+        for group in groups:
+            name = group["table"]
+            rule, first = self._rules[name], self._first_groups[name]
+            if _base_rate(group) != first["lr"]:
+                self._changed.add(name)
+            if "initial_lr" in group:
+                self._scheduled.add(name)
+            for key in group.keys() & ("weight_decay", "maximize", "lr_decay", "eps"):
+                actual = getattr(rule, key, group[key] if key == "eps" else 0)
+                if not math.isclose(group[key], actual, rel_tol=1e-6):
+                    raise WeightError(
+                        f"{key}={group[key]} was set on the parameter group of the table {name!r}, but its "
+                        f"rows take only the rate from there. All else is fixed by their {rule}. Choose that "
+                        "when you make the table, and set this on the other groups alone."
+                    )
+            if isinstance(rule, Adam) and name in self._all_rows:
+                key = "betas" if "betas" in first else "momentum"
+                found = tuple(group[key]) if key == "betas" else group[key]
+                own = rule.betas if key == "betas" else rule.betas[0]
+                if found != own and group[key] != first[key]:
+                    raise WeightError(
+                        f"the {key} of the table {name!r} were changed, but its rows keep {rule.betas}, and "
+                        "would not train as under PyTorch's Adam. Give OneCycleLR or CyclicLR "
+                        "cycle_momentum=False."
+                    )
 
-        The rate of a table in ``steered`` has been changed, or has a scheduler, so its user has it in hand.
-        """
+    def check(self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]]) -> None:
+        """``tables`` has the groups of each anchor's tables, by its ``id``."""
         first_rates = self._first_rates.setdefault(dense, {})
         for number, group in enumerate(dense.param_groups):
             if group.get("lr") is not None and number not in first_rates:
-                first_rates[number] = float(group.get("initial_lr", group["lr"]))
+                first_rates[number] = _base_rate(group)
         for number, group in enumerate(dense.param_groups):
             held = [table for it in group["params"] for table in tables.get(id(it), ())]
             if held and (group.get("maximize") or group.get("weight_decay")):
@@ -72,14 +103,21 @@ class Settings:
                 continue
             rate, first = float(group["lr"]), first_rates[number]
             # One rate for the whole model says nothing about the rows, whose rule may need quite another.
-            is_singled_out = first != dense.defaults.get("lr") and len(set(first_rates.values())) > 1
-            for table in held if rate != first or is_singled_out else ():
-                if table["table"] not in steered and table["lr"] != rate:
+            is_singled_out = len(set(first_rates.values())) > 1 and (
+                first != dense.defaults.get("lr") or _holds_only_anchors(group)
+            )
+            for table in held:
+                name = table["table"]
+                if name in self._changed or math.isclose(table["lr"], rate, rel_tol=1e-6):
+                    continue
+                # A scheduler only scales the rate that a table had.
+                is_missed = is_singled_out and not math.isclose(_base_rate(table), first, rel_tol=1e-6)
+                if is_missed or (rate != first and name not in self._scheduled):
                     raise WeightError(
-                        f"the dense optimizer's group that holds the table {table['table']!r} was set to a "
+                        f"the dense optimizer's group that holds the table {name!r} was set to a "
                         f"rate of {rate:g}, but the rows take theirs, {table['lr']:g}, from a group of "
-                        "their own in embank.torch.Optimizer. Set it there, and make schedulers on that "
-                        f"optimizer. {LEAVE_IT_OUT}"
+                        "their own in embank.torch.Optimizer. Set it there first, and then make schedulers "
+                        f"on that optimizer. {LEAVE_IT_OUT}"
                     )
 
     def _check_options(self, group: Group, names: list[str]) -> None:
@@ -96,6 +134,26 @@ class Settings:
                 RuntimeWarning,
                 stacklevel=2,
             )
+
+
+def _base_rate(group: Group) -> float:
+    """The rate that a scheduler starts from."""
+    return float(group["initial_lr" if "initial_lr" in group else "lr"])
+
+
+def _holds_only_anchors(group: Group) -> bool:
+    anchors = {id(it.anchor) for it in live_modules()}
+    return all(id(it) in anchors or not it.requires_grad for it in group["params"])
+
+
+def refuse_closures(dense: torch.optim.Optimizer) -> None:
+    closure = inspect.signature(dense.step).parameters.get("closure")
+    if closure and closure.default is closure.empty:
+        raise TypeError(
+            f"{type(dense).__name__} evaluates the loss several times in a step, which the rows cannot "
+            "follow, so it cannot be `dense`. Make it from embank.torch.dense_parameters(model) and step it "
+            "yourself, or leave the tables dense."
+        )
 
 
 # For each optimizer that is taking a step: the modules whose anchors it holds, and their watched gradients.
@@ -154,9 +212,21 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     holder, refuses_dense_gradients = ref(optimizer), isinstance(optimizer, torch.optim.SparseAdam)
     for module in held:
         anchor, module._gradients.dense = module.anchor, holder
+        module._value.before_step()
+        _refit_state(optimizer, anchor)
         stepping[module] = AnchorGradient.unwatch(anchor)
         if refuses_dense_gradients:
             anchor.grad = None
+
+
+def _refit_state(optimizer: torch.optim.Optimizer, anchor: Tensor) -> None:
+    """A state may have been saved when an anchor was one number. Its values never mattered."""
+    state = getattr(optimizer, "state", {}).get(anchor)
+    if isinstance(state, dict) and any(getattr(it, "shape", None) == (1, 1) for it in state.values()):
+        if "sum" in state:  # Adagrad does not make its state again.
+            state["sum"] = torch.ones_like(anchor)
+        else:
+            state.clear()
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

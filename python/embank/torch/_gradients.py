@@ -2,19 +2,23 @@
 
 The rows are not among ``model.parameters()``, so a module's anchor stands in for them: their gradient
 accumulates when the anchor's does, and is dropped when the anchor's is cleared. That is how ``zero_grad()``
-and ``autograd.grad`` come to treat the rows as they treat a parameter. ``_anchor.py`` passes on the rest.
+and ``backward(inputs=...)`` come to treat the rows as a parameter. ``_anchor.py`` passes on the rest.
 """
 
 from __future__ import annotations
 
+import math
+import sys
+import threading
 import warnings
-from collections.abc import Sequence
-from itertools import compress
+from collections.abc import Callable, Sequence
+from itertools import compress, islice
 from typing import Any, ClassVar
 from weakref import WeakValueDictionary, ref
 
 import numpy as np
 import torch
+import torch.distributed as dist
 from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
@@ -25,14 +29,17 @@ from embank.torch._anchor import (
     AnchorGradient,
     WeightError,
     is_foreign,
-    is_in_backward,
     refuse_changes,
+    refuse_hooks,
 )
 from embank.torch._job import Membership
 from embank.torch._sharded import is_sharded
 
 # Optimizers that do not hold a module's anchor may well step more often than its rows do.
 _UNRELATED_STEPS_BEFORE_WARNING = 32
+
+# Several threads may each run a backward pass through one module.
+_LOCK = threading.RLock()
 
 
 class RowGradient:
@@ -51,48 +58,82 @@ class RowGradient:
 
 
 class BackwardPass:
-    """Hands one backward pass's gradients to their modules, and tells those when it is over."""
+    """Keeps one backward pass's gradients, and hands them to their modules when it is over.
 
-    # Only the callback at its end keeps a pass alive, so one that fails leaves nothing here.
+    Only the callback at its end keeps a pass alive. So one that fails, as when memory runs out, takes its
+    gradients with it, and leaves alone those of earlier passes and of other threads.
+    """
+
     _running: ClassVar[WeakValueDictionary[int, BackwardPass]] = WeakValueDictionary()
 
-    def __init__(self, number: int) -> None:
-        self._number, self._modules = number, list[Any]()
+    def __init__(self) -> None:
+        self._modules: dict[PendingGradients, Any] = {}
+        self._parts: list[tuple[PendingGradients, int, Batch, Tensor]] = []
+        self._at_end: dict[Callable[[list[Any]], None], list[Any]] = {}
         # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
         _after_backward(lambda: _after_backward(self._finish))
 
     @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def current(cls) -> BackwardPass:
+        if getattr(sys.modules.get("torch._dynamo.compiled_autograd"), "in_compiled_autograd_region", False):
+            raise WeightError(
+                "compiled autograd replays a backward pass without its graph, which the rows' gradient "
+                "needs. Turn torch._dynamo.config.compiled_autograd off. torch.compile itself works."
+            )
         number = torch._C._current_graph_task_id()
-        if (found := cls._running.get(number)) is None:
-            found = cls._running[number] = cls(number)
+        with _LOCK:
+            if (found := cls._running.get(number)) is None:
+                found = cls._running[number] = cls()
         return found
+
+    @classmethod
+    def hand_over_early(cls) -> None:
+        """For a step that is taken during a backward pass."""
+        if found := cls._running.get(torch._C._current_graph_task_id()):
+            found._hand_over()
 
     def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
         """Adds to the gradient for ``module.tables[index]``."""
-        if module._gradients.enter_pass(self._number, module.anchor.dtype):
-            self._modules.append(module)
-        module._gradients.by_table[index].add(batch, gradient)
+        pending = module._gradients
+        with _LOCK:
+            if pending not in self._modules:
+                self._modules[pending] = module
+                pending.enter_pass(module.anchor.dtype)
+            self._parts.append((pending, index, batch, gradient))
+
+    def at_end(self, function: Callable[[list[Any]], None], item: Any) -> None:
+        """Has ``function`` called once, with all its items."""
+        self._at_end.setdefault(function, []).append(item)
+
+    def _hand_over(self) -> None:
+        with _LOCK:
+            parts, self._parts = self._parts, []
+            for pending, index, batch, gradient in parts:
+                pending.add(index, batch, gradient)
 
     def _finish(self) -> None:
-        anchors = [module.anchor for module in self._modules]
-        gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
+        anchors = [module.anchor for module in self._modules.values()]
         with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
-            is_known = [it is not None and not is_sharded(it) for it in gradients]
-            values = _joined(list(compress(gradients, is_known))) if any(is_known) else None
-            position = 0
-            for module, anchor, gradient, known in zip(
-                self._modules, anchors, gradients, is_known, strict=True
-            ):
-                left = (
-                    None
-                    if gradient is None
-                    else _AsLeft(anchor, gradient, values if known else None, position)
-                )
-                position += known
-                module._gradients.leave_pass(self._number, left)
-                if gradient is not None:
-                    AnchorGradient.watch(gradient, module._gradients)
+            for function, items in self._at_end.items():
+                function(items)
+            with _LOCK:
+                self._hand_over()
+                self._leave(anchors)
+
+    def _leave(self, anchors: list[Tensor]) -> None:
+        gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
+        is_known = [it is not None and not is_sharded(it) for it in gradients]
+        values = _joined(list(compress(gradients, is_known))) if any(is_known) else None
+        position = 0
+        for pending, anchor, gradient, known in zip(self._modules, anchors, gradients, is_known, strict=True):
+            if gradient is None:
+                pending.leave_pass(None)
+                continue
+            pending.leave_pass(_AsLeft(anchor, gradient, values if known else None, position))
+            position += gradient.shape[0] if known else 0
+            AnchorGradient.watch(gradient, pending)
+            gradient.was_zeroed = False  # type: ignore[attr-defined]
 
 
 class PendingGradients:
@@ -119,10 +160,11 @@ class PendingGradients:
         """Whether that optimizer has stepped since the last backward pass."""
         self.found_inf: Tensor | None = None
         """Set by a ``GradScaler`` if any gradient of the optimizer that holds the anchor has overflowed."""
-        self.was_returned = False
-        """Whether ``autograd.grad`` has handed out the anchor's gradient since the last step."""
+        self.has_nan = False
+        """Whether the anchor's gradient was NaN at the last check, as it is if any rank's rows' is."""
+        self.sum_over_ranks: Tensor | None = None
+        """Tells the same of an anchor whose gradient FSDP has sharded."""
         self._is_unscaled = False
-        self._running_passes: set[int] = set()
         self._anchor: _AsLeft | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
         self._is_new = False  # No optimizer at all has stepped since the last backward pass.
@@ -133,27 +175,20 @@ class PendingGradients:
         self._drop()
         self._steps_missed = 0
 
-    def before_forward(self) -> None:
-        """Drops what a backward pass left behind that failed halfway, as when memory ran out."""
-        if self._running_passes and not is_in_backward():
+    def enter_pass(self, dtype: torch.dtype) -> None:
+        """Hears that a backward pass is about to add to the anchor's gradient."""
+        if self._anchor and self._anchor.was_cleared():
             self._drop()
+        self.is_due, self._dtype = False, dtype
 
-    def enter_pass(self, number: int, dtype: torch.dtype) -> bool:
-        """Hears that this backward pass is about to add a gradient, and says whether that is its first."""
-        is_first = number not in self._running_passes
-        if is_first:
-            if self._anchor and self._anchor.was_cleared():
-                self._drop()
-            self._anchor, self.is_due, self._dtype = None, False, dtype
-            self._running_passes.add(number)
+    def add(self, index: int, batch: Batch, gradient: Tensor) -> None:
+        self.by_table[index].add(batch, gradient)
         self._is_new = self.has_had_gradient = self.is_waiting = True
-        return is_first
+        self._anchor = None
 
-    def leave_pass(self, number: int, anchor: _AsLeft | None) -> None:
-        if number in self._running_passes:  # If not, its gradients have been pushed already.
-            self._running_passes.remove(number)
-            if not self._running_passes and anchor:
-                self._anchor = anchor
+    def leave_pass(self, anchor: _AsLeft | None) -> None:
+        if self.is_waiting:  # If not, the pass's gradients have been pushed already.
+            self._anchor = anchor
 
     def values(self) -> list[Tensor]:
         """The gradients of the tables that have any."""
@@ -165,7 +200,6 @@ class PendingGradients:
         Once a dense optimizer has stepped, though, they belong to that step and stay. Many loops
         step and clear one optimizer before they come to the next.
         """
-        self.before_forward()
         if self._anchor and not self.is_due and self._anchor.was_cleared():
             self.clear()
 
@@ -193,20 +227,19 @@ class PendingGradients:
             torch._amp_foreach_non_finite_check_and_unscale_(gradients, found_inf, inverse_scale)
             self._is_unscaled = bool(inverse_scale != 1)  # With 1, it was only looking for an overflow.
 
-    def refuse_foreign_gradient(self, anchor: Tensor, value: float) -> None:
-        """Raises if the anchor's gradient, which has this ``value``, is not as the lookups left it."""
-        was_returned, self.was_returned = self.was_returned, False
-        if is_foreign(value, self._dtype or anchor.dtype):
+    def refuse_foreign_gradient(self, anchor: Tensor, values: list[list[float]]) -> None:
+        """Raises if the anchor's gradient, which has these ``values``, is not as the lookups left it."""
+        self.has_nan = math.isnan(values[0][0])
+        if is_foreign(values, self._dtype or anchor.dtype):
             raise WeightError(
                 f"the loss depends on the parameter that stands in for the rows of {self.names}, probably "
                 "through a penalty over model.parameters(), which cannot reach them. "
                 f"{MOVE_THE_PENALTY} Or leave the table dense with convert's `include`. {LEAVE_IT_OUT}"
             )
-        if self._anchor.was_replaced() if self._anchor else was_returned and type(anchor.grad) is Tensor:
+        if self._anchor and self._anchor.was_replaced():
             raise WeightError(
                 f"the gradient of the parameter that stands in for the rows of {self.names} was assigned, "
-                "as from autograd.grad, and the rows' gradient cannot follow it. Give them theirs with "
-                "loss.backward(inputs=list(module.parameters())). Under DDP, turn off "
+                "and the rows' gradient cannot follow it. Change it in place. Under DDP, turn off "
                 f"gradient_as_bucket_view if a step's last backward pass may skip the table. {LEAVE_IT_OUT}"
             )
 
@@ -231,16 +264,18 @@ class PendingGradients:
         """Like a parameter's, the gradient is not copied along."""
         return vars(PendingGradients(self.names)) | {"has_had_gradient": self.has_had_gradient}
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(vars(PendingGradients(state["names"])), has_had_gradient=state["has_had_gradient"])
+
     def _drop(self) -> None:
         for gradient in self.by_table:
             gradient.values = None
-        self._running_passes.clear()
-        self._anchor = self.found_inf = None
-        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = False
+        self._anchor = self.found_inf = self.sum_over_ranks = None
+        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = self.has_nan = False
 
 
 class _AsLeft:
-    """The anchor's gradient as a backward pass left it. Unless it is sharded, that was ``values[position]``.
+    """The anchor's gradient as a backward pass left it. Unless sharded, it began at ``values[position]``.
 
     The value is read only if something has written to the gradient since, because a GPU must be waited for.
     """
@@ -255,12 +290,19 @@ class _AsLeft:
         now = self._parameter.grad
         if now is None:
             return True
-        if self._values is None:  # Only one rank has a sharded value, and the ranks must not disagree.
-            return isinstance(now, AnchorGradient) and now.was_zeroed
+        if isinstance(now, AnchorGradient) and now.was_zeroed:
+            return True
+        if self._values is None:  # Few ranks have a sharded value, and the ranks must not disagree.
+            return False
         with torch._C.DisableTorchFunctionSubclass():
             if now is self._tensor and now._version == self._version:
                 return False
-            return _is_plus_zero(now.item()) and not _is_plus_zero(self._values[self._position].item())
+            # DDP writes to it, or puts a view of a bucket in its place, and in half precision that is zero.
+            if dist.is_initialized() and (now is self._tensor or now._base is not None):
+                return False
+            return _is_plus_zero(now[0, 0].item()) and not _is_plus_zero(
+                self._values[self._position, 0].item()
+            )
 
     def was_replaced(self) -> bool:
         return self._values is not None and self._parameter.grad is not self._tensor
@@ -268,26 +310,37 @@ class _AsLeft:
 
 def check_anchors(modules: Sequence[Any]) -> None:
     """Before a step: drops the gradients that were cleared, and raises for what cannot reach the rows."""
-    checked, numbers, is_gradient = list[Any](), list[Tensor](), list[bool]()
+    checked, numbers = list[tuple[Any, int, bool]](), list[Tensor]()
+    sums: dict[int, tuple[Tensor, list[PendingGradients]]] = {}
     with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
         for module in modules:
             pending, anchor = module._gradients, module.anchor
             pending.before_use()
             gradient = None if pending.is_due else anchor.grad
-            if is_sharded(anchor):  # One rank has its number.
-                anchor = anchor.to_local()
-                gradient = None if gradient is None else gradient._local_tensor.sum().view(1, 1)
-            for number in anchor if anchor.numel() and not anchor.is_meta else None, gradient:
-                if number is not None:
-                    checked.append(module)
+            if pending.is_waiting:
+                refuse_hooks(module)
+            if not pending.is_due:
+                shared = pending.sum_over_ranks if gradient is not None else None
+                pending.has_nan = False
+                if shared is not None:
+                    sums.setdefault(id(shared), (shared, []))[1].append(pending)
+            if is_sharded(anchor):  # A few ranks have a row of it each.
+                anchor = anchor._local_tensor
+                gradient = None if gradient is None else gradient._local_tensor
+            for number in None if anchor.is_meta else anchor, gradient:
+                if number is not None and number.numel():
+                    checked.append((module, number.shape[0], number is gradient))
                     numbers.append(number)
-                    is_gradient.append(number is gradient)
-        values = _joined(numbers).tolist() if numbers else []  # A GPU is waited for only once.
-    for module, value, of_gradient in zip(checked, values, is_gradient, strict=True):
-        if of_gradient:
-            module._gradients.refuse_foreign_gradient(module.anchor, value)
+        rows = iter(_joined(numbers).tolist() if numbers else ())  # A GPU is waited for only once.
+    for module, height, is_gradient in checked:
+        values = list(islice(rows, height))
+        if is_gradient:
+            module._gradients.refuse_foreign_gradient(module.anchor, values)
         else:
-            refuse_changes(module, value)
+            refuse_changes(module, values)
+    for total, pendings in sums.values():
+        for pending in pendings if total.isnan() else ():
+            pending.has_nan = True
 
 
 def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
@@ -305,18 +358,25 @@ def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
 
 
 def will_accumulate(module: Any, anchor_node: Any) -> bool:
-    """False under ``autograd.grad``, which returns gradients and stores none."""
+    """Whether this backward pass stores a gradient for the anchor. Raises if the rows' would be missed."""
     try:
-        return bool(torch._C._will_engine_execute_node(anchor_node))
+        is_wanted = torch._C._will_engine_execute_node(anchor_node)
     except RuntimeError:  # This is how PyTorch answers for a leaf whose gradient is to be returned.
-        module._gradients.was_returned = True
+        raise WeightError(
+            f"autograd.grad cannot return the gradient of the rows of {module._gradients.names}, which is "
+            "not a tensor of the weight's shape. Ask it for the gradient of the module's output, and train "
+            f"the rows with backward(). {LEAVE_IT_OUT}"
+        ) from None
+    if not (is_wanted and module.anchor.requires_grad):  # It may have been frozen since the lookup.
         return False
+    refuse_hooks(module)
+    return True
 
 
 def _joined(numbers: list[Any]) -> Tensor:
-    """Copies anchors, or their gradients, to one flat tensor."""
+    """Copies anchors, or their gradients, to one tensor, one below the other."""
     device = numbers[0].device
-    return torch.cat([it if it.device == device else it.to(device) for it in numbers]).view(-1)
+    return torch.cat([it if it.device == device else it.to(device) for it in numbers])
 
 
 def _after_backward(callback: Any) -> None:

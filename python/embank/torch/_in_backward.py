@@ -20,6 +20,7 @@ class EarlyPush:
         self._gradients = [module._gradients for module in modules]
         self._has_pushed = False
         self._error: Exception | None = None
+        self._weights, self._has_refused = list(model.parameters()), False
         anchors = list({id(module.anchor): module.anchor for module in modules}.values())
         # A frozen module may be trained later, and only a tensor that requires a gradient takes a hook.
         frozen = [anchor.requires_grad_() for anchor in anchors if not anchor.requires_grad]
@@ -37,6 +38,7 @@ class EarlyPush:
         if is_scaled:
             raise RuntimeError("in_backward=True pushes gradients before a GradScaler can unscale them")
         if error:
+            self._has_refused = True
             raise error
         late = [it.names for it in self._gradients if it.is_waiting]
         if has_pushed and late:
@@ -45,6 +47,17 @@ class EarlyPush:
                 "their module's parameter was replaced. With in_backward=True, make the optimizer after that."
             )
         return has_pushed
+
+    def finds_nan(self) -> bool:
+        """Whether DDP has brought another rank's NaN. It leaves the anchors out, so all weights tell."""
+        was_refused, self._has_refused = self._has_refused, False
+        gradients = [it.grad for it in self._weights if type(it.grad) is torch.Tensor and not was_refused]
+        sums = [it.sum(dtype=torch.float32).to(gradients[0].device) for it in gradients]
+        return bool(sums) and not torch.stack(sums).isfinite().all()
+
+    def refuse_step(self, has_pushed: bool) -> None:
+        """The step will be tried again, and must not then count twice."""
+        self._has_pushed, self._has_refused = has_pushed, True
 
     def _on_computed(self, _gradients: object) -> None:
         if not (push := self._push()):

@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 import threading
+from collections.abc import Sequence
 from contextlib import suppress
 
 from torch.distributed.algorithms.join import JoinHook
 
 import embank
+from embank.torch._exchange import Exchange
 from embank.torch._job import Membership
+from embank.torch._table_module import TableModule
+
+_LOOK_FOR_A_NORM_EVERY_S = 0.01
 
 
 class EmptySteps(JoinHook):
@@ -16,12 +21,14 @@ class EmptySteps(JoinHook):
 
     ``Join`` calls a hook once for each of their batches, and not every batch ends in a step: they may
     accumulate gradients, or a ``GradScaler`` may skip one. So a thread takes empty steps as fast as the job
-    accepts them, which is one ahead of the other ranks, and all ranks even out at the end.
+    accepts them, which is one ahead of the other ranks, and all ranks even out at the end. Another thread
+    takes part whenever they clip.
     """
 
-    def __init__(self, membership: Membership) -> None:
-        self._membership = membership
+    def __init__(self, membership: Membership, exchange: Exchange, modules: Sequence[TableModule]) -> None:
+        self._membership, self._exchange, self._modules = membership, exchange, modules
         self._thread: threading.Thread | None = None
+        self._clipping: threading.Thread | None = None
         self._is_over = threading.Event()
         self._error: Exception | None = None
 
@@ -29,20 +36,35 @@ class EmptySteps(JoinHook):
         if self._error:
             raise self._error
         job = self._membership.open_job()
-        if self._thread is None and (job.hosts > 1 or job.trainers > 1):
+        if self._clipping is None:
             self._is_over.clear()
+            self._clipping = threading.Thread(target=self._keep_clipping, name="embank-clip", daemon=True)
+            self._clipping.start()
+        if self._thread is None and (job.hosts > 1 or job.trainers > 1):
             self._thread = threading.Thread(target=self._keep_stepping, name="embank-join", daemon=True)
             self._thread.start()
 
     def post_hook(self, is_last_joiner: bool) -> None:
         job, thread, self._thread = self._membership.open_job(), self._thread, None
         self._is_over.set()
+        if self._clipping:  # Before any rank can go on, and announce a norm that is for this rank's own call.
+            self._clipping.join()
+            self._clipping = None
+        for module in self._modules:
+            module._value.adopt(module.anchor)
         # A thread may have handed over one step more than the last ranks, and be waiting with another.
         last_step = max(self._membership.ranks.gather(job.next_step + (2 if is_last_joiner else 1)))
         if thread:
             thread.join()
         while job.next_step < last_step:
             job.step()
+
+    def _keep_clipping(self) -> None:
+        try:
+            while not self._is_over.wait(_LOOK_FOR_A_NORM_EVERY_S):
+                self._exchange.answer()
+        except Exception as error:
+            self._error = error
 
     def _keep_stepping(self) -> None:
         try:

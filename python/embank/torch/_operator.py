@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from embank.torch._anchor import anchor_gradient
+from embank.torch._anchor import WIDTH, anchor_gradient
 from embank.torch._device import to_device
 from embank.torch._gradients import BackwardPass, will_accumulate
 from embank.torch._lookup import host_ids, key_of
@@ -72,14 +72,16 @@ def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: in
     return rows, is_padding, torch.empty(size, dtype=torch.int64, device="cpu")
 
 
-@torch.library.custom_op("embank::lookup_backward", mutates_args=(), **_OPTIONS)
-def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype, number: int) -> Tensor:
+@torch.library.custom_op("embank::lookup_gradient", mutates_args=(), **_OPTIONS)
+def _lookup_backward(
+    gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype, height: int, number: int
+) -> Tensor:
     """Returns the anchor's gradient, which is also what keeps the compiler from dropping the call.
 
     The compiler takes the operator for a pure function, and would merge two calls with equal arguments,
     though each adds to the rows' gradient. So every call has a ``number`` of its own.
     """
-    module, flat = MODULES[key], key_of([host_ids(ids)])
+    module, flat, backward = MODULES[key], key_of([host_ids(ids)]), BackwardPass.current()
     inputs = (node for node, _ in torch._C._current_autograd_node().next_functions)
     anchors = (node for node in inputs if getattr(node, "variable", None) is module.anchor)
     if all(will_accumulate(module, node) for node in anchors):
@@ -88,23 +90,23 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype
         of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
             0, indices, gradient
         )
-        BackwardPass.current().accumulate(module, 0, lookup.batch, of_rows[:-1])
-    return anchor_gradient(gradient, dtype).to(dtype)
+        backward.accumulate(module, 0, lookup.batch, of_rows[:-1])
+    return anchor_gradient(gradient, dtype, height).to(dtype)
 
 
 @_lookup_backward.register_fake
-def _(gradient: Tensor, _ids: Tensor, _key: int, dtype: torch.dtype, _number: int) -> Tensor:
-    return gradient.new_empty(1, 1, dtype=dtype)
+def _(gradient: Tensor, _ids: Tensor, _key: int, dtype: torch.dtype, height: int, _number: int) -> Tensor:
+    return gradient.new_empty(height, WIDTH, dtype=dtype)
 
 
 def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
-    ctx.key, ctx.dtype = inputs[4], inputs[0].dtype
+    ctx.key, ctx.dtype, ctx.height = inputs[4], inputs[0].dtype, inputs[0].shape[0]
     ctx.save_for_backward(output[2])
 
 
 def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:
     ids, number = ctx.saved_tensors[0], next(_BACKWARD_CALLS)
-    return _lookup_backward(gradient, ids, ctx.key, ctx.dtype, number), *[None] * 6
+    return _lookup_backward(gradient, ids, ctx.key, ctx.dtype, ctx.height, number), *[None] * 6
 
 
 _lookup.register_autograd(_backward, setup_context=_save_for_backward)

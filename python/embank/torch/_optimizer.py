@@ -1,8 +1,8 @@
-"""The optimizer that pushes a step's gradients, and clipping that counts them."""
+"""The optimizer that pushes a step's gradients."""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -13,18 +13,21 @@ from torch import Tensor, nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Job, Table
+from embank.torch import _fsdp
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
-from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
+from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
-from embank.torch._gradients import RowGradient, check_anchors, merge
+from embank.torch._exchange import Exchange
+from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
+from embank.torch._groups import Group, Groups, first_table_in
 from embank.torch._in_backward import EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._ranks import Ranks
-from embank.torch._sharded import gather, is_sharded, refuse_unsupported
+from embank.torch._sharded import is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
-from embank.torch._table_module import identity, table_modules
+from embank.torch._table_module import TableModule, identity, table_modules
 
 
 class Optimizer(torch.optim.Optimizer, Joinable):
@@ -32,7 +35,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     The rule (SGD, Adagrad, ...) and its state belong to the table and run on the shards. Here each
     table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
-    which ``OneCycleLR`` sets, has no effect.
+    which ``OneCycleLR`` sets, has no effect, and under ``step_all_rows`` with Adam a change of it raises.
 
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
@@ -42,11 +45,12 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     Args:
         model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
         dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
-            and ``step``, ``zero_grad`` and ``state_dict`` cover both. Give schedulers the result. If it
-            was made before :func:`convert`, it gets the converted model's parameters.
+            and any that are added later after them. ``step``, ``zero_grad`` and ``state_dict`` cover
+            both. Give schedulers the result. If it was made before :func:`convert`, it gets the converted
+            model's parameters.
         lr: Replaces the rates that the tables were created with.
-        average: Divides gradients by the number of ranks, as DDP does with the dense ones. Turn
-            it off if the loss is already divided by the global batch size.
+        average: Divides gradients by the number of ranks, as DDP does with the dense ones, or by FSDP2's
+            own factor. Turn it off if the loss is already divided by the global batch size.
         group: The ranks that train together. By default, all of ``torch.distributed``.
         synchronous: Turn it off for ranks that never wait for each other, and so do not use DDP. Each then
             has a cache of its own and may take any number of steps. Training is neither exact nor repeatable.
@@ -81,6 +85,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         refuse_unsupported(model)
         refuse_dead_copies(model)
         if dense is not None:
+            refuse_closures(dense)
             replace_old_weights(dense)
         held = {id(it) for group in dense.param_groups for it in group["params"]} if dense else set()
         by_identity: dict[object, _TableGradients] = {}
@@ -92,7 +97,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
                 by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
             if isinstance(module, Converted) and module._steps_all_rows:
-                by_identity[identity(module.tables[0])].all_rows = Batch(np.arange(len(module.weight)))
+                by_identity[identity(module.tables[0])].all_rows = (
+                    Batch(np.arange(len(module.weight))),
+                    module,
+                )
             if id(module.anchor) not in held:
                 by_identity[identity(module.tables[0])].anchors.append(module.anchor)
         self._by_table = list(by_identity.values())
@@ -100,7 +108,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._clients = list(dict.fromkeys(table.client for table in self.tables))
         betas = dense.defaults.get("betas") if dense else None
         defaults = {"betas": betas} if betas else {"momentum": 0.0}
+        self._groups = Groups()
         super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
+        self._groups.complete(dense)
         Joinable.__init__(self)
         self.dense = dense
         if dense is not None:
@@ -110,9 +120,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._adopt(dense)
             dense.register_load_state_dict_post_hook(self._adopt)
         self._ranks = Ranks(group)
-        self._divisor = self._ranks.size if average else 1
-        self._settings, self._steered = Settings(self.tables), set[str]()
-        self._first_rates = self._pushed_rates = self._rates()
+        self._averages = average
+        all_rows = {it.table.name for it in self._by_table if it.all_rows}
+        self._settings = Settings(self.tables, self._table_groups(), all_rows)
+        self._pushed_rates = self._rates()
         numbers = {key: number for number, key in enumerate(by_identity)}
         self._numbers = [[numbers[identity(table)] for table in it.tables] for it in self._owners]
         for module, its in zip(self._owners, self._numbers, strict=True):
@@ -127,6 +138,17 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             end_earlier_jobs(self.tables, self._ranks)
         for module in self._owners:
             module._gradients.membership = self._membership
+        self._exchange = Exchange(self.tables, self._ranks) if self._membership and synchronous else None
+        _fsdp.share_overflows(self._owners if self._exchange else [])
+
+    @property
+    def param_groups(self) -> list[Group]:
+        """Those of ``dense``, and one for each table."""
+        return self._groups.get()
+
+    @param_groups.setter
+    def param_groups(self, groups: list[Group]) -> None:
+        self._groups.set(groups)
 
     @property
     def job(self) -> Job | None:
@@ -150,23 +172,27 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Raises:
             Unavailable: The previous step was not complete within the timeout. It names who is missing.
             JobEnded: Another rank of this host has closed its client, or has died.
+            ValueError: A gradient of the rows is not finite. Under DDP or FSDP2 every rank raises.
         """
         result = None
         if closure is not None:
             with torch.enable_grad():
                 result = closure()
         Join.notify_join_context(self)
+        BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
         has_pushed = self._early is not None and self._early.end_step(is_scaled=found_inf is not None)
         if found_inf or self._has_overflowed():
             self.zero_grad()
             self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
+            self._advance_anchors()
             return result
         check_anchors(self._owners)
+        self._refuse_nan(has_pushed)
         self._check_settings(has_pushed)
         if not has_pushed:
             unscale_as_asked(self, self._owners)
-            self._push(self._divisor)
+            self._push(self._divisor())
         self._advance_anchors()
         if self.dense is not None:
             step_dense(self.dense, self._table_modules)
@@ -184,7 +210,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self.dense is None:
             raise ValueError("only an Optimizer that was given `dense` takes other parameters")
         self.dense.add_param_group(param_group)
-        self._adopt(self.dense)
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         groups, tables = state_dict["param_groups"], len(self._by_table)
@@ -194,7 +219,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 f"the state dict's parameter groups are not those of this optimizer of {tables} tables"
             )
         if self.dense is not None:
-            self.dense.load_state_dict({"state": state_dict["state"], "param_groups": groups[:-tables]})
+            others = [group for group in groups if "table" not in group]
+            self.dense.load_state_dict({"state": state_dict["state"], "param_groups": others})
+            self._groups.first_table = first_table_in(groups)  # A scheduler's saved state goes by places.
         for ours, theirs in zip(self._table_groups(), saved, strict=True):
             ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
 
@@ -219,10 +246,16 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for client in self._clients:
             client.flush([table for table in self.tables if table.client is client])
 
-    def join_hook(self, **_options: Any) -> JoinHook:
+    def join_hook(self, **options: Any) -> JoinHook:
         """For PyTorch's ``Join``: a rank that has run out of data goes on taking empty steps."""
-        is_awaited = self._membership and self._membership.job.synchronous
-        return EmptySteps(self._membership) if self._membership and is_awaited else JoinHook()
+        if not (self._membership and self._exchange):
+            return JoinHook()
+        if not options.get("divide_by_initial_world_size", True):
+            raise ValueError(
+                "the rows' gradients are always divided by the number of all ranks, so they cannot follow "
+                "divide_by_initial_world_size=False. Leave that option out."
+            )
+        return EmptySteps(self._membership, self._exchange, self._owners)
 
     @property
     def join_device(self) -> torch.device:
@@ -234,13 +267,29 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """For PyTorch's ``Join``: the ranks that train together."""
         return self._ranks.group or dist.group.WORLD
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return object.__new__, (_Copy,), self.__getstate__()
+
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
-        """Shares the very objects, so that whatever a scheduler sets here reaches ``dense``."""
-        self.param_groups = dense.param_groups + self._table_groups()
         self.state = dense.state
 
     def _table_groups(self) -> list[dict[str, Any]]:
-        return self.param_groups[-len(self._by_table) :]
+        return self._groups.tables
+
+    def _divisor(self) -> float:
+        return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
+
+    def _refuse_nan(self, has_pushed: bool) -> None:
+        """The rank with the NaN would raise by itself. The others have it in their dense gradients too."""
+        if not self._exchange:
+            return
+        if (self._early and self._early.finds_nan()) or any(it._gradients.has_nan for it in self._owners):
+            if self._early:
+                self._early.refuse_step(has_pushed)
+            raise ValueError(
+                "gradients must be finite, but this rank or another has a NaN or an infinity. To skip this "
+                "step, have every rank call zero_grad() and then step() again."
+            )
 
     def _rates(self) -> list[float]:
         return [float(group["lr"]) for group in self._table_groups()]
@@ -253,16 +302,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "the rows' rate was changed between backward() and step(), but in_backward=True had already "
                 "pushed their gradient at the old one. Set the rate before backward(), or after step()."
             )
-        for group, rate, first in zip(groups, rates, self._first_rates, strict=True):
-            if rate != first or "initial_lr" in group:
-                self._steered.add(group["table"])
+        self._settings.check_tables(groups)
         tables, others = {}, {self.dense}
         for module, numbers in zip(self._owners, self._numbers, strict=True):
             if module._gradients.is_waiting or (has_pushed and module.anchor.requires_grad):
                 tables[id(module.anchor)] = [groups[number] for number in numbers]
                 others.add(module._gradients.dense() if module._gradients.dense else None)
         for dense in filter(None, others):
-            self._settings.check(dense, tables, self._steered)
+            self._settings.check(dense, tables)
 
     def _has_overflowed(self) -> bool:
         """Whether a ``GradScaler`` has skipped the step of a dense optimizer that holds the anchors."""
@@ -272,25 +319,27 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         return any({id(it.found_inf): it.found_inf for it in scaled}.values())
 
     def _advance_anchors(self) -> None:
-        # DDP may copy one rank's anchors over those of another, which has taken fewer steps.
-        if not dist.is_initialized():
-            trained = [it for it in self._owners if it.anchor.requires_grad]
-            for module in trained:
-                module._value.advance(module.anchor.dtype)
-            put_back(trained)
+        # While FSDP has an anchor gathered, a write to it would be lost.
+        owners = (it for it in self._owners if is_sharded(it.anchor) or not _fsdp.is_managed(it))
+        trained = [it for it in owners if it.anchor.requires_grad]
+        for module in trained:
+            module._value.advance(module.anchor.dtype)
+        put_back(trained)
 
     @torch.no_grad()
     def _push_early(self) -> None:
-        self._pushed_rates = self._rates()
+        BackwardPass.hand_over_early()
+        self._pushed_rates, divisor = self._rates(), self._divisor()
+        self._check_settings(has_pushed=False)
         # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
         gradients = [it for module in self._owners for it in module._gradients.values()]
-        if not gradients or self._divisor == 1:
+        if not gradients or divisor == 1:
             return self._push(1)
-        torch._foreach_div_(gradients, self._divisor)
+        torch._foreach_div_(gradients, divisor)
         try:
             self._push(1)
         except BaseException:
-            torch._foreach_mul_(gradients, self._divisor)
+            torch._foreach_mul_(gradients, divisor)
             raise
 
     def _push(self, divisor: float) -> None:
@@ -300,7 +349,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "Make it afterwards."
             )
         for module in self._table_modules:
-            module._calls.ready.clear()  # Rows that were fetched ahead would lack this step.
+            module._calls.forget()
         for client in self._clients:
             self._push_to(client, divisor)
 
@@ -312,7 +361,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _push_to(self, client: Client, divisor: float) -> None:
         tables, batches, gradients, rates = list[Table](), list[Batch](), list[Tensor](), list[float]()
         for it, rate in zip(self._by_table, self._rates(), strict=True):
-            if it.table.client is client and (merged := it.merged()):
+            if it.table.client is client and (merged := it.update()):
                 tables.append(it.table)
                 batches.append(merged[0])
                 gradients.append(merged[1])
@@ -334,8 +383,8 @@ class _TableGradients:
     table: Table
     parts: list[RowGradient] = field(default_factory=list)
     anchors: list[Tensor] = field(default_factory=list)
-    all_rows: Batch | None = None
-    """The rows that take a step whenever any does, if the table was converted with ``step_all_rows``."""
+    all_rows: tuple[Batch, TableModule] | None = None
+    """The rows that take a step whenever any does, under ``step_all_rows``, and their module."""
 
     def parameter_group(self, lr: float | None) -> dict[str, Any]:
         return {
@@ -345,44 +394,28 @@ class _TableGradients:
         }
 
     def merged(self) -> tuple[Batch, Tensor] | None:
-        parts = [(it.batch, it.values) for it in self.parts if it.values is not None]
-        if parts and self.all_rows:
-            parts.append((self.all_rows, parts[0][1].new_zeros(len(self.all_rows), self.table.dim)))
+        parts = self._given()
         return merge(parts) if parts else None
 
+    def update(self) -> tuple[Batch, Tensor] | None:
+        """As in PyTorch, all rows also take a step on a gradient that ``zero_grad`` has left as zeros."""
+        parts = self._given()
+        if self.all_rows:
+            every_row, anchor = self.all_rows[0], self.all_rows[1].anchor
+            if parts or getattr(anchor.grad, "was_zeroed", False):
+                shape, device = (len(every_row), self.table.dim), anchor.device
+                parts.append((every_row, torch.zeros(shape, dtype=torch.float32, device=device)))
+        return merge(parts) if parts else None
 
-@torch.no_grad()
-def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Tensor:
-    """Clips the dense and the rows' gradients by their joint 2-norm, and returns that norm.
+    def _given(self) -> list[tuple[Batch, Tensor]]:
+        return [(it.batch, it.values) for it in self.parts if it.values is not None]
 
-    ``nn.utils.clip_grad_norm_(model.parameters(), ...)`` does the same in one process, but raises if other
-    ranks have parts of the rows' gradient. With a ``GradScaler``, unscale both optimizers first.
 
-    Every rank must call this, and all get the same factor. A row that several ranks use counts
-    once for each, because adding their gradients first would mean exchanging them.
-    """
-    if sparse._early:
-        raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
-    for module in sparse._table_modules:
-        module._gradients.before_use()
-    dense = [parameter for parameter in dense_parameters(model) if parameter.grad is not None]
-    # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
-    sharded = [parameter for parameter in dense if is_sharded(parameter)]
-    plain = [parameter for parameter in dense if not is_sharded(parameter)]
-    device = sparse._table_modules[0].anchor.device
+class _Copy(torch.optim.Optimizer):
+    """What a copy of an :class:`Optimizer` becomes. A model may hold one, so copying cannot raise."""
 
-    def squared_norm(gradients: Sequence[Any]) -> Tensor:
-        norm: Tensor = gather(nn.utils.get_total_norm(gradients), keep=True)
-        return norm.to(device, torch.float32).square()
-
-    rows = [merged[1] for it in sparse._by_table if (merged := it.merged())]
-    of_rows = squared_norm(rows) / sparse._divisor**2
-    if sparse._ranks.size > 1:
-        dist.all_reduce(of_rows, group=sparse._ranks.group)
-    norm = (of_rows + sum(squared_norm([it.grad for it in group]) for group in (sharded, plain))).sqrt()
-    for group in sharded, plain:
-        nn.utils.clip_grads_with_norm_(group, max_norm, norm)
-    factor = (max_norm / (norm + 1e-6)).clamp(max=1.0)  # As PyTorch computes it.
-    for gradient in (it for module in sparse._owners for it in module._gradients.values()):
-        gradient.mul_(factor.to(gradient.device))
-    return norm
+    def step(self, closure: Any = None) -> Any:
+        raise WeightError(
+            "this is a copy of an embank.torch.Optimizer, and has neither its tables nor its job. Make a new "
+            "one for the model, and give this one's state_dict() to its load_state_dict()."
+        )

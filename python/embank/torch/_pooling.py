@@ -241,9 +241,11 @@ class _Sums(torch.autograd.Function):
         for position, (array, is_finite) in zip(used, sums, strict=True):
             rows, of_rows = ctx.rows[position], torch.from_numpy(array)
             _hand_in(backward, rows, nodes[position][0], of_rows)
-            dtype = rows.anchor.dtype
+            anchor = rows.anchor
             results[position] = (
-                finite_anchor_gradient(dtype) if is_finite else anchor_gradient(of_rows, dtype)
+                finite_anchor_gradient(anchor)
+                if is_finite
+                else anchor_gradient(of_rows, anchor.dtype, len(anchor))
             )
         return None, *results
 
@@ -284,7 +286,7 @@ class _Gather(torch.autograd.Function):
         # Each table's rows are followed by its padding's, if it has any.
         parts = sums.split_with_sizes([size for it in lookups for size in (it.size, int(it.has_padding))])
         of_rows = [parts[2 * position] for position in given]
-        of_anchors = anchor_gradients(of_rows, ctx.rows[0].anchor.dtype)
+        of_anchors = anchor_gradients(of_rows, [ctx.rows[position].anchor for position in given])
         nodes, backward = ctx.next_functions, BackwardPass.current()
         for position, gradient, of_anchor in zip(given, of_rows, of_anchors, strict=True):
             _hand_in(backward, ctx.rows[position], nodes[position][0], gradient)
@@ -304,7 +306,7 @@ class _Values(torch.autograd.Function):
     def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None]:
         of_rows = gradient.detach()[: ctx.rows.lookup.size].contiguous()
         _hand_in(BackwardPass.current(), ctx.rows, ctx.next_functions[0][0], of_rows)
-        return anchor_gradient(of_rows, ctx.rows.anchor.dtype), None
+        return anchor_gradient(of_rows, ctx.rows.anchor.dtype, len(ctx.rows.anchor)), None
 
 
 def _hand_in(backward: BackwardPass, rows: Rows, anchor_node: Any, gradient: Tensor) -> None:

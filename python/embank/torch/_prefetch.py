@@ -8,10 +8,11 @@ from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from torch import nn
+from torch.utils.data import DataLoader
 
 from embank import Job
 from embank.torch._guess import Guesser
-from embank.torch._lookup import Call, Ids, key_of
+from embank.torch._lookup import Call, key_of
 from embank.torch._table_module import (
     MAX_BATCHES_AHEAD,
     Request,
@@ -20,6 +21,7 @@ from embank.torch._table_module import (
     expect_calls,
     table_modules,
 )
+from embank.torch._untouched import Untouched
 
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)
@@ -33,11 +35,12 @@ def prefetch(
     *,
     depth: int = 2,
     batches_per_step: int = 1,
-) -> Prefetching[T]:
+) -> Iterable[T]:
     """Yields ``loader``'s batches unchanged, having asked for the rows of the next ones.
 
     Args:
-        loader: Any iterable. Its worker processes, if it has any, never touch the cluster.
+        loader: Any iterable. Its worker processes, if it has any, never touch the cluster. For a
+            ``DataLoader`` the result is one too, so that Lightning and the like can set its sampler.
         inputs: The model. The first step then shows where a batch keeps each module's ids: in a tensor, or
             in a row or some columns of one, perhaps plus constants. If the model computes its ids in another
             way, give for each module a function from a batch to that module's first argument. A wrong
@@ -57,36 +60,78 @@ def prefetch(
     if batches_per_step < 1:
         raise ValueError(f"batches_per_step must be at least 1, not {batches_per_step}")
     if isinstance(inputs, nn.Module):
-        return Prefetching(loader, table_modules(inputs), {}, depth, batches_per_step)
+        return _wrap(loader, _Prefetcher[T](table_modules(inputs), {}, depth, batches_per_step))
     if not isinstance(inputs, Mapping) or not all(isinstance(key, TableModule) for key in inputs):
         raise TypeError("inputs must be the model, or like {model.bag: lambda batch: batch[0]}")
-    return Prefetching(loader, list(inputs), inputs, depth, batches_per_step)
+    return _wrap(loader, _Prefetcher(list(inputs), inputs, depth, batches_per_step))
+
+
+def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
+    if not issubclass(plain := type(loader), DataLoader):
+        return Prefetching(loader, prefetcher)
+
+    def iterate(self: Any) -> Iterator[T]:
+        yield from prefetcher.iterate(plain.__iter__(self))
+
+    def delete(self: Any) -> None:
+        if vars(self) is not vars(loader) and hasattr(plain, "__del__"):  # The loader cleans up for itself.
+            plain.__del__(self)
+
+    def reduce(self: Any, _protocol: int) -> tuple[Any, ...]:
+        return _wrap, (_view_as(plain, self), prefetcher)
+
+    # The settings are on the class, because Lightning makes a loader of that class again with its sampler.
+    members = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
+    wrapped: Iterable[T] = _view_as(type(plain.__name__, (plain,), members), loader)
+    return wrapped
+
+
+def _view_as(kind: type, loader: object) -> Any:
+    """The same loader under another class. They share all state, such as workers and a saved position."""
+    view: object = object.__new__(kind)
+    object.__setattr__(view, "__dict__", vars(loader))
+    return view
 
 
 class Prefetching(Generic[T]):
     """Like the loader that it wraps, it has a length and can be iterated once for each epoch."""
 
+    def __init__(self, loader: Iterable[T], prefetcher: _Prefetcher[T]) -> None:
+        self.loader, self._prefetcher = loader, prefetcher
+
+    def __iter__(self) -> Iterator[T]:
+        return self._prefetcher.iterate(self.loader)
+
+    def __len__(self) -> int:
+        return len(self.loader)  # type: ignore[arg-type]
+
+    def __getattr__(self, name: str) -> Any:
+        """Trainers look for a loader's ``sampler`` or ``set_epoch``, and pass it by if it has none."""
+        if name.startswith("_") or name == "loader":
+            raise AttributeError(name)
+        return getattr(self.loader, name)
+
+
+class _Prefetcher(Generic[T]):
     def __init__(
         self,
-        loader: Iterable[T],
         modules: list[TableModule],
         inputs: Mapping[M, Callable[[T], Any]],
         depth: int,
         batches_per_step: int,
     ) -> None:
-        self.loader = loader
         self._modules, self._inputs, self._guesser = modules, inputs, Guesser([] if inputs else modules)
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
         self._batches_per_step = batches_per_step
 
-    def __iter__(self) -> Iterator[T]:
+    def iterate(self, batches: Iterable[T]) -> Iterator[T]:
         if not self._batches_ahead:
-            yield from self.loader
+            yield from batches
             return
         ahead: deque[_Ahead[T]] = deque()
         place = _Place()
-        for batch in self.loader:
-            ahead.append(_Ahead(batch))
+        for batch in batches:
+            ahead.append(_Ahead(batch, Untouched(batch)))
             self._find_ids(ahead)
             if len(ahead) > self._batches_ahead:
                 self._announce(ahead, place)
@@ -96,9 +141,6 @@ class Prefetching(Generic[T]):
             self._announce(ahead, place)
             yield from self._use(ahead.popleft())
 
-    def __len__(self) -> int:
-        return len(self.loader)  # type: ignore[arg-type]
-
     def _find_ids(self, batches: Iterable[_Ahead[T]]) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
         for ahead in (it for it in batches if not it.calls):
@@ -106,7 +148,7 @@ class Prefetching(Generic[T]):
             given = [(module, module._ids_by_table(select(ahead.batch))) for module, select in inputs]
             found = [(it, ids) for it, ids in given or self._guesser.guess(ahead.batch) if it.training]
             if found:
-                ahead.requests, ahead.first_ids = [(it, key_of(ids)) for it, ids in found], found[0][1][0]
+                ahead.requests = [(it, key_of(ids)) for it, ids in found]
                 ahead.calls = expect_calls(ahead.requests)
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
@@ -126,7 +168,7 @@ class Prefetching(Generic[T]):
                 ahead.announced_for = wanted
 
     def _use(self, ahead: _Ahead[T]) -> Iterator[T]:
-        if ahead.first_ids is not None and ahead.first_ids.tobytes() != ahead.requests[0][1][0]:
+        if not ahead.is_untouched:
             raise RuntimeError(
                 "the loader has overwritten a batch with a later one before it was used. To look "
                 "ahead, prefetch needs a loader that yields new tensors, or clones of its buffers."
@@ -143,11 +185,10 @@ class _Ahead(Generic[T]):
     """A batch that has been taken from the loader early."""
 
     batch: T
+    is_untouched: Untouched
     requests: list[Request] = field(default_factory=list)
     """Copies of the ids that it is expected to look up."""
     calls: list[Call] = field(default_factory=list)
-    first_ids: Ids | None = None
-    """The first of those ids in the batch's own memory, where they are contiguous."""
     announced_for: tuple[str, int] | None = None
     """The job's name and the step. Without a job, a batch is announced just once."""
 

@@ -20,6 +20,7 @@ from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
 from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._pooling import Rows, prepare
+from embank.torch._sharded import is_sharded
 from embank.torch._weight import cannot_write
 
 MAX_BATCHES_AHEAD = 32
@@ -35,7 +36,7 @@ MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 class TableModule(nn.Module):
     """A module that looks rows up in tables.
 
-    Its only parameter is the anchor, one number that never reaches the output. Through it the rows follow
+    Its only parameter is the anchor, a few numbers that never reach the output. Through it the rows follow
     ``to()``, ``requires_grad_()``, ``zero_grad()`` and clipping, and DDP has something to synchronise.
     """
 
@@ -121,6 +122,10 @@ class TableModule(nn.Module):
                 "Bring an nn.Embedding's weights to the cluster with Client.import_table. To load the dense "
                 "weights alone, pass strict=False inside `with embank.torch.accept_current_rows():`."
             )
+        saved, anchor = state_dict.get(prefix + _anchor.NAME), self.anchor
+        if isinstance(saved, Tensor) and saved.shape != anchor.shape:  # It was one number at first.
+            like = torch.zeros_like(anchor) if is_sharded(anchor) else saved.new_zeros(anchor.shape)
+            state_dict[prefix + _anchor.NAME] = like
         try:
             super()._load_from_state_dict(state_dict, prefix, *args)
         finally:
@@ -150,6 +155,9 @@ class TableModule(nn.Module):
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__(state)  # type: ignore[no-untyped-call]
+        if (anchor := self.anchor).shape == (1, 1):  # As it was at first.
+            anchor.data = _anchor.new_anchor(anchor.device, anchor.dtype).data
+            self._value.expected = _anchor.AnchorValue().expected
         self._register()
 
     def __deepcopy__(self, memo: dict[int, Any]) -> TableModule:
@@ -184,8 +192,6 @@ class TableModule(nn.Module):
     def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
-        if training or has_graph:  # Another thread may evaluate while a backward pass runs.
-            self._gradients.before_forward()
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
@@ -220,11 +226,8 @@ class TableModule(nn.Module):
             )
         if _device.is_in_host_memory(anchor) or not training:  # A GPU is waited for only before a step.
             _anchor.refuse_changes(self)
-        if training and len(anchor._backward_hooks or ()) > bool(self._gradients.early_push):
-            raise WeightError(
-                f"a hook on the parameter that stands in for the rows of {names} would never see their "
-                f"gradient. Register it on the module's output. {_anchor.LEAVE_IT_OUT}"
-            )
+        if training:
+            _anchor.refuse_hooks(self)
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()
@@ -313,6 +316,13 @@ class _Calls(threading.local):
         for index, lookup in enumerate(call.lookups):
             if lookup.size and (is_training or self.recent[index] is None):
                 self.recent[index] = lookup.batch
+
+    def forget(self) -> None:
+        """After a step. Rows that were fetched ahead, or for an earlier pass, would lack it."""
+        self.ready.clear()
+        with self._lock:
+            self._earlier.clear()
+            self._without_graph.clear()
 
     def find_earlier(self, key: Key) -> Call | None:
         with self._lock:

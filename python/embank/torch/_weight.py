@@ -6,6 +6,8 @@ or another layer that kept it holds no dead copy: every use comes through :meth:
 
 from __future__ import annotations
 
+import gc
+import warnings
 from collections.abc import Callable
 from typing import Any
 from weakref import WeakSet, ref
@@ -35,6 +37,7 @@ class Weight(nn.Parameter):
     """The modules that look this table up. They share one anchor."""
     old_memory: tuple[ref[torch.UntypedStorage], int]
     """The storage that held the rows, which lives on if another tensor shares it, and their address."""
+    has_warned_of_old_memory: bool
     snapshot: Snapshot
 
     @staticmethod
@@ -47,6 +50,7 @@ class Weight(nn.Parameter):
         assert isinstance(parameter, Weight)
         parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
         parameter.old_memory, parameter.snapshot = old_memory, Snapshot(table, len(parameter))
+        parameter.has_warned_of_old_memory = False
         parameter.recipe = _Recipe(table, tuple(parameter.shape), is_small)
         return parameter
 
@@ -55,12 +59,29 @@ class Weight(nn.Parameter):
         requires_grad, parameter = self.requires_grad, self
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
         del self.table, self.is_small, self.owners, self.recipe, self.old_memory, self.snapshot
+        del self.has_warned_of_old_memory
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks.clear()  # type: ignore[union-attr]
         parameter.data = rows
         parameter.requires_grad_(requires_grad)
         return parameter
+
+    def warn_of_old_memory(self) -> None:
+        """Only warns, since the tensor may as well be one that nobody reads again."""
+        if self.has_warned_of_old_memory or not self.old_memory[1] or self.old_memory[0]() is None:
+            return
+        self.has_warned_of_old_memory = True
+        gc.collect()
+        if self.old_memory[0]() is not None:
+            warnings.warn(
+                f"a tensor that shared its memory with the weight of the table {self.table.name!r} before "
+                "convert is still there, such as weight.data, a state dict or the vectors given to "
+                "from_pretrained. It keeps the old values while the rows are trained. If it should follow "
+                "them, read the module's `weight` at each use. If not, delete it, or clone it.",
+                RuntimeWarning,
+                stacklevel=2,
+            )
 
     def may_keep_rows(self) -> bool:
         """A model that is not trained here may well be watching another process's training."""
@@ -84,6 +105,10 @@ class Weight(nn.Parameter):
         if name in _OF_THE_ANCHOR:
             result = function(weight.owner().anchor, *args[1:], **kwargs)
             return weight if name == "requires_grad_" else result
+        if name == "backward" and kwargs.get("inputs") is not None:
+            inputs = tree_map(lambda it: it.owner().anchor if isinstance(it, cls) else it, kwargs["inputs"])
+            if not any(isinstance(it, cls) for it in tree_leaves((args, kwargs | {"inputs": None}))):
+                return function(*args, **kwargs | {"inputs": inputs})
         if is_about_layout(name):
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)

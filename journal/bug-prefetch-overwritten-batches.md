@@ -1,0 +1,22 @@
+# `prefetch` trained on batches that the loader had overwritten
+
+## How it showed
+
+With a loader that refills one buffer, the first batches were skipped and the last was repeated.
+
+## The cause
+
+The check compared only the first module's ids, and often a copy of them.
+
+## The fix
+
+All of a batch's arrays and containers are compared before it is yielded (`_untouched.py`). Of over 65,536 floats a sample is
+compared, and of a tensor on a GPU the version.
+
+## What it cost
+
+Two copies of each batch's integers and small arrays.
+
+## The test
+
+`test_a_loader_that_refills_anything_is_refused_before_a_wrong_batch` in `tests/pytorch/test_prefetch.py`.

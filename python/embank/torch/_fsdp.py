@@ -1,0 +1,82 @@
+"""What FSDP2 does to an anchor's gradient, and the rows' has to follow."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from functools import partial
+from typing import Any
+from weakref import WeakKeyDictionary, ref
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from embank.torch._anchor import WeightError, own_hook
+from embank.torch._gradients import BackwardPass, PendingGradients
+from embank.torch._sharded import is_sharded
+
+# FSDP's parameter group of each module, which only its private attributes lead to.
+_GROUPS: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()
+
+
+def is_managed(module: Any) -> bool:
+    return "_is_fsdp_managed_module" in vars(module)
+
+
+def divisor_of(modules: Sequence[Any], default: float) -> float:
+    """What ``set_gradient_divide_factor`` has set for these modules, which it may do at any time."""
+    factors = {_factor_of(module) or default for module in modules if is_managed(module)}
+    if len(factors) > 1:
+        raise WeightError(
+            f"FSDP divides the tables' gradients by different numbers, {sorted(factors)}. Set one factor for "
+            "all, or give the modules of each factor an embank.torch.Optimizer of their own."
+        )
+    return factors.pop() if factors else default
+
+
+def share_overflows(modules: Sequence[Any]) -> None:
+    """Only a few ranks have a part of a sharded anchor's gradient, but all must learn that it is NaN.
+
+    The hook runs whenever FSDP has reduced that gradient, and so on every rank alike.
+    """
+    for module in modules:
+        if is_sharded(anchor := module.anchor) and not anchor._post_accumulate_grad_hooks:
+            was_trained = anchor.requires_grad
+            hook = own_hook(partial(_on_reduced, ref(module._gradients)))
+            anchor.requires_grad_().register_post_accumulate_grad_hook(hook)
+            anchor.requires_grad_(was_trained)
+
+
+def _on_reduced(pending: ref[PendingGradients], anchor: Any) -> None:
+    if gradients := pending():
+        BackwardPass.current().at_end(_share, (gradients, anchor))
+
+
+def _share(reduced: list[tuple[PendingGradients, Any]]) -> None:
+    for mesh in dict.fromkeys(anchor.device_mesh for _, anchor in reduced):
+        ours = [(pending, anchor) for pending, anchor in reduced if anchor.device_mesh == mesh]
+        parts: list[Tensor] = [anchor.grad._local_tensor.flatten().float() for _, anchor in ours]
+        # Under CPU offloading the gradients are not where the collective runs.
+        total = torch.cat(parts).sum().to(mesh.device_type)
+        for dimension in range(mesh.ndim):
+            dist.all_reduce(total, group=mesh.get_group(dimension))
+        for pending, _ in ours:
+            pending.sum_over_ranks = total
+
+
+def _factor_of(module: Any) -> float | None:
+    if module not in _GROUPS:
+        _GROUPS[module] = _find_group(module)
+    group = _GROUPS[module]()
+    return getattr(group, "gradient_divide_factor", getattr(group, "reduce_scatter_divide_factor", None))
+
+
+def _find_group(module: Any) -> Any:
+    from torch.distributed._composable_state import _module_state_mapping
+
+    for state in [it() if isinstance(it, ref) else it for it in _module_state_mapping.values()]:
+        for group in getattr(state, "_fsdp_param_groups", [getattr(state, "_fsdp_param_group", None)]):
+            for info in (it._module_info for it in getattr(group, "fsdp_params", ())):
+                if info.module is module or module in info.shared_modules:
+                    return ref(group)
+    return lambda: None

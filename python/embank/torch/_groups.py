@@ -1,0 +1,60 @@
+"""The optimizer's parameter groups: those of its dense optimizer, and one for each table."""
+
+from __future__ import annotations
+
+import operator
+from typing import Any
+
+import torch
+
+Group = dict[str, Any]
+
+
+class Groups:
+    """One list of both kinds, which follows the dense optimizer's own. That follows it in turn.
+
+    Schedulers know a group by its place, and users the newest by its being last. So the tables' groups stay
+    behind the dense ones that were there at first, and later ones come after them.
+    """
+
+    def __init__(self) -> None:
+        self.tables: list[Group] = []
+        self.first_table = 0
+        self._dense: torch.optim.Optimizer | None = None
+        self._is_complete = False
+        self._all: list[Group] = []
+        self._as_given_out: list[Group] = []
+
+    def complete(self, dense: torch.optim.Optimizer | None) -> None:
+        """Is called once every table has its group."""
+        self.get()
+        self._dense, self._is_complete = dense, True
+        self.first_table = len(dense.param_groups) if dense else 0
+
+    def get(self) -> list[Group]:
+        """The very objects, so that whatever a scheduler sets reaches the dense optimizer."""
+        ours, before = self._all, self._as_given_out
+        if len(ours) != len(before) or any(map(operator.is_not, ours, before)):
+            self._all = list(before)  # If the change is refused, it is also undone.
+            self.set(ours)
+        dense = self._dense.param_groups if self._dense else []
+        ours[:] = self._as_given_out = dense[: self.first_table] + self.tables + dense[self.first_table :]
+        self._all = ours
+        return ours
+
+    def set(self, groups: list[Group]) -> None:
+        tables, dense = [it for it in groups if "table" in it], [it for it in groups if "table" not in it]
+        if self._is_complete and [it["table"] for it in tables] != [it["table"] for it in self.tables]:
+            raise ValueError(
+                "the tables' parameter groups cannot be removed or reordered. To leave a table's rows as "
+                "they are, call requires_grad_(False) on its module."
+            )
+        if self._dense:
+            self._dense.param_groups = dense
+        elif dense:
+            raise ValueError("only an Optimizer that was given `dense` takes other parameters")
+        self.tables, self.first_table = tables, first_table_in(groups)
+
+
+def first_table_in(groups: list[Group]) -> int:
+    return next((place for place, group in enumerate(groups) if "table" in group), 0)

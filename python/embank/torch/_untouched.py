@@ -1,0 +1,79 @@
+"""Tells whether a batch still holds what it held when it was taken from its loader."""
+
+from __future__ import annotations
+
+import operator
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+Check = Callable[[], bool]
+
+# Floats, such as images, may be many, and a loader that refills them changes nearly all.
+_FLOATS_COMPARED = 4096
+# A batch may refer to anything, its whole data set included.
+_MOST_PARTS, _DEEPEST = 4096, 6
+
+
+class Untouched:
+    """Is true while every array in the batch has its values, and every container its arrays.
+
+    Equal addresses would prove nothing, since a loader may put one constant tensor in every batch.
+    """
+
+    def __init__(self, batch: Any) -> None:
+        self._checks: list[Check] = []
+        level, seen = [batch], set[int]()
+        for _ in range(_DEEPEST):
+            new = [it for it in {id(it): it for it in level}.values() if id(it) not in seen]
+            del new[max(_MOST_PARTS - len(seen), 0) :]
+            seen.update(map(id, new))
+            level = [child for part in new for child in self._watch(part)]
+
+    def __bool__(self) -> bool:
+        return all(check() for check in self._checks)
+
+    def _watch(self, part: Any) -> Iterator[Any]:
+        """Yields what is inside ``part``."""
+        if isinstance(part, Tensor | np.ndarray):
+            values = _values_of(part)
+            self._checks.append(lambda: _values_of(part) == values)
+        elif isinstance(part, list | tuple):
+            items = tuple(part)
+            self._checks.append(lambda: len(part) == len(items) and all(map(operator.is_, part, items)))
+            yield from filter(_may_hold_arrays, items[:_MOST_PARTS])
+        elif _may_hold_arrays(part):
+            # Other entries may be counters or caches. Another kind of mapping may make its values anew.
+            entries = part if isinstance(part, dict) else getattr(part, "__dict__", None)
+            if entries is None:
+                names = getattr(type(part), "__slots__", ())
+                yield from (getattr(part, name, None) for name in names)
+                return
+            inside = {key: it for key, it in dict.items(entries) if _may_hold_arrays(it)}
+            self._checks.append(lambda: all(dict.get(entries, key) is it for key, it in inside.items()))
+            yield from inside.values()
+
+
+def _may_hold_arrays(part: Any) -> bool:
+    if isinstance(part, Tensor | np.ndarray | list | tuple | Mapping):
+        return True
+    return not callable(part) and (hasattr(part, "__dict__") or hasattr(part, "__slots__"))
+
+
+def _values_of(array: Any) -> object:
+    if isinstance(array, Tensor):
+        if not array.is_cpu or array.layout != torch.strided or array.is_nested or array.is_quantized:
+            return None if array.is_inference() else array._version  # Reading would wait for a GPU.
+        try:
+            is_brain_float = array.dtype == torch.bfloat16
+            array = (array.detach().view(torch.float16) if is_brain_float else array).numpy(force=True)
+        except (TypeError, RuntimeError):  # NumPy has no such type, or the tensor has no memory of its own.
+            return None if array.is_inference() else array._version
+    if array.dtype.kind == "f" and array.size > 16 * _FLOATS_COMPARED:
+        # The golden ratio spreads the places over all rows and columns.
+        places = (np.arange(_FLOATS_COMPARED) * 0.618_033_988_75 % 1 * array.size).astype(np.int64)
+        return array.shape, array.flat[places].tobytes()
+    return array.shape, array.tobytes()

@@ -1,0 +1,119 @@
+"""`prefetch` gives the batches that its loader would, and leaves that loader within a trainer's reach."""
+
+import pickle
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import lightning
+import numpy as np
+import pytest
+import torch
+from lightning.pytorch.utilities.data import _update_dataloader
+from torch.utils.data import DataLoader, DistributedSampler
+
+from embank.torch import Embedding, Optimizer, prefetch
+
+
+@pytest.fixture
+def model(make_table):
+    return Embedding(make_table())
+
+
+class Counting(DataLoader):
+    epochs = 0
+
+    def __iter__(self):
+        self.epochs += 1
+        return super().__iter__()
+
+
+def test_lightning_gives_a_prefetching_loader_its_ranks_share_and_a_new_order_in_each_epoch(model):
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model, self.seen = model, []
+
+        def training_step(self, ids, _number):
+            self.seen.append(ids.tolist())
+            return self.model(ids).sum()
+
+        def configure_optimizers(self):
+            return Optimizer(self)
+
+    def samples(loader):
+        quiet = "logger", "enable_progress_bar", "enable_model_summary", "enable_checkpointing"
+        trainer = lightning.Trainer(accelerator="cpu", max_epochs=2, **dict.fromkeys(quiet, False))
+        # That is what Lightning does on several ranks, to whatever is a `DataLoader`.
+        trainer.fit(module := Module(), _update_dataloader(loader, DistributedSampler(loader.dataset, 2, 1)))
+        return module.seen
+
+    loader = DataLoader(range(32), 4)
+    expected = samples(loader)
+    assert samples(prefetch(loader, model)) == expected
+    assert len(expected) == 8 and expected[:4] != expected[4:]
+
+
+def test_a_loader_that_is_made_again_or_pickled_still_looks_ahead_and_the_original_does_not(model):
+    class Data(list):
+        def __getitem__(self, index):
+            taken.append(index)
+            return index
+
+    loader = DataLoader(Data(range(8)))
+    wrapped = prefetch(loader, model, depth=3)
+    for it, expected in (wrapped, 4), (type(wrapped)(loader.dataset), 4), (loader, 1):
+        taken = []
+        next(iter(it))
+        assert (len(taken), len(it)) == (expected, 8)
+    assert pickle.loads(pickle.dumps(prefetch(DataLoader(range(4), 2), {}))).batch_size == 2
+
+
+def test_a_loader_keeps_its_state_and_its_attributes(model):
+    loader = Counting(range(4))
+    list(prefetch(loader, model))
+    assert loader.epochs == 1
+    assert prefetch(SimpleNamespace(sampler="its own"), model).sampler == "its own"
+
+
+@dataclass
+class Batch:
+    values: object
+
+
+def refill(buffer, number):
+    (buffer.numpy() if isinstance(buffer, torch.Tensor) else buffer)[:] = number  # No version counts this.
+    return buffer
+
+
+REFILLED = {
+    "int32": (torch.zeros(4, dtype=torch.int32), refill),
+    "labels": (torch.zeros(4), lambda it, number: {"ids": torch.tensor([number]), "y": refill(it, number)}),
+    "images": (torch.zeros(64, 64, 64), lambda it, number: [refill(it, number)]),
+    "an object": (np.zeros(4), lambda it, number: Batch(refill(it, number))),
+    "a dictionary": ({}, lambda it, number: it.update(ids=torch.tensor([number])) or it),
+    "a list": ([0], lambda it, number: it.__setitem__(0, number) or it),
+}
+
+
+@pytest.mark.parametrize("kind", REFILLED)
+def test_a_loader_that_refills_anything_is_refused_before_a_wrong_batch(model, kind):
+    buffer, fill = REFILLED[kind]
+    with pytest.raises(RuntimeError, match="overwritten"):
+        next(iter(prefetch((fill(buffer, number) for number in range(5)), model)))
+
+
+def test_batches_may_share_what_does_not_change(model):
+    offsets, progress = torch.arange(4), {"batches": 0}
+
+    def loader():
+        for number in range(5):
+            progress["batches"] += 1
+            yield (
+                torch.tensor([number]),
+                offsets,
+                progress,
+                torch.ones(2).bfloat16(),
+                torch.eye(2).to_sparse(),
+            )
+
+    assert [it[0].item() for it in prefetch(loader(), model)] == [0, 1, 2, 3, 4]

@@ -1,0 +1,231 @@
+"""Scripts for several ranks, each run on a plain model and on a converted one.
+
+They share one launch, because starting the ranks takes far longer than the scripts do.
+"""
+
+import itertools
+import traceback
+import warnings
+from contextlib import nullcontext
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+from torch.distributed.algorithms.join import Join
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+import embank
+import embank.torch
+
+RANKS, ROWS, LR = 3, 6, 0.1
+PREFIXES = itertools.count()
+
+
+class Model(nn.Module):
+    """The ranks all use the same few rows. Two tables have one width, and the third another."""
+
+    def __init__(self, **options):
+        super().__init__()
+        torch.manual_seed(0)
+        self.users, self.items = nn.Embedding(ROWS, 4, **options), nn.Embedding(ROWS, 4, **options)
+        self.biases, self.top = nn.EmbeddingBag(2, 1, **options), nn.Linear(4, 1)
+
+    def forward(self, ids, has_items=True):
+        hidden = self.users(ids[:, 0]) * (self.items(ids[:, 1]) if has_items else 1)
+        return (self.top(hidden.tanh()) + self.biases(ids % 2)).squeeze(1)
+
+
+class Job:
+    """Without a client it is plain PyTorch."""
+
+    def __init__(self, client, wrap=DistributedDataParallel, sparse=False, wraps_last=False, **options):
+        self.client, self.model, self.rank = client, Model(sparse=sparse), dist.get_rank()
+        if client:
+            settings = {"optimizer": embank.Sgd(LR), "staleness": embank.Staleness(slack=0)}
+            embank.torch.convert(self.model, client, prefix=f"{next(PREFIXES)}.", **settings)
+        self.parallel = None if wraps_last else wrap(self.model)
+        self.optimizer = torch.optim.SGD(self.model.parameters(), LR)
+        if client:
+            self.optimizer = embank.torch.Optimizer(self.model, dense=self.optimizer, **options)
+        self.parallel = self.parallel or wrap(self.model)
+        self.data = torch.Generator().manual_seed(self.rank)
+
+    def loss(self, **options):
+        return (
+            (self.parallel(torch.randint(ROWS, (16, 2), generator=self.data), **options) - 2).square().mean()
+        )
+
+    def train(self, steps=2, passes=1, max_norm=None):
+        """Returns the norms."""
+        norms = []
+        for _ in range(steps):
+            self.optimizer.zero_grad()
+            for passes_left in reversed(range(passes)):
+                with self.parallel.no_sync() if passes_left else nullcontext():
+                    self.loss().backward()
+            if max_norm and self.client:
+                norms.append(embank.torch.clip_grad_norm_(self.parallel, self.optimizer, max_norm))
+            elif max_norm:
+                norms.append(whole(nn.utils.clip_grad_norm_(self.model.parameters(), max_norm)))
+            self.optimizer.step()
+        return norms
+
+    def join(self, **options):
+        return Join([self.parallel, self.optimizer] if self.client else [self.parallel], **options)
+
+    def weights(self):
+        if self.client:
+            self.optimizer.drain()
+        return {key: whole(it) for key, it in self.model.state_dict().items()}
+
+
+def whole(tensor):
+    return tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor
+
+
+def sharded(model):
+    return fully_shard(model, mesh=init_device_mesh("cpu", (RANKS,)))
+
+
+def clip(client, wrap=DistributedDataParallel):
+    job = Job(client, wrap)
+    return job.train(max_norm=0.1), job.weights()
+
+
+def clip_under_fsdp(client):
+    return clip(client, sharded)
+
+
+def clip_with_uneven_data_and_afterwards(client):
+    job, norms = Job(client), []
+    for epoch in range(2):
+        with job.join():
+            norms += job.train(steps=2 * ((job.rank + epoch) % RANKS), passes=2, max_norm=0.1)
+    return norms + job.train(max_norm=0.1), job.weights()
+
+
+def clip_ranks_that_never_meet(client):
+    """The rate is zero, so each has the norms that it would have alone."""
+    job = Job(client, lambda it: it, synchronous=False)
+    for group in job.optimizer.param_groups:
+        group["lr"] = 0.0
+    return job.train(steps=1 + job.rank, max_norm=0.1)
+
+
+def sparse_gradients(client):
+    job = Job(client, sparse=True)
+    job.train()
+    weights = job.weights()
+    return weights, (embank.torch.revert(job.model) if client else job.model).users.sparse
+
+
+def skip_a_step_that_one_rank_has_a_nan_in(client, **options):
+    job = Job(client, **options)
+    job.train()
+    job.optimizer.zero_grad()
+    # What the other ranks have pushed during their backward pass cannot be taken back.
+    others = 0 if options.get("in_backward") else 1
+    (job.loss() * (torch.nan if job.rank == 0 else others)).backward()
+    if client:
+        with pytest.raises(ValueError, match="finite"):
+            job.optimizer.step()
+        job.optimizer.zero_grad()
+        job.optimizer.step()
+    job.train()
+    return job.weights()
+
+
+def skip_a_nan_under_fsdp(client):
+    return skip_a_step_that_one_rank_has_a_nan_in(client, wrap=sharded)
+
+
+def skip_a_nan_after_pushes_in_the_backward_pass(client):
+    return skip_a_step_that_one_rank_has_a_nan_in(client, in_backward=True, wraps_last=True)
+
+
+def accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision(client):
+    job = Job(client, partial(DistributedDataParallel, find_unused_parameters=True))
+    job.parallel.register_comm_hook(None, fp16_compress_hook)
+    first = job.weights()["items.weight"].clone()
+    with job.parallel.no_sync():
+        job.loss(has_items=job.rank == 0).backward()
+    job.loss(has_items=False).backward()
+    job.optimizer.step()
+    return job.weights()["items.weight"] - first
+
+
+def divide_by_fsdps_own_factor(client):
+    job = Job(client, sharded)
+    job.model.set_gradient_divide_factor(8.0)
+    job.model.set_force_sum_reduction_for_comms(True)
+    return job.train(max_norm=100), job.weights()
+
+
+def divide_by_the_ranks_that_are_left(client):
+    with pytest.raises(ValueError, match="divide_by_initial") if client else nullcontext():
+        Job(client).join(divide_by_initial_world_size=False)
+
+
+def copy_earlier_parameters_back(client):
+    for wrap in DistributedDataParallel, sharded:
+        job = Job(client, wrap)
+        best = [it.detach().clone() for it in job.model.parameters()]
+        job.train()
+        with torch.no_grad():
+            for parameter, saved in zip(job.model.parameters(), best, strict=True):
+                parameter.copy_(saved)
+        with pytest.raises(embank.torch.WeightError, match="written") if client else nullcontext():
+            job.loss()
+
+
+def wrap_a_trained_model_again(client):
+    job = Job(client)
+    with job.join():
+        job.train(steps=job.rank)
+    job.parallel = None
+    job.parallel = DistributedDataParallel(job.model)
+    job.train()
+    return job.weights()
+
+
+SCRIPTS = [
+    clip,
+    clip_under_fsdp,
+    sparse_gradients,
+    skip_a_step_that_one_rank_has_a_nan_in,
+    skip_a_nan_under_fsdp,
+    skip_a_nan_after_pushes_in_the_backward_pass,
+    accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision,
+    divide_by_fsdps_own_factor,
+    divide_by_the_ranks_that_are_left,
+    copy_earlier_parameters_back,
+    wrap_a_trained_model_again,
+    clip_with_uneven_data_and_afterwards,
+    clip_ranks_that_never_meet,
+]
+
+
+def run_scripts(table, _rank):
+    """A difference is returned, so that the other scripts run too. An error may leave ranks waiting."""
+    warnings.simplefilter("error", RuntimeWarning)
+    differences = {}
+    for script in SCRIPTS:
+        print(script.__name__, flush=True)
+        with embank.connect(table.client.address, timeout=60) as client:
+            expected, found = script(None), script(client)
+            dist.barrier()
+        try:
+            torch.testing.assert_close(found, expected, rtol=1e-4, atol=1e-4)
+        except AssertionError:
+            differences[script.__name__] = traceback.format_exc(limit=0)
+    return differences
+
+
+def test_ranks_compute_what_they_do_with_a_plain_model(client, tmp_path):
+    assert on_ranks(RANKS, run_scripts, client.table("unused", 1), tmp_path) == [{}] * RANKS
