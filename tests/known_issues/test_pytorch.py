@@ -41,7 +41,6 @@ def as_a_host(table: embank.Table, rank: int) -> embank.Client:
     return embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}"))
 
 
-@known_issue("A thread that evaluates while another trains can get a false `WeightError`")
 def test_a_thread_may_evaluate_in_the_middle_of_a_step(client: embank.Client) -> None:
     model, errors = embank.torch.convert(Towers(), client, optimizer=embank.Sgd(0.1)), []
 
