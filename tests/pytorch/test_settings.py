@@ -182,3 +182,11 @@ def test_a_copy_of_the_optimizer_has_its_state_and_says_why_it_cannot_step(model
     with pytest.raises(WeightError, match="Make a new one"):
         twin.step()
     optimizer.load_state_dict(twin.state_dict())
+
+
+def test_a_run_that_began_with_the_other_eps_rolls_back_to_it(client, tmp_path):
+    model = convert(nn.Embedding(ROWS, 4, sparse=True), client, optimizer=(rule := embank.Adam()))
+    embank.torch.save(tmp_path, {"model": model})
+    model = convert(nn.Embedding(ROWS, 4), client, optimizer=rule, if_exists="replace", step_all_rows=True)
+    embank.torch.resume(tmp_path, {"model": model}, tables="roll back")
+    assert client.tables()[0].optimizer == rule

@@ -20,10 +20,11 @@ from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_a
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
-from embank.torch._groups import Group, Groups, first_table_in
+from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
+from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
@@ -138,6 +139,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             end_earlier_jobs(self.tables, self._ranks)
         for module in self._owners:
             module._gradients.membership = self._membership
+            module._follow_rows()  # Until now any one rank may have loaded them.
         self._exchange = Exchange(self.tables, self._ranks) if self._membership and synchronous else None
         _fsdp.share_overflows(self._owners if self._exchange else [])
 
@@ -211,19 +213,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             raise ValueError("only an Optimizer that was given `dense` takes other parameters")
         self.dense.add_param_group(param_group)
 
+    def state_dict(self) -> dict[str, Any]:
+        """That of ``dense``, and each table's group. The rows' own state stays on the cluster."""
+        return state_of(self)
+
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        groups, tables = state_dict["param_groups"], len(self._by_table)
-        saved = [group for group in groups if "table" in group]
-        if len(saved) != tables or (self.dense is None and len(groups) != tables):
-            raise ValueError(
-                f"the state dict's parameter groups are not those of this optimizer of {tables} tables"
-            )
-        if self.dense is not None:
-            others = [group for group in groups if "table" not in group]
-            self.dense.load_state_dict({"state": state_dict["state"], "param_groups": others})
-            self._groups.first_table = first_table_in(groups)  # A scheduler's saved state goes by places.
-        for ours, theirs in zip(self._table_groups(), saved, strict=True):
-            ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
+        """If the rows' own state is not the one that goes with it, :meth:`step` raises ``RowsMismatch``."""
+        load_state(self, state_dict)
 
     def drain(self) -> None:
         """Returns once every update so far is acknowledged. Every rank must call it.
@@ -366,6 +362,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
+        before_push(tables)
         updates = list(zip(tables, batches, download(gradients, divisor), strict=True))
         if job := self._job_on(client):
             job.step(updates, lr=rates)

@@ -116,7 +116,7 @@ impl Group {
 
     /// Notes that a trainer has gone for good. What it had handed over is still delivered, and its job ends.
     pub fn handle_departure(&mut self, now: Time, rank: Rank) {
-        self.steps.depart(rank);
+        self.has_news |= self.steps.depart(rank);
         self.take_step_if_due(now);
     }
 
@@ -130,7 +130,7 @@ impl Group {
     /// Takes the cluster's current history, which ends all tables of an older one.
     pub fn handle_history(&mut self, history: History) {
         if history > self.tables.history {
-            self.end_history();
+            self.end_history(Error::HistoryChanged);
             self.tables.history = history;
         }
     }
@@ -162,8 +162,17 @@ impl Group {
                 self.discard_early_rows(table);
                 self.has_news = true;
             }
-            Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
-            Report::HistoryOver(_) => {}
+            Report::HistoryOver(history) if history == self.tables.history => {
+                self.end_history(Error::HistoryChanged)
+            }
+            Report::GoneBack(history) if history == self.tables.history => {
+                let why = format!(
+                    "shard {shard} has lost updates that it had acknowledged, as when both of its disks are put back to \
+                     an earlier state: restore a checkpoint, or connect again to go on without them"
+                );
+                self.end_history(Cause::Other(why).into());
+            }
+            Report::HistoryOver(_) | Report::GoneBack(_) => {}
             Report::Waiting(round) => self.steps.handle_waiting(shard, round),
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
@@ -354,6 +363,7 @@ impl Group {
         gradients: &mut Vec<Gradients>,
         progress: &mut Progress,
     ) -> Poll<Result<Outcome>> {
+        self.steps.check_present(rank)?;
         let tables = self.tables.all_for_writing(gradients)?;
         let concerned = match self.config.job {
             Some(_) => self.tables.handles(),
@@ -386,6 +396,7 @@ impl Group {
     fn overwrite(&mut self, rank: Rank, rows: &mut Gradients, progress: &mut Progress) -> Poll<Result<()>> {
         let mut batch = None;
         if matches!(progress, Progress::NotBegun) && !self.steps.is_waiting(rank) {
+            self.steps.check_present(rank)?;
             let table = &self.tables.all_for_writing(std::slice::from_ref(rows))?[0];
             self.tables.count_accepted(rows.table, rows.batch.distinct().len());
             batch = Some(self.batches.split(table, &rows.batch));
@@ -449,11 +460,11 @@ impl Group {
         }
     }
 
-    fn end_history(&mut self) {
-        let Some(tables) = self.tables.end_history() else { return };
+    fn end_history(&mut self, reason: Error) {
+        let Some(tables) = self.tables.end_history(&reason) else { return };
         self.out.send(Order::EndHistory);
         if self.config.job.is_some() {
-            self.end_job_with(Time::default(), Error::HistoryChanged);
+            self.end_job_with(Time::default(), reason);
         }
         tables.into_iter().for_each(|table| self.forget_batches(table));
     }

@@ -1,9 +1,10 @@
 //! What becomes of updates and copies while shards are silent, busy or full, and when writers expire.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, CacheConfig, Call, PendingCall, Rank};
+use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_wire::{Error, Full, History, Lost, Refusal, ServerId, Staleness};
 
@@ -295,4 +296,55 @@ fn a_stalled_shard_takes_only_so_many_updates() {
     assert!(batches.any(|batch| rig.try_update(0, &batch).is_none()));
     rig.holds_pushes = false;
     rig.flush(0);
+}
+
+#[test]
+fn an_update_that_is_still_waiting_when_its_trainer_leaves_is_not_accepted() {
+    let mut rig = Rig::new(SGD, fixed(1000, 1), &[uncached()]);
+    rig.holds_pushes = true;
+    rig.update(0, &batch([1]));
+    let rows = Gradients::new(TABLE, batch([2]), vec![1.0; DIM], 0.0).unwrap();
+    let [mut update, mut leave, mut overwrite] =
+        [rig.tally_step(0, &batch([1])), Call::Leave, Call::Overwrite(rows)]
+            .map(|call| PendingCall::new(rig.now, Rank(0), call));
+    let group = &mut rig.workers[0].group;
+    assert!(group.poll(rig.now, &mut update).is_pending() && group.poll(rig.now, &mut leave).is_pending());
+    rig.holds_pushes = false;
+    rig.settle();
+    let group = &mut rig.workers[0].group;
+    assert!(matches!(group.poll(rig.now, &mut update), Poll::Ready(Err(Error::Closed))));
+    assert!(matches!(group.poll(rig.now, &mut overwrite), Poll::Ready(Err(Error::Closed))));
+    assert!(matches!(group.poll(rig.now, &mut leave), Poll::Ready(Ok(_))));
+    assert_eq!((rig.workers[0].stats().updates_accepted, applied(&rig, 0..3)), (1, 1));
+}
+
+#[test]
+fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
+    let row = batch([1]);
+    let trained = |steps| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached(), uncached()]);
+        for _ in 0..steps {
+            rig.step(0, &row);
+            rig.flush(0);
+        }
+        rig
+    };
+    // After a long outage the worker takes a new writer. Another may have made the log as long as it was.
+    for (outage_s, is_log_regrown, begins_with_read) in
+        [(30, true, false), (0, true, false), (0, true, true), (0, false, true)]
+    {
+        let mut rig = trained(10);
+        rig.shards = trained(5).shards;
+        rig.wait(Duration::from_secs(outage_s));
+        for _ in 0..if is_log_regrown { 20 } else { 0 } {
+            rig.update(1, &row);
+            rig.flush(1);
+        }
+        if !begins_with_read {
+            rig.try_update(0, &row);
+            rig.wait(Duration::from_secs(10));
+        }
+        let Some(Err(error)) = rig.try_lookup(0, &row) else { panic!("the loss goes unnoticed") };
+        assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
+    }
 }
