@@ -28,7 +28,7 @@ const MAX_COUNTER_FRAME_BYTES: usize = 1 << 10;
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     let limit = if link.role == Role::Operator { MAX_BODY_BYTES } else { MAX_COUNTER_FRAME_BYTES };
     loop {
-        let frame = server.buffers.receive(&mut link.receiver, limit).await?;
+        let frame = server.buffers.receive(&mut link.receiver, limit, || ()).await?;
         let call: ServerCall = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);

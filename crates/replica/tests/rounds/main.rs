@@ -3,6 +3,7 @@
 mod faults;
 mod free;
 mod retention;
+mod sizes;
 mod synchronous;
 
 use std::time::Duration;
