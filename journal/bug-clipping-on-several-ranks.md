@@ -19,4 +19,4 @@ A rank that clips sends and receives its rows' gradients once more in each step,
 
 ## The test
 
-`clip` and `clip_under_fsdp` in `tests/pytorch/test_under_ddp.py`. Half of the seeds of `tests/twin/test_hosts.py` now clip.
+`clip` and `clip_under_fsdp` in `tests/pytorch/test_under_ddp.py`. Some seeds of `tests/twin/test_hosts.py` now clip.

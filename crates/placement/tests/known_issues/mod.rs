@@ -72,7 +72,14 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
     const MAX_STORED_BYTES: usize = 1 << 20;
 
     let mut cluster = Cluster::new(4096, 120, 1);
-    let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.99, eps: 0.1, weight_decay: 0.1 };
+    let optimizer = Optimizer::Adam {
+        lr: 0.1,
+        beta1: 0.9,
+        beta2: 0.99,
+        eps: 0.1,
+        weight_decay: 0.1,
+        corrects_eps: false,
+    };
     let spec = TableSpec { dim: 1, optimizer, init: Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX } };
     let staleness = Some(Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true });
     let retention = Some(Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() });
