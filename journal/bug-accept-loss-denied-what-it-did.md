@@ -11,7 +11,8 @@ The call was repeated, and the repeat found the shard forming.
 ## The fix
 
 The call has a random token. The map keeps the last 64 with their answers, so any coordinator answers a repeat as the first, and a late one
-accepts no later loss. Repeating `drain --undo` for a server that has stopped no longer fails either.
+accepts no later loss. Repeating `drain --undo` for a server that has stopped no longer fails either. A repeated
+`rewrite-map` no longer says that nothing was written.
 
 ## What it cost
 

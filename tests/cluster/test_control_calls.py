@@ -132,6 +132,27 @@ def test_an_accepted_loss_whose_answer_is_lost_is_still_reported(tmp_path: Path)
         assert cluster.status()["history"] == 1
 
 
+def test_a_rewritten_map_whose_answer_is_lost_is_still_reported(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        (coordinator,) = cluster.coordinators
+        add_one(cluster.address)
+        coordinator.destroy()
+        coordinator.start()
+        wait_until(lambda: "rewrite-map" in (cluster.status()["trouble"] or ""), "the loss is noticed")
+        blank = (coordinator.data / "cluster-map").read_bytes()
+        lost: list[bytes] = []
+
+        def passes(reply: bytes) -> bool:
+            if lost or (coordinator.data / "cluster-map").read_bytes() == blank:
+                return True
+            lost.append(reply)
+            return False
+
+        with WireTap(cluster.address, passes) as tap:
+            assert "wrote" in run_embank("rewrite-map", tap.address).stdout
+        assert lost
+
+
 @pytest.mark.parametrize("later", ["lifted", "dropped"])
 def test_an_attempt_that_arrives_late_undoes_no_later_change(tmp_path: Path, later: str) -> None:
     with Cluster(tmp_path, servers=1, shards=1) as cluster, WireTap(cluster.address) as tap:

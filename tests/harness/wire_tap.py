@@ -41,6 +41,10 @@ class WireTap:
             self._is_cut = True
             _hang_up(*self._sockets)
 
+    def reject_new_connections(self) -> None:
+        """As a firewall does that answers with a reset. Those that are open go on."""
+        _hang_up(self._listener)
+
     def heal(self) -> None:
         self._is_cut = False
 

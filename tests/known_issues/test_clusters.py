@@ -17,6 +17,7 @@ import numpy as np
 import embank
 from harness import NO_CACHE, Cluster, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
+from harness.wire_tap import WireTap
 from known_issues import (
     IDS,
     STEADY,
@@ -284,3 +285,32 @@ def test_dropped_tables_do_not_use_up_the_kernels_mappings(tmp_path: Path) -> No
             list(pool.map(client.drop_table, [table.name for table in tables[::2]]))
         has_grown = within(40, lambda: mappings() > before + 400)
         expect(not has_grown, f"{before} mappings became {mappings()}")
+
+
+@known_issue(
+    "`accept-loss` takes holders behind a firewall that rejects connections for stopped, and they serve on"
+)
+def test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted_loss(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=1)
+    with contextlib.ExitStack() as stack:
+        way_out, ways_in = stack.enter_context(WireTap(cluster.address)), []
+        for server in cluster.servers:
+            listen = f"127.0.0.1:{free_port()}"
+            ways_in.append(stack.enter_context(WireTap(listen)))
+            server.args[server.args.index(cluster.address)] = way_out.address
+            server.args += ["--listen", listen, "--advertise", ways_in[-1].address]
+        stack.enter_context(cluster)
+        client = stack.enter_context(embank.connect(way_out.address, cache=NO_CACHE))
+        table = client.table("counts", dim=1)
+        table.read(IDS)
+        for way_in in ways_in:
+            way_in.reject_new_connections()
+        way_out.cut()
+        for _ in range(2):
+            cluster.id_of(cluster.new_server().start())
+        wait_until(lambda: states(cluster) == {"lost"}, "the shard is lost")
+        if run_embank("accept-loss", cluster.address, 0).returncode == 0:
+            with contextlib.suppress(embank.Error):
+                table.update(IDS, np.ones((len(IDS), 1), np.float32))
+                table.flush()
+                expect(False, "an update of the old history was acknowledged")

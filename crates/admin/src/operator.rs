@@ -96,7 +96,7 @@ impl Operator {
     /// Writes the servers' map back into a store that has lost it, or has an older one, and returns whether that was
     /// needed. Every server that may have a newer map must be running, or be named in `without`.
     pub fn rewrite_map(&self, without: Vec<ServerId>) -> Result<bool> {
-        match self.control.call(Call::RewriteMap { without })? {
+        match self.control.call(Call::RewriteMap { without, token: embank_link::random() })? {
             Answer::MapRewritten(was_needed) => Ok(was_needed),
             other => Err(unexpected(other)),
         }

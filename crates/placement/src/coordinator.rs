@@ -239,7 +239,7 @@ impl Coordinator {
         self.shard_behind(change.catalog, |_| true)
     }
 
-    /// A shard whose holders both run, and whose primary does not go by this `revision` of the catalog yet.
+    /// A shard whose newest pair runs, and whose active primary does not go by this `revision` of the catalog yet.
     pub fn running_shard_without_catalog(&self, revision: u64) -> Option<ShardId> {
         self.shard_behind(revision, |pair| pair.members().all(|holder| self.map.is_running(holder)))
     }
@@ -265,9 +265,10 @@ impl Coordinator {
         self.map.leader.is_some_and(|it| it != self.id) && !self.missed_servers(timeouts).is_empty()
     }
 
-    /// Whether `server` reports that it has no copy of any shard.
-    pub fn is_empty(&self, server: ServerId) -> bool {
-        self.monitor.reports().any(|report| report.member.server == server && report.replicas.is_empty())
+    /// Whether `server` reports, and has no copy that is not proven spare.
+    pub fn has_only_spare_copies(&self, server: ServerId) -> bool {
+        let report = self.monitor.reports().find(|report| report.member.server == server);
+        report.is_some_and(|it| it.replicas.iter().all(|replica| self.map.is_spare(replica.shard, it.member)))
     }
 
     /// Fails unless [`Self::map`] is the newest that any server has, those in `without` apart.
@@ -366,8 +367,9 @@ impl Coordinator {
             let has_it = |pair: &Pair| {
                 self.monitor.replica(pair.primary, shard).is_some_and(|it| it.catalog >= revision)
             };
-            let is_behind =
-                self.map.placement(shard).active.is_some_and(|pair| !has_it(&pair) && counts(pair));
+            let placement = self.map.placement(shard);
+            let is_behind = placement.active.is_some_and(|pair| !has_it(&pair))
+                && placement.newest().is_some_and(&counts);
             is_behind && self.monitor.pair_that_may_serve(&self.map, shard).is_some()
         })
     }

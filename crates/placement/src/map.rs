@@ -41,6 +41,8 @@ pub struct ClusterMap {
     pub retention_change: RetentionChange,
     /// The latest losses to be accepted, each with its call's token, so that a repeat gets the same answer.
     pub accepted_losses: Vec<(u64, AcceptedLoss)>,
+    /// The token of the last call that wrote this map back into its store, for the same reason.
+    pub rewritten_by: u64,
 }
 
 /// A change of retention. Under the old one a shard would drop updates, or remove rows, that the new one keeps.
@@ -231,6 +233,7 @@ impl ClusterMap {
             amended: 0,
             retention_change: RetentionChange::default(),
             accepted_losses: Vec::new(),
+            rewritten_by: 0,
         }
     }
 

@@ -54,8 +54,8 @@ pub enum Call {
     /// Stores the catalog's next revision, unless another change came first.
     ReplaceCatalog(#[serde(deserialize_with = "crate::strict")] Catalog),
     /// Writes the servers' newest map into a store that has lost it, or has an older one: [`Answer::MapRewritten`].
-    /// It waits to hear from every server but those in `without`.
-    RewriteMap { without: Vec<ServerId> },
+    /// It waits to hear from every server but those in `without`. A repeat has the same `token`, and the same answer.
+    RewriteMap { without: Vec<ServerId>, token: u64 },
     /// For the [`Answer::Table`] of this name. That there is none is said only once servers have confirmed the map.
     FindTable { name: String },
 }

@@ -14,6 +14,7 @@ use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
 use embank_wire::{Cause, Error, Role, Routes, Time};
 
+use super::status::STORE_IS_SILENT;
 use super::{Coordinator, servers};
 use crate::host;
 
@@ -41,8 +42,12 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             }
             Call::Watch => return stream_routes(coordinator, link).await,
             Call::Status => {
-                refresh(coordinator).await;
-                Answer::Status(Box::new(coordinator.status()))
+                let is_read = refresh(coordinator).await;
+                let mut status = coordinator.status();
+                if !is_read {
+                    status.trouble.get_or_insert_with(|| STORE_IS_SILENT.into());
+                }
+                Answer::Status(Box::new(status))
             }
             Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
@@ -145,7 +150,7 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
                 })
                 .await?;
             }
-            if table.revision <= map.retention_change.catalog && retention.is_some() {
+            if retention.is_some() {
                 let what = "the table's retention is stored";
                 await_shards(coordinator, what, |placement| placement.shard_with_old_retention()).await?;
             }
@@ -168,7 +173,9 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
             await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
         }
-        Call::RewriteMap { without } => coordinator.jobs.rewrite(without).await.map(Answer::MapRewritten),
+        Call::RewriteMap { without, token } => {
+            coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
+        }
         call => coordinator.jobs.change(asked, planner(call)).await.map(|_| Answer::Done),
     }
 }

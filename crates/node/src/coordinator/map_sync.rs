@@ -68,8 +68,8 @@ impl Jobs {
     }
 
     /// Writes the newest map known into a store that has lost it, and returns whether that was needed.
-    pub async fn rewrite(&self, without: Vec<ServerId>) -> Result<bool, Error> {
-        self.submit(move |map_sync| map_sync.rewrite(&without).map(Some)).await
+    pub async fn rewrite(&self, without: Vec<ServerId>, token: u64) -> Result<bool, Error> {
+        self.submit(move |map_sync| map_sync.rewrite(&without, token).map(Some)).await
     }
 
     /// Passes on a map that a server had. With it, workers get true routes even while the store is away
@@ -193,10 +193,13 @@ impl MapSync {
         Ok(self.store_change(asked, next)?.then_some(loss))
     }
 
-    fn rewrite(&mut self, without: &[ServerId]) -> Result<bool, Error> {
+    fn rewrite(&mut self, without: &[ServerId], token: u64) -> Result<bool, Error> {
         let coordinator = self.coordinator.clone();
         coordinator.placement.lock().check_newest(host::now(), without)?;
         if self.with_store(MapStore::refresh).is_ok() {
+            if token != 0 && self.store.map().rewritten_by == token {
+                return Ok(true);
+            }
             // The store has our map, which is good news only if there are servers to confirm it.
             coordinator.placement.lock().check_confirmed()?;
             return coordinator
@@ -205,7 +208,9 @@ impl MapSync {
                 .pop()
                 .map_or(Ok(false), |why| Err(Cause::Other(why).into()));
         }
-        self.write(|store| store.rewrite(|found| coordinator.placement.lock().map_to_rewrite(found)))
+        let renumber =
+            |found| ClusterMap { rewritten_by: token, ..coordinator.placement.lock().map_to_rewrite(found) };
+        self.write(|store| store.rewrite(renumber))
     }
 
     fn write<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Error> {

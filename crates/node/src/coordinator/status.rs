@@ -14,6 +14,7 @@ use embank_wire::size;
 
 /// No shard is called healthy if one of its holders has been silent for this many failure timeouts.
 const MISSED_TIMEOUTS: u32 = 2;
+pub(super) const STORE_IS_SILENT: &str = "the store that holds the map does not answer";
 
 impl Coordinator {
     pub(super) fn status(&self) -> Status {
@@ -95,7 +96,7 @@ impl Coordinator {
         let is_needed = || {
             replicas > 0
                 || count(&|_, placement| !placement.fully_replicated) > 0
-                || !self.placement.lock().is_empty(id)
+                || !self.placement.lock().has_only_spare_copies(id)
         };
         let contact = entry.contact.clone();
         let (usage, round_times) =
@@ -192,7 +193,7 @@ impl Observable for Coordinator {
         if let Some(trouble) = self.trouble.lock().clone() {
             Err(trouble)
         } else if !self.is_current() {
-            Err("the store that holds the map does not answer".into())
+            Err(STORE_IS_SILENT.into())
         } else if let Some(trouble) = self.write_trouble.lock().clone() {
             Err(trouble)
         } else if self.placement.lock().is_behind() {
