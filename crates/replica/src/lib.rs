@@ -15,6 +15,7 @@ mod copy_pace;
 mod estimate;
 mod follower;
 mod growth;
+mod holders;
 mod interface;
 mod lag;
 mod log;
@@ -39,9 +40,10 @@ mod writes;
 
 use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
+use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
-use embank_wire::{Epoch, Refusal, Request, RoundTimes, ServerId, Time};
+use embank_wire::{Epoch, JobId, Refusal, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
 use crate::follower::Follower;
@@ -208,6 +210,13 @@ impl Replica {
         }
     }
 
+    /// Notes that a frame is taking long to arrive on a connection, whose writers are therefore not silent.
+    pub fn handle_slow_frame(&mut self, now: Time, connection: ConnectionId) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.note_slow_frame(connection, now);
+        }
+    }
+
     /// Logs an operator's entry, and answers with [`Output::Submitted`]. An [`LogEntry::Epoch`] changes
     /// nothing, but its commit proves that the rows hold all that was acknowledged before this call.
     pub fn submit(&mut self, now: Time, ticket: u64, entry: LogEntry) {
@@ -300,7 +309,9 @@ impl Replica {
                 unneeded = primary.sent_to_all(core);
             }
         }
-        if let Some(at) = core.state.save(now, &mut core.log, &core.config, core.headroom, &mut core.out) {
+        if let Some(at) =
+            core.state.save(now, &mut core.log, &core.config, core.headroom, core.share, &mut core.out)
+        {
             core.wake_by(at);
         }
         core.log.trim(unneeded.min(core.state.saved()), &mut core.out);
@@ -374,6 +385,12 @@ impl Replica {
     /// Whether it is the primary, has its lease, and holds all that was acknowledged.
     pub fn is_serving(&self) -> bool {
         matches!(&self.role, Role::Primary(primary, _) if primary.is_open(&self.core) && primary.has_lease(&self.core))
+    }
+
+    /// Whether a host of a synchronous job other than `own` may still push gradients that it holds for `table`.
+    /// Only a primary knows.
+    pub fn is_held(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
+        if let Role::Primary(_, service) = &self.role { Some(service.is_held(table, own)) } else { None }
     }
 
     /// The applied state, if the rows are in memory.

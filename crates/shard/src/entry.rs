@@ -5,21 +5,21 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Catalog, Malformed, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
+use embank_wire::{Catalog, Malformed, Mark, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::deletion::Deletion;
 use crate::round::Round;
 
-/// Room for what surrounds an entry, a push, or one table's rows in a push.
+/// Room for what surrounds an entry.
 const ENVELOPE_BYTES: usize = 48;
 
 /// One change to a shard. Logs on disk hold these, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum LogEntry {
-    /// The first entry of an epoch. It changes nothing.
+    /// It changes nothing, but its commit proves who the primary is.
     Epoch,
     /// Makes, changes and drops tables to match. An older revision changes nothing.
     Catalog(Catalog),
@@ -43,6 +43,8 @@ pub enum LogEntry {
     Tick { elapsed_ms: u32 },
     /// Removes rows that a caller has named. Its primary has made sure that it is no repeat.
     Delete(Deletion),
+    /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
+    Mark(Mark),
 }
 
 impl LogEntry {
@@ -84,13 +86,7 @@ impl LogEntry {
             Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };
-        ENVELOPE_BYTES + own + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
-    }
-
-    /// The most that `push` adds to an entry, and about the memory that it takes until then.
-    pub fn push_bytes(push: &Push) -> usize {
-        let rates = push.tag.as_ref().map_or(0, |tag| size_of_val(&tag.rates[..]));
-        push.row_bytes() + rates + (1 + push.tables.len()) * ENVELOPE_BYTES
+        ENVELOPE_BYTES + own + self.pushes().iter().map(Push::max_bytes).sum::<usize>()
     }
 
     /// The payload of its log record.

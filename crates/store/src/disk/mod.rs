@@ -10,6 +10,7 @@ mod log;
 mod log_file;
 mod manifest;
 mod scrub;
+mod tip;
 
 use std::io;
 
@@ -24,6 +25,9 @@ pub use self::manifest::Manifest;
 pub use self::scrub::Damaged;
 use self::scrub::Scrub;
 use crate::{ExtentId, Fs};
+
+/// One part in this many of the reserve is kept for the log even from rows that will make room.
+const LOG_ONLY_PART: u64 = 8;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -71,6 +75,14 @@ pub enum Command {
     },
     /// Writes rows. Completes with [`Completion::Saved`] or [`Completion::NoRoom`].
     Save(Save),
+    /// As [`Self::Save`], on the way to a manifest that gives room back. It may use most of the reserve, but only if
+    /// all that has to be written until then fits. So replicas that share a disk do not each stop halfway.
+    SaveToMakeRoom {
+        /// What to write now.
+        save: Save,
+        /// About how much is still to come after it.
+        more_bytes: u64,
+    },
     /// Removes the extents that have been written since the manifest.
     AbandonExtents,
     /// Lets the start of the log go. It goes a file at a time, so some may stay.
@@ -217,7 +229,11 @@ impl<F: Fs> Disk<F> {
                 return Ok(Some(Completion::Records { from, records: records.unwrap_or_default() }));
             }
             Command::Reset { after } => self.reset(after)?,
-            Command::Save(save) => return self.save(&save).map(Some),
+            Command::Save(save) => return self.save(&save, config.reserve_bytes).map(Some),
+            Command::SaveToMakeRoom { save, more_bytes } => {
+                let left_bytes = more_bytes.saturating_add(config.reserve_bytes / LOG_ONLY_PART);
+                return self.save(&save, left_bytes.min(config.reserve_bytes)).map(Some);
+            }
             Command::AbandonExtents => self.extents.abandon(&mut self.fs)?,
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
@@ -264,6 +280,15 @@ impl<F: Fs> Disk<F> {
         Ok(completions)
     }
 
+    /// Syncs the log for the last time, and notes where it ends.
+    pub fn close(mut self) -> io::Result<F> {
+        if let Some(log) = &mut self.log {
+            log.sync(&mut self.fs)?;
+            tip::write(&mut self.fs, log.last())?;
+        }
+        Ok(self.fs)
+    }
+
     /// The files underneath, for a simulator to meddle with.
     pub fn fs_mut(&mut self) -> &mut F {
         &mut self.fs
@@ -288,16 +313,16 @@ impl<F: Fs> Disk<F> {
             log.remove_spares(&mut self.fs)?;
         }
         self.log = Some(DiskLog::start_anew(&mut self.fs, after)?);
-        Ok(())
+        tip::remove(&mut self.fs)
     }
 
-    fn save(&mut self, Save { blocks, manifest }: &Save) -> io::Result<Completion> {
+    fn save(&mut self, Save { blocks, manifest }: &Save, reserve_bytes: u64) -> io::Result<Completion> {
         let (log, fs) = self.usable_log()?;
         log.free_spares_if_disk_is_low(fs)?;
         let bytes = blocks.iter().map(|(_, block)| block.len() + extent::BLOCK_OVERHEAD_BYTES).sum::<usize>()
             + manifest.as_ref().map_or(0, Manifest::file_bytes);
         // A manifest by itself only makes room.
-        let reserve_bytes = if blocks.is_empty() { 0 } else { self.config.reserve_bytes };
+        let reserve_bytes = if blocks.is_empty() { 0 } else { reserve_bytes };
         if self.fs.free_bytes()? < reserve_bytes + bytes as u64 {
             return Ok(Completion::NoRoom);
         }
@@ -337,6 +362,7 @@ fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
         fs.remove(name)?;
     }
     let (log, mut recovered) = DiskLog::open(fs)?;
+    tip::check(fs, log.last())?;
     let (extents, manifest) = ExtentSet::open(fs)?;
     if let Some(manifest) = &manifest {
         if !log.covers(manifest) {
@@ -344,5 +370,6 @@ fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
         }
         recovered.committed = recovered.committed.max(manifest.consistent_at);
     }
+    tip::remove(fs)?;
     Ok((log, extents, Recovered { manifest, ..recovered }))
 }
