@@ -316,4 +316,17 @@ mod tests {
         // A cluster can have four times as many tables.
         assert!((64 << 20..1 << 28).contains(&location.size(&name(1)).unwrap()));
     }
+
+    #[test]
+    fn a_shard_keeps_its_own_count_of_rounds_and_peak_rate_only_where_they_differ() {
+        let table = with_tables(1, Vec::new()).tables.remove(0);
+        let common = table.round_history.clone();
+        for own in [common.clone(), RoundHistory { rounds: 7, peak_rate: 0.3, ..common.clone() }] {
+            let mut shard = SavedShard::default();
+            shard.set_round_history(&table, &own);
+            let text = serde_json::to_string(&shard).unwrap();
+            assert_eq!(text.contains("rounds"), own != common);
+            assert_eq!(serde_json::from_str::<SavedShard>(&text).unwrap().round_history(&table), own);
+        }
+    }
 }

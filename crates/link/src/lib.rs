@@ -15,6 +15,7 @@ mod entropy;
 mod framed;
 mod handshake;
 mod listener;
+mod progress;
 mod security;
 mod tls;
 
@@ -27,6 +28,7 @@ pub use entropy::{random, random_range};
 pub use framed::{Receiver, Sender};
 pub use handshake::connect;
 pub use listener::Listener;
+pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
 pub use tls::crypto_provider;
 
@@ -42,6 +44,8 @@ pub struct Link {
     pub peer: SocketAddr,
     /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.
     pub opened: Instant,
+    /// How what is sent gets on. Only a worker's end knows.
+    pub progress: SendProgress,
 }
 
 /// Checks that `text` is one `host:port`, and returns it without the spaces around it.

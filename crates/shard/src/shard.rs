@@ -128,7 +128,12 @@ impl Shard {
 
     /// Gives back a little of the memory of removed rows, and says whether to call again at once. It changes no result.
     pub fn shrink(&mut self) -> bool {
-        self.tables.shrink()
+        self.tables.shrink(embank_store::SpareSlots::Usual)
+    }
+
+    /// As [`Self::shrink`], but it keeps no room for new rows in any table.
+    pub fn shrink_fully(&mut self) -> bool {
+        self.tables.shrink(embank_store::SpareSlots::None)
     }
 
     /// Whether pushes have to wait for a snapshot to catch up.
@@ -187,7 +192,7 @@ impl Shard {
     /// Holding the read for `after` and `confirm` is the caller's job.
     pub fn read(&self, read: &Read, mut open: Option<&mut Preview>) -> Result<Rows, Refusal> {
         assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
-        if self.max_reply_bytes(read) > MAX_ROWS_BYTES {
+        if self.max_found_bytes(read) > MAX_ROWS_BYTES {
             return Err(invalid("the read is too large"));
         }
         let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {

@@ -16,6 +16,7 @@ import embank
 from embank import Table
 from embank.torch import _fingerprint
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
+from embank.torch._groups import first_table_in
 from embank.torch._past import past_of
 
 if TYPE_CHECKING:
@@ -28,9 +29,10 @@ def state_of(optimizer: Optimizer) -> dict[str, Any]:
     state = {"state": {}} if optimizer.dense is None else optimizer.dense.state_dict()
     groups = list(state.get("param_groups", ()))
     first = sum(len(group["params"]) for group in groups)
-    for group, label in zip(optimizer._table_groups(), _labels(optimizer), strict=True):
+    labelled = zip(optimizer._table_groups(), _labels(optimizer), strict=True)
+    for place, (group, label) in enumerate(labelled, optimizer._groups.first_table):
         numbers = list(range(first, first := first + len(group["params"])))
-        groups.append(group | {"params": numbers, "table": label})
+        groups.insert(place, group | {"params": numbers, "table": label})
     state = state | {"param_groups": groups}
     for after in optimizer._optimizer_state_dict_post_hooks.values():
         state = after(optimizer, state) or state
@@ -49,9 +51,11 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
             f"{len(optimizer.tables)} tables"
         )
     if optimizer.dense is not None:
+        place = first_table_in(state["param_groups"])
         del state["param_groups"]
         optimizer.dense.load_state_dict(state | {"param_groups": others} if others else state)
         optimizer._adopt(optimizer.dense)
+        optimizer._groups.first_table = place  # A scheduler's saved state goes by places.
     for table, ours, theirs in zip(optimizer.tables, optimizer._table_groups(), saved, strict=True):
         ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
         past, (_, _, rows) = past_of(table), theirs["table"].partition(" ")

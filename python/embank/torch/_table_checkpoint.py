@@ -130,6 +130,9 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
     fixed: dict[str, Any] = {"dim": table.dim}
     if "optimizer" in named:
         fixed["optimizer"] = replace(table.info.optimizer, lr=saved.optimizer.lr)
+        if getattr(named["optimizer"], "corrects_eps", None) is False:  # Then `convert` has chosen it.
+            corrects_eps = getattr(saved.optimizer, "corrects_eps", False)
+            fixed["optimizer"] = replace(fixed["optimizer"], corrects_eps=corrects_eps)
     if "init" in named:
         is_seedless = getattr(named["init"], "seed", 0) is None and hasattr(table.init, "seed")
         seed: Any = {"seed": getattr(saved.init, "seed", None)} if is_seedless else {}
