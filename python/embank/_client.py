@@ -19,6 +19,7 @@ from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
 from embank._config import (
     DEFAULTS,
+    Adam,
     CacheConfig,
     Init,
     Normal,
@@ -168,6 +169,8 @@ class Client:
         )
         if info is None:
             self._named.get(name, {}).clear()
+        if info and isinstance(optimizer, Adam) and getattr(info.optimizer, "corrects_eps", False):
+            optimizer = replace(optimizer, corrects_eps=True)  # `convert` has set it, and not the caller.
         if (
             info
             and isinstance(optimizer, type(info.optimizer))

@@ -19,7 +19,7 @@ from embank import Table
 from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
-from embank.torch._loading import is_called_by, load_rows, note_handed_out
+from embank.torch._loading import differing_ids, is_called_by, load_rows, note_handed_out
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._past import past_of
@@ -50,6 +50,15 @@ class Converted(TableModule):
     @weight.setter
     def weight(self, _value: object) -> None:
         raise cannot_write(self.tables[0].name)
+
+    @property
+    def sparse(self) -> bool:
+        """DDP asks this about the anchor's gradient. The module's own answer is kept for ``revert``."""
+        return False
+
+    @sparse.setter
+    def sparse(self, value: bool) -> None:
+        vars(self)["sparse"] = value
 
     def reset_parameters(self) -> None:
         if self._has_imported_rows:
@@ -139,6 +148,8 @@ class Converted(TableModule):
     def _before_lookup(self, training: bool) -> None:
         if training:
             self._weight.snapshot.drop()  # It is about to be out of date, and takes memory.
+            if self._gradients.has_optimizer and self.anchor.requires_grad:
+                self._weight.warn_of_old_memory()
         if self._is_superseded:
             raise WeightError(
                 f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
@@ -170,6 +181,7 @@ def convert_in_place(
     options: dict[str, Any] = {"device": device if is_meta else parameter.device, "dtype": parameter.dtype}
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
+    first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
     shared = {"_gradients": first._gradients, "_value": first._value}
     weight = Weight.take_over(parameter, table, is_small)
     for plain in modules:
@@ -191,6 +203,21 @@ def convert_in_place(
         assert isinstance(plain, Converted)
         plain._register()
     weight.follow_padding()
+
+
+def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: str, *_args: Any) -> None:
+    """A hook of the converted model, so that a table refuses its state before anything is loaded."""
+    if not (check := _fingerprint.current_check()):
+        return
+    for name, module in model.named_modules():
+        if not name or not isinstance(module, Converted):
+            continue
+        weight, state = module.weight, state_dict.get(f"{prefix}{name}._extra_state")
+        rows: Any = state_dict.get(f"{prefix}{name}.weight")
+        if isinstance(state, Tensor):
+            check(weight.table, _fingerprint.decode(state, 1)[0])
+        elif weight.is_small and type(rows) in (Tensor, nn.Parameter) and rows.shape == weight.shape:
+            differing_ids(weight, rows.detach())
 
 
 def _options_of(module: Any) -> tuple[object, ...]:
@@ -244,6 +271,9 @@ def revert(model: M) -> M:
             attributes["_parameters"] = {"weight": parameter}
     for parent in model.modules():
         FetchTogether.detach(parent)
+        for key, hook in list(parent._load_state_dict_pre_hooks.items()):
+            if getattr(hook, "hook", None) is check_before_loading:
+                del parent._load_state_dict_pre_hooks[key]
     return model
 
 
