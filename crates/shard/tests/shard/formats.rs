@@ -14,7 +14,14 @@ use embank_wire::{
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
 fn entries() -> Vec<LogEntry> {
-    let optimizer = Optimizer::Adam { lr: 0.5, beta1: 0.25, beta2: 0.125, eps: 1.0, weight_decay: 0.0625 };
+    let optimizer = Optimizer::Adam {
+        lr: 0.5,
+        beta1: 0.25,
+        beta2: 0.125,
+        eps: 1.0,
+        weight_decay: 0.0625,
+        corrects_eps: false,
+    };
     let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
     let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
     let tables = vec![TableInfo {
@@ -178,4 +185,9 @@ fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
     let push = Push { writer: WriterId(u64::MAX), sequence: Sequence(u64::MAX), tag: None, tables };
     let entry = LogEntry::Round(Round::new(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
     assert!(entry.encode().len() <= entry.bytes());
+}
+
+#[test]
+fn the_mark_of_an_epoch_keeps_its_bytes() {
+    assert_eq!(LogEntry::Mark(embank_wire::Mark(7)).encode()[..], [0x0b, 0x60, 7, 0x0c]);
 }
