@@ -30,6 +30,8 @@ fn push_until_acknowledged(cluster: &mut Cluster, mut parts: Vec<(Host, Push)>) 
         cluster.wait(Duration::from_secs(1));
     }
     assert_eq!(parts.len(), 0);
+    // The time has just been logged, and the backup hears of that commit with the next heartbeat.
+    cluster.wait(Duration::from_millis(500));
     assert_eq!(cluster.replicas[1].0.shard().unwrap().digest(), cluster.shard().digest());
 }
 
