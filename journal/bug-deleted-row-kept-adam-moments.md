@@ -4,11 +4,11 @@
 
 **The cause.** Adam's held steps travel as a move and the whole new state. Nothing said which life of the row they were worked out from.
 
-**The fix.** The push names the version of the copy that the steps began from. If the shard's row is of a later generation, and has taken fewer steps than that copy had,
+**The fix.** The push names the version of the copy that the steps began from. If the shard's row is of a later generation, and has taken another number of steps than that copy had,
 the copy was of a removed row. Its move is applied, since the steps were acknowledged, and its state is not. A later generation alone would not do,
 because a copy of an id that had no row yet may be older than some other row's removal. Older logs name no versions, and replay as before.
 
-The rule misses a row that was removed when its copy had no more acknowledged steps than the new row has by the time of the push.
+The rule misses a row that is removed before its first push is acknowledged, and a new row to which others have given exactly as many steps as the copy had.
 
 **What it cost.** Eight bytes for each row that carries Adam's state.
 

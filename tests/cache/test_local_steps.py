@@ -101,8 +101,8 @@ def test_held_steps_on_a_lossy_wire_end_near_exact_ones_though_some_columns_get_
 
 
 @pytest.mark.parametrize("wire", ["f32", "compact"])
-@pytest.mark.parametrize("is_own_row_deleted", [True, False])
-def test_adams_moments_go_with_a_deleted_row_and_with_no_other(name, wire, is_own_row_deleted):
+@pytest.mark.parametrize(("id", "steps_of_new_row"), [(7, 0), (7, 60), (8, 0)])
+def test_adams_moments_go_with_a_deleted_row_and_with_no_other(name, wire, id, steps_of_new_row):
     cache, ones = embank.CacheConfig(wire=wire, flush_interval=3600), np.ones((1, 4), np.float32)
     with embank.local(shards=1) as operator, embank.connect(operator.address, cache=cache) as worker:
         table = worker.table(name, 4, optimizer=embank.Adam(0.1), init=embank.Zeros())
@@ -118,11 +118,13 @@ def test_adams_moments_go_with_a_deleted_row_and_with_no_other(name, wire, is_ow
         # This row is made after the deletion, from a copy that is older.
         train(8, ones, 5)
         operator.table(name).delete([7])
+        for _ in range(steps_of_new_row):
+            operator.table(name).update([7], 0 * ones)
+            operator.flush()
         table.flush()
 
-        id = 7 if is_own_row_deleted else 8
         before = operator.table(name).read([id])[0]
         operator.table(name).update([id], 0 * ones)
         operator.flush()
         has_momentum = (operator.table(name).read([id])[0] != before).any()
-        assert has_momentum != is_own_row_deleted
+        assert has_momentum == (id == 8)

@@ -200,13 +200,16 @@ impl PushedRows {
     /// Whether only the move of the update `at` counts, for a row that had this `version` before it.
     ///
     /// Adam's local steps bring the row's whole state. If their copy was of a row that has been removed since, that
-    /// state must not come back. A later generation does not prove that by itself, since the copy may be of no row at all.
+    /// state must not come back. A later generation does not prove that by itself, since the copy may be of no row at all,
+    /// or of the one that its own steps have made since.
     #[inline]
     pub fn is_move(&self, at: UpdateAt, spec: &TableSpec, version: Version) -> bool {
         let is_of_removed_row = || {
             let place = at.state_offset as usize / self.format.state_bytes(spec.state_floats());
             let copy = self.copy_versions.as_chunks().0.get(place).map(|&it| Version(u64::from_le_bytes(it)));
-            copy.is_some_and(|copy| copy.generation() < version.generation() && copy.age() > version.age())
+            copy.is_some_and(|copy| {
+                copy.generation() < version.generation() && ![0, version.age()].contains(&copy.age())
+            })
         };
         at.has_state && (self.has_moves || is_of_removed_row())
     }
