@@ -16,7 +16,8 @@ width 1 or 5. A subclass of `Parameter` would break `fullgraph=True`, and FSDP2 
 ## What it cost
 
 State dicts, pickled models and optimizers' states with the old shape still load. `torch.distributed.checkpoint` compares shapes
-itself: to load an older one, leave the `anchor_weight` entries out of the state that you give it.
+itself, and needs the planner
+that `docs/converting.md` gives.
 
 ## The test
 

@@ -21,3 +21,8 @@ One small all-reduce for each backward pass under FSDP2, and a sum over the dens
 ## The test
 
 The three `skip_a_` scripts in `tests/pytorch/test_under_ddp.py`.
+
+## What is still open
+
+A finite gradient above 1e12 is refused only by its own rank, and under `in_backward` the other ranks have pushed before any can
+know. The stand-in's gradient cannot carry the size, since scaling and clipping come after it. `tests/known_issues/test_pytorch.py` shows both.

@@ -10,7 +10,7 @@ The check compared only the first module's ids, and often a copy of them.
 
 ## The fix
 
-All of a batch's arrays and containers are compared before it is yielded (`_untouched.py`). Of over 65,536 floats a sample is
+All of a batch's arrays and containers are compared before it is yielded (`_untouched.py`). Of over 65,536 values a sample is
 compared, and of a tensor on a GPU the version.
 
 ## What it cost

@@ -241,3 +241,10 @@ def test_a_step_that_a_hook_takes_during_the_backward_pass_has_its_gradient(tabl
     late.register_hook(lambda _: sparse.step())
     (model(ONE).sum() + late.sum()).backward()
     assert pushed(table) == 1
+
+
+def test_clipping_a_model_with_another_optimizers_table_raises(table, make_table):
+    both = nn.ModuleList([Embedding(table), Embedding(make_table())])
+    (both[0](ONE).sum() + both[1](ONE).sum()).backward()
+    with pytest.raises(embank.torch.WeightError, match="neither counted nor clipped"):
+        embank.torch.clip_grad_norm_(both, Optimizer(both[0]), 0.1)

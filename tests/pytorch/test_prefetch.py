@@ -117,3 +117,11 @@ def test_batches_may_share_what_does_not_change(model):
             )
 
     assert [it[0].item() for it in prefetch(loader(), model)] == [0, 1, 2, 3, 4]
+
+
+def test_the_training_loop_may_change_a_batch_that_comes_again(model):
+    seen = []
+    for batch in prefetch([{"count": torch.zeros(1), "labels": torch.ones(2)}] * 5, model):
+        batch["labels"] = batch["labels"].clone()
+        seen.append(batch["count"].add_(1).item())
+    assert seen == [1, 2, 3, 4, 5]

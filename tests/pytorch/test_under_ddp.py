@@ -118,6 +118,15 @@ def clip_ranks_that_never_meet(client):
     return job.train(steps=1 + job.rank, max_norm=0.1)
 
 
+def clip_in_a_join_of_the_optimizer_alone(client):
+    """Only the last rank has data, so the joint gradient is a share of its own."""
+    job = Job(client, lambda it: it)
+    job.model.top.requires_grad_(False)
+    with Join([job.optimizer]) if client else nullcontext():
+        norms = job.train(steps=int(job.rank == RANKS - 1), max_norm=100)
+    return [it if client else it / RANKS for it in norms]
+
+
 def sparse_gradients(client):
     job = Job(client, sparse=True)
     job.train()
@@ -207,6 +216,7 @@ SCRIPTS = [
     copy_earlier_parameters_back,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
+    clip_in_a_join_of_the_optimizer_alone,
     clip_ranks_that_never_meet,
 ]
 

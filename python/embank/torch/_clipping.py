@@ -9,9 +9,11 @@ import torch
 from torch import Tensor, nn
 from torch.distributed.algorithms.join import Join
 
+from embank.torch._anchor import WeightError
 from embank.torch._dense import dense_parameters
 from embank.torch._optimizer import Optimizer
 from embank.torch._sharded import gather, is_sharded
+from embank.torch._table_module import TableModule
 
 
 @torch.no_grad()
@@ -27,6 +29,14 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     """
     if sparse._early:
         raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
+    ours = {it._gradients for it in sparse._owners}
+    for module in model.modules():
+        if isinstance(module, TableModule) and module.anchor.requires_grad and module._gradients not in ours:
+            raise WeightError(
+                f"the model has the tables {module._gradients.names}, which this optimizer does not, so "
+                "their gradient would be neither counted nor clipped. Use one embank.torch.Optimizer for the "
+                "whole model, clip only the optimizer's part of it, or freeze those tables."
+            )
     for module in sparse._table_modules:
         module._gradients.before_use()
     dense = [parameter for parameter in dense_parameters(model) if parameter.grad is not None]

@@ -135,11 +135,11 @@ class _Prefetcher(Generic[T]):
             self._find_ids(ahead)
             if len(ahead) > self._batches_ahead:
                 self._announce(ahead, place)
-                yield from self._use(ahead.popleft())
+                yield from self._use(ahead.popleft(), ahead)
         while ahead:
             self._find_ids(ahead)
             self._announce(ahead, place)
-            yield from self._use(ahead.popleft())
+            yield from self._use(ahead.popleft(), ahead)
 
     def _find_ids(self, batches: Iterable[_Ahead[T]]) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
@@ -167,7 +167,7 @@ class _Prefetcher(Generic[T]):
                 announce(ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
 
-    def _use(self, ahead: _Ahead[T]) -> Iterator[T]:
+    def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]]) -> Iterator[T]:
         if not ahead.is_untouched:
             raise RuntimeError(
                 "the loader has overwritten a batch with a later one before it was used. To look "
@@ -178,6 +178,10 @@ class _Prefetcher(Generic[T]):
             yield ahead.batch
         finally:
             self._guesser.stop_watching(ahead.batch, ahead.requests)
+        # What the training loop has done to a part that later batches have too, it would do without us.
+        for it in later:
+            if it.is_untouched.shares_a_part_with(ahead.is_untouched):
+                it.is_untouched = Untouched(it.batch)
 
 
 @dataclass

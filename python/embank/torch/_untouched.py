@@ -12,8 +12,8 @@ from torch import Tensor
 
 Check = Callable[[], bool]
 
-# Floats, such as images, may be many, and a loader that refills them changes nearly all.
-_FLOATS_COMPARED = 4096
+# Of a large array, such as images or a whole graph. A loader that refills it changes most of it.
+_VALUES_COMPARED = 4096
 # A batch may refer to anything, its whole data set included.
 _MOST_PARTS, _DEEPEST = 4096, 6
 
@@ -26,15 +26,19 @@ class Untouched:
 
     def __init__(self, batch: Any) -> None:
         self._checks: list[Check] = []
-        level, seen = [batch], set[int]()
+        self._seen = seen = dict[int, Any]()
+        level = [batch]
         for _ in range(_DEEPEST):
             new = [it for it in {id(it): it for it in level}.values() if id(it) not in seen]
             del new[max(_MOST_PARTS - len(seen), 0) :]
-            seen.update(map(id, new))
+            seen.update((id(it), it) for it in new)
             level = [child for part in new for child in self._watch(part)]
 
     def __bool__(self) -> bool:
         return all(check() for check in self._checks)
+
+    def shares_a_part_with(self, other: Untouched) -> bool:
+        return not self._seen.keys().isdisjoint(other._seen)
 
     def _watch(self, part: Any) -> Iterator[Any]:
         """Yields what is inside ``part``."""
@@ -64,6 +68,8 @@ def _may_hold_arrays(part: Any) -> bool:
 
 
 def _values_of(array: Any) -> object:
+    if isinstance(array, torch.nn.Parameter):  # Training changes it, and a converted one is on the cluster.
+        return None
     if isinstance(array, Tensor):
         if not array.is_cpu or array.layout != torch.strided or array.is_nested or array.is_quantized:
             return None if array.is_inference() else array._version  # Reading would wait for a GPU.
@@ -72,8 +78,8 @@ def _values_of(array: Any) -> object:
             array = (array.detach().view(torch.float16) if is_brain_float else array).numpy(force=True)
         except (TypeError, RuntimeError):  # NumPy has no such type, or the tensor has no memory of its own.
             return None if array.is_inference() else array._version
-    if array.dtype.kind == "f" and array.size > 16 * _FLOATS_COMPARED:
+    if array.size > 16 * _VALUES_COMPARED:
         # The golden ratio spreads the places over all rows and columns.
-        places = (np.arange(_FLOATS_COMPARED) * 0.618_033_988_75 % 1 * array.size).astype(np.int64)
+        places = (np.arange(_VALUES_COMPARED) * 0.618_033_988_75 % 1 * array.size).astype(np.int64)
         return array.shape, array.flat[places].tobytes()
     return array.shape, array.tobytes()
