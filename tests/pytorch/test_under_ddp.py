@@ -176,6 +176,19 @@ def divide_by_fsdps_own_factor(client):
     return job.train(max_norm=100), job.weights()
 
 
+def step_while_fsdp_has_the_weights_gathered(client):
+    job = Job(client, sharded)
+    for stays_gathered in True, False, True, False:
+        job.model.set_reshard_after_backward(not stays_gathered)
+        job.optimizer.zero_grad()
+        job.loss().backward()
+        with torch.no_grad():
+            job.loss()
+        job.optimizer.step()
+        job.model.reshard()
+    return job.weights()
+
+
 def divide_by_the_ranks_that_are_left(client):
     with pytest.raises(ValueError, match="divide_by_initial") if client else nullcontext():
         Job(client).join(divide_by_initial_world_size=False)
@@ -212,6 +225,7 @@ SCRIPTS = [
     skip_a_nan_after_pushes_in_the_backward_pass,
     accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision,
     divide_by_fsdps_own_factor,
+    step_while_fsdp_has_the_weights_gathered,
     divide_by_the_ranks_that_are_left,
     copy_earlier_parameters_back,
     wrap_a_trained_model_again,

@@ -93,12 +93,11 @@ class AnchorValue:
         return found.count([rounded, *_OTHER_VALUES]) < len(found)
 
 
-def put_back(modules: Sequence[Any]) -> None:
-    """Gives these modules' anchors the values that they should have."""
+def put_back(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> None:
+    """Gives these modules' ``anchors`` the values that they should have."""
     groups: dict[tuple[float, torch.dtype, torch.device, int], list[Tensor]] = {}
     with torch.no_grad():
-        for module in modules:
-            anchor = module.anchor
+        for module, anchor in zip(modules, anchors or [it.anchor for it in modules], strict=True):
             if is_sharded(anchor):
                 anchor = anchor._local_tensor
             if anchor.numel():

@@ -21,6 +21,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 
 from embank import Adam, Table
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
+from embank.torch._fsdp import stepped_anchor
 from embank.torch._gradients import check_anchors
 from embank.torch._groups import Group
 from embank.torch._table_module import MODULES, TableModule, live_modules
@@ -198,7 +199,7 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     modules, held = live_modules(), list[TableModule]()
     if not pushed and modules:
         parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
-        held = list({key: it for it in modules if (key := id(it.anchor)) in parameters}.values())
+        held = list({key: it for it in modules if (key := id(stepped_anchor(it))) in parameters}.values())
         checked = _CHECKED.get()
         check_anchors([it for it in held if it not in checked])
     if waiting := {it._gradients for it in modules if it._gradients.is_waiting}:
@@ -211,7 +212,7 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     stepping = _STEPPING[optimizer] = {}
     holder, refuses_dense_gradients = ref(optimizer), isinstance(optimizer, torch.optim.SparseAdam)
     for module in held:
-        anchor, module._gradients.dense = module.anchor, holder
+        anchor, module._gradients.dense = stepped_anchor(module), holder
         module._value.before_step()
         _refit_state(optimizer, anchor)
         stepping[module] = AnchorGradient.unwatch(anchor)
@@ -232,10 +233,10 @@ def _refit_state(optimizer: torch.optim.Optimizer, anchor: Tensor) -> None:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
     stepping = _STEPPING.pop(optimizer, {})
-    put_back(list(stepping))
+    put_back(list(stepping), [stepped_anchor(it) for it in stepping])
     for module, watched in stepping.items():
         if watched is not None:
-            module.anchor.grad = watched
+            stepped_anchor(module).grad = watched
             AnchorGradient.watch(watched, module._gradients)
 
 

@@ -23,6 +23,14 @@ def is_managed(module: Any) -> bool:
     return "_is_fsdp_managed_module" in vars(module)
 
 
+def stepped_anchor(module: Any) -> Tensor:
+    """The anchor that optimizers hold. While FSDP has it gathered, the module has another."""
+    anchor: Tensor = module.anchor
+    if is_managed(module) and not is_sharded(anchor):
+        return getattr(_parameter_in(_group_of(module), module), "sharded_param", anchor)
+    return anchor
+
+
 def divisor_of(modules: Sequence[Any], default: float) -> float:
     """What ``set_gradient_divide_factor`` has set for these modules, which it may do at any time."""
     factors = {_factor_of(module) or default for module in modules if is_managed(module)}
@@ -65,18 +73,24 @@ def _share(reduced: list[tuple[PendingGradients, Any]]) -> None:
 
 
 def _factor_of(module: Any) -> float | None:
-    if module not in _GROUPS:
-        _GROUPS[module] = _find_group(module)
-    group = _GROUPS[module]()
+    group = _group_of(module)
     return getattr(group, "gradient_divide_factor", getattr(group, "reduce_scatter_divide_factor", None))
 
 
-def _find_group(module: Any) -> Any:
+def _group_of(module: Any) -> Any:
     from torch.distributed._composable_state import _module_state_mapping
 
-    for state in [it() if isinstance(it, ref) else it for it in _module_state_mapping.values()]:
-        for group in getattr(state, "_fsdp_param_groups", [getattr(state, "_fsdp_param_group", None)]):
-            for info in (it._module_info for it in getattr(group, "fsdp_params", ())):
-                if info.module is module or module in info.shared_modules:
-                    return ref(group)
-    return lambda: None
+    if module not in _GROUPS:
+        _GROUPS[module] = lambda: None
+        for state in [it() if isinstance(it, ref) else it for it in _module_state_mapping.values()]:
+            for group in getattr(state, "_fsdp_param_groups", [getattr(state, "_fsdp_param_group", None)]):
+                if _parameter_in(group, module):
+                    _GROUPS[module] = ref(group)
+    return _GROUPS[module]()
+
+
+def _parameter_in(group: Any, module: Any) -> Any:
+    for parameter in getattr(group, "fsdp_params", ()):
+        if parameter._module_info.module is module or module in parameter._module_info.shared_modules:
+            return parameter
+    return None
