@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster
+from harness import Cluster, wait_until
 
 OPTIMIZERS = [embank.Sgd(0.05), embank.Adagrad(0.05), embank.RowwiseAdagrad(0.05), embank.Adam(0.01)]
 # So large an accumulator makes the first steps equal to their gradients. SGD itself is never pulled coarsely.
@@ -134,8 +134,11 @@ def test_pushes_that_name_rows_by_their_place_are_applied_once_through_a_failove
             if step == 6:
                 primary = cluster.holders()[0]
                 primary.pause()
+                requests = table.stats().requests
             table.update(ids[step], gradients[step])
             if step == 6:
+                # Another thread sends them, and one that is first sent to the new primary is no retry.
+                wait_until(lambda n=requests: table.stats().requests >= n + 2, "both shards' pushes are sent")
                 primary.kill()
         table.flush()
         values, versions = table.read(ids)
