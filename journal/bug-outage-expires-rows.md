@@ -7,7 +7,9 @@
 **The fix.** `ServiceTime` adds up only the time between two turns in both of which the shard was open, had its lease, and had not waited two failure timeouts for a commit. A longer gap between
 turns means that the process was stopped, and is left out too. An outage shows late, so the time just before it shows is taken back, and no tick is logged while another is not yet applied.
 
-**The cost.** Each outage makes rows up to two failure timeouts younger. About one failure timeout of it may still be counted, if a tick is logged just as it begins.
+With a long `--failure-timeout`, a stalled disk or a stop of a server that has no backup could still count for minutes. So at most 2 s of any wait for a commit, or of any gap between turns, count.
 
-**The tests.** `no_kind_of_outage_ages_rows` and `the_time_in_which_a_disk_saves_nothing_...` in `crates/replica/tests/rounds/retention.rs`.
+**The cost.** Each outage makes rows up to two failure timeouts younger. Up to about 2 s of it may still be counted, since so short a wait cannot be told from a busy machine.
+
+**The tests.** `no_kind_of_outage_ages_rows`, `an_outage_that_is_shorter_...` and `the_time_in_which_a_disk_saves_nothing_...` in `crates/replica/tests/rounds/retention.rs`.
 The simulator holds each shard's time to its true time in service, and catches the planted bug `outage-ages-rows`.

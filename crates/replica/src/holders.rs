@@ -1,7 +1,7 @@
 //! The hosts of synchronous jobs that may still hold gradients, which they deliver even after their job has died.
 //!
-//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones. This is
-//! only the primary's memory of its connections: a host that it has not heard from on one is unknown.
+//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones. So does a sweep.
+//! This is only the primary's memory of its connections: a host that it has not heard from on one is unknown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,7 +49,12 @@ impl Holders {
 
     /// Whether a host of any job but `own` has had gradients for `table`, and has neither drained nor gone.
     pub fn hold(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
-        let mut others = self.0.values().filter(|it| Some(it.job) != own && it.tables.contains(&table));
-        others.any(|it| it.step < it.drained_at || rounds.staged(it.writer).is_some())
+        self.jobs(table, rounds).any(|job| Some(job) != own)
+    }
+
+    /// The job of each such host.
+    pub fn jobs(&self, table: TableId, rounds: &Rounds) -> impl Iterator<Item = JobId> {
+        let hosts = self.0.values().filter(move |it| it.tables.contains(&table));
+        hosts.filter(|it| it.step < it.drained_at || rounds.staged(it.writer).is_some()).map(|it| it.job)
     }
 }

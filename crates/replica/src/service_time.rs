@@ -19,6 +19,8 @@ const BUSY_TICK: Duration = Duration::from_secs(1);
 /// youngest row's age, and at least every [`IDLE_TICK`].
 const IDLE_PART: u32 = 8;
 const IDLE_TICK: Duration = Duration::from_secs(60);
+/// However long the failure timeout is, no more than this counts of a wait for a commit, or of a stop of the process.
+const LONGEST_HITCH: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct ServiceTime {
@@ -35,7 +37,7 @@ pub(crate) struct ServiceTime {
 
 impl ServiceTime {
     /// Counts the time since the last call, if the shard could take writes all through it.
-    pub fn observe(&mut self, primary: &Primary, core: &Core) {
+    pub fn observe(&mut self, primary: &Primary, core: &mut Core) {
         let (now, timeout) = (core.now, core.settings.failure_timeout);
         let applied = core.state.applied().unwrap_or_default();
         if applied != self.progress.0 || applied == core.log.tip() {
@@ -45,10 +47,12 @@ impl ServiceTime {
         let (stalled, patience) = (now - self.progress.1, timeout * HOLD_TIMEOUTS);
         let is_serving = primary.is_open(core) && primary.has_lease(core) && stalled < patience;
         planted!(Bug::OutageAgesRows, let is_serving = true);
+        core.wake_by(now + LONGEST_HITCH / 2);
         match std::mem::replace(&mut self.seen, is_serving.then_some(now)) {
             // The process was stopped, since a replica runs ten times in a failure timeout.
             Some(then) if now - then > patience => {}
-            Some(then) if is_serving => self.unlogged += now - then,
+            Some(_) if is_serving && stalled > LONGEST_HITCH => {}
+            Some(then) if is_serving => self.unlogged += (now - then).min(LONGEST_HITCH),
             // An outage begins a while before it shows.
             Some(_) => self.unlogged = self.unlogged.saturating_sub(stalled.max(timeout)),
             None => {}

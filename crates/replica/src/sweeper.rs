@@ -3,12 +3,12 @@
 //! One table is swept at a time: at once if it is over its limit, and otherwise several times in each `ttl`.
 //! A new primary simply starts again, since all that a sweep has done is in the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard, Sweep, SweepState};
-use embank_wire::{LogIndex, Time};
+use embank_wire::{JobId, LogIndex, Time};
 
 use crate::Core;
 use crate::primary::Primary;
@@ -50,6 +50,7 @@ impl Sweeper {
     pub fn advance(
         &mut self,
         time: &mut ServiceTime,
+        undrained_jobs: impl FnOnce(TableId) -> BTreeSet<JobId>,
         primary: &mut Primary,
         core: &mut Core,
     ) -> Vec<LogEntry> {
@@ -60,7 +61,9 @@ impl Sweeper {
             Stage::Idle if is_due && !time.is_pending(core) => self.plan(time, primary, core),
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) {
-                    true => Stage::Walking(shard.begin_sweep(table).allowing_for_held_updates()),
+                    true => Stage::Walking(
+                        shard.begin_sweep(table).allowing_for_held_updates(undrained_jobs(table)),
+                    ),
                     false => Stage::Idle,
                 }
             }

@@ -136,7 +136,8 @@ impl Writes {
 
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
-        let removals = self.sweeper.advance(&mut self.time, primary, core);
+        let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
+        let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
         removals.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 

@@ -3,6 +3,8 @@
 //! Other hosts send what they hold by the clock. These go by steps alone, or a job would not repeat. So a row that they
 //! train in every step can look idle for as long as a lease takes, and a `ttl` has to allow for that.
 
+use std::collections::BTreeSet;
+
 use embank_wire::{JobId, LogIndex, Step};
 use serde::{Deserialize, Serialize};
 
@@ -46,10 +48,12 @@ impl Holds {
     /// The most time by which a leased row's last update can be later than its last change.
     ///
     /// A job that has had no round within `ttl_ms` does not count. Whatever it still holds is at least that old.
-    pub fn longest_ms(&self, timeline: &Timeline, ttl_ms: u64) -> u64 {
-        let held_ms = |JobRounds { marks, latest, .. }: &JobRounds| {
+    /// Nothing comes from an `undrained` job while it pauses, so for that one the time since its last round counts too.
+    pub fn longest_ms(&self, timeline: &Timeline, ttl_ms: u64, undrained: &BTreeSet<JobId>) -> u64 {
+        let held_ms = |JobRounds { job, marks, latest }: &JobRounds| {
             let (from, until) = (timeline.span_ms(marks.first()?.1).0, timeline.span_ms(latest.1).1);
-            (timeline.now_ms() - until <= ttl_ms).then(|| until.saturating_sub(from))
+            let held_until = if undrained.contains(job) { timeline.now_ms() } else { until };
+            (timeline.now_ms() - until <= ttl_ms).then(|| held_until.saturating_sub(from))
         };
         self.0.iter().filter_map(held_ms).max().unwrap_or(0)
     }

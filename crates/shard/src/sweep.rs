@@ -3,13 +3,14 @@
 //! A primary walks over the table a slice at a time, and logs the ids that it has chosen as a [`LogEntry::Remove`].
 //! So the choice need not be the same on every replica, and nothing here is on the path of a push.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embank_rows::{RowId, TableId, mix};
 use embank_store::{RowCursor, RowHeader};
-use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
+use embank_wire::{JobId, LogIndex, RemovalCause, Retention, Staleness};
 
-use crate::ages::{Ages, changed_at};
+use crate::ages::{Ages, Timeline, changed_at};
 use crate::entry::LogEntry;
 use crate::lease::{Calendar, RowUsage};
 use crate::shard::Shard;
@@ -43,9 +44,13 @@ pub struct Sweep {
     began: LogIndex,
     /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
     threshold: Option<Uselessness>,
+    /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
+    timeline: Timeline,
     to_evict: u64,
     /// No row expires until so long after its `ttl`.
     grace_ms: u64,
+    /// The synchronous jobs whose hosts may still hold updates of the table.
+    undrained: BTreeSet<JobId>,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
 }
@@ -53,9 +58,9 @@ pub struct Sweep {
 impl Sweep {
     /// Spares the rows for which a worker may be holding an update that was made in time.
     #[must_use]
-    pub fn allowing_for_held_updates(self) -> Self {
+    pub fn allowing_for_held_updates(self, undrained: BTreeSet<JobId>) -> Self {
         let grace = self.settings.0.longest_hold().unwrap_or_default();
-        Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), ..self }
+        Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), undrained, ..self }
     }
 }
 
@@ -87,7 +92,7 @@ impl Shard {
         self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].rows.count()) > limit)
     }
 
-    /// Starts a sweep of one of [`Self::swept_tables`]. Ages are as of the latest [`LogEntry::Tick`].
+    /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
     pub fn begin_sweep(&self, id: TableId) -> Sweep {
         let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
         let rows = u64::from(table.rows.count());
@@ -102,8 +107,20 @@ impl Shard {
         let threshold = exceeded
             .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
-        let settings = (table.retention, table.staleness);
-        Sweep { table: id, settings, cursor, began, threshold, to_evict, grace_ms: 0, expired, evicted }
+        let (settings, timeline) = ((table.retention, table.staleness), self.timeline.clone());
+        Sweep {
+            table: id,
+            settings,
+            cursor,
+            began,
+            threshold,
+            timeline,
+            to_evict,
+            grace_ms: 0,
+            undrained: BTreeSet::new(),
+            expired,
+            evicted,
+        }
     }
 
     /// Looks at the next slice of the rows.
@@ -114,18 +131,19 @@ impl Shard {
         let ttl_ms = ttl.and_then(|ttl| ttl.as_millis().try_into().ok()).unwrap_or(u64::MAX);
         let ShardTable { spec, staleness, retention, push_stats, .. } = table;
         let calendar = Calendar::new(spec, staleness, retention, &push_stats.history);
-        let held_ms = push_stats.holds.longest_ms(&self.timeline, ttl_ms);
+        let held_ms = push_stats.holds.longest_ms(&self.timeline, ttl_ms, &sweep.undrained);
         let is_idle = |row: &RowHeader| ages.idle_ms(row).0 > ttl_ms;
         let has_expired = |row: &RowHeader| {
             let held_ms = if calendar.may_be_held(RowUsage::of(row)) { held_ms } else { 0 };
             ttl.is_some() && ages.idle_ms(row).0 > ttl_ms.saturating_add(held_ms.max(grace_ms))
         };
+        let first_ages = Ages { timeline: &sweep.timeline, ..ages };
         let is_useless =
-            |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, ages, began, row) >= it);
+            |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, first_ages, began, row) >= it);
         // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
         let latest = latest_entry(began, |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            let (idle, entries, _) = uselessness(table, ages, began, &rarest);
+            let (idle, entries, _) = uselessness(table, first_ages, began, &rarest);
             is_idle(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         });
         let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;

@@ -3,12 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use embank_replica::ReplicaConfig;
 use embank_rows::{Format, RowId};
 use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
 use embank_wire::control::DeletionId;
-use embank_wire::{JobId, Push, PushedRow, PushedRowsBuilder, Refusal, Retention, Sequence, TablePush};
+use embank_wire::{
+    JobId, Part, Push, PushedRow, PushedRowsBuilder, Refusal, Retention, Sequence, Staleness, TablePush,
+};
 
-use crate::{Cluster, TABLE};
+use crate::{Cluster, Host, SPEC, TABLE, member};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -29,6 +32,36 @@ impl Cluster {
 
     fn rows(&self) -> u64 {
         self.shard().table_stats(TABLE).unwrap().rows
+    }
+
+    /// A synchronous job's step in which no row is due. One with no `rate` is part of a drain.
+    fn empty_step(&mut self, hosts: [Host; 2], step: u64, rate: Option<f32>) {
+        for (sequence, part) in [(2 * step + 1, Part::First), (2 * step + 2, Part::Last)] {
+            for host in hosts {
+                let mut push = Push { tables: Vec::new(), ..host.part(sequence, step, part, 0.0) };
+                let tag = push.tag.as_mut().unwrap();
+                (tag.rates, tag.steps_to_drain) = (Vec::from_iter(rate.map(|it| (TABLE, it))), 62);
+                self.push(host, push);
+            }
+        }
+        assert_eq!(
+            self.shard().writer(hosts[0].writer),
+            WriterState::Open { applied: Sequence(2 * step + 2) }
+        );
+    }
+
+    /// It has a `ttl` of 200 s, and one row from 190 s ago. The job may hold an update that it has made just now.
+    fn with_held_update() -> (Self, [Host; 2]) {
+        let fixed = Staleness { slack: Some(1.0), adaptive: false, ..Staleness::default() };
+        let mut cluster = Self::with(SPEC, fixed, ReplicaConfig::default());
+        cluster.set_retention(Some(200.0), None);
+        cluster.update(7..8, 1);
+        let hosts = cluster.job(1);
+        for step in 0..190 {
+            cluster.empty_step(hosts, step, Some(1.0));
+            cluster.wait(SECOND);
+        }
+        (cluster, hosts)
     }
 
     fn submit(&mut self, entry: LogEntry) -> Option<Result<(), Refusal>> {
@@ -89,6 +122,31 @@ fn a_row_waits_for_an_update_that_may_be_held_and_is_still_only_about_an_eighth_
 }
 
 #[test]
+fn a_pause_shorter_than_the_ttl_takes_no_row_whose_update_a_synchronous_job_holds() {
+    let (mut cluster, _) = Cluster::with_held_update();
+    cluster.wait(190 * SECOND);
+    assert_eq!(cluster.rows(), 1);
+    cluster.wait(30 * SECOND);
+    assert_eq!(cluster.rows(), 0);
+}
+
+#[test]
+fn a_job_that_has_drained_or_gone_keeps_no_row_from_expiring() {
+    for is_drained in [true, false] {
+        let (mut cluster, hosts) = Cluster::with_held_update();
+        match is_drained {
+            true => (190..252).for_each(|step| cluster.empty_step(hosts, step, None)),
+            false => hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection)),
+        }
+        cluster.wait(60 * SECOND);
+        let next = cluster.job(2);
+        cluster.empty_step(next, 0, Some(1.0));
+        cluster.wait(50 * SECOND);
+        assert_eq!(cluster.rows(), 0);
+    }
+}
+
+#[test]
 fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_use() {
     let mut cluster = Cluster::new();
     cluster.update(0..1000, 8);
@@ -135,6 +193,38 @@ fn no_kind_of_outage_ages_rows() {
         cluster.wait(4 * SECOND);
         assert_eq!(cluster.rows(), 100, "outage {number}");
         cluster.wait(6 * SECOND);
+        assert_eq!(cluster.rows(), 0, "outage {number}");
+    }
+}
+
+#[test]
+fn an_outage_that_is_shorter_than_the_failure_timeout_does_not_age_rows() {
+    let outages: [fn(&mut Cluster); 2] = [
+        |cluster| {
+            cluster.stalled_disk = Some(Vec::new());
+            cluster.wait(30 * SECOND);
+            for (at, command) in cluster.stalled_disk.take().unwrap() {
+                cluster.run_on_disk(at, command);
+            }
+        },
+        // A server that has no backup, and so no lease to lose, is stopped.
+        |cluster| {
+            cluster.map.shards[0].form(member(cluster.primary), None);
+            cluster.obey();
+            cluster.activate();
+            cluster.now = cluster.now + 30 * SECOND;
+        },
+    ];
+    for (number, outage) in outages.into_iter().enumerate() {
+        let mut cluster = Cluster::new();
+        cluster.map.settings.failure_timeout = 60 * SECOND;
+        cluster.set_retention(Some(20.0), None);
+        cluster.update(0..100, 1);
+        cluster.wait(8 * SECOND);
+        outage(&mut cluster);
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.rows(), 100, "outage {number}");
+        cluster.wait(16 * SECOND);
         assert_eq!(cluster.rows(), 0, "outage {number}");
     }
 }

@@ -446,3 +446,24 @@ fn an_eviction_that_needs_a_few_of_many_equal_rows_still_takes_the_older_ones() 
     logged.sweep_after(0);
     assert_eq!((logged.stored(0..2000).len(), logged.stored(2000..3000).len()), (1800, 0));
 }
+
+#[test]
+fn a_slow_eviction_takes_the_same_rows_as_a_quick_one() {
+    let (mut logged, writer) = Logged::with_retention(Retention::default());
+    // The rows that were used last come first in memory.
+    logged.touch(writer, 1, 0..20_000);
+    logged.touch(writer, 1, 20_000..40_000);
+    [0, 10].into_iter().for_each(|seconds| logged.sweep_after(seconds));
+    logged.touch(writer, 1, 20_000..40_000);
+    [0, 10].into_iter().for_each(|seconds| logged.sweep_after(seconds));
+    logged.touch(writer, 1, 0..20_000);
+    logged.sweep_after(0);
+    logged.set_retention(Retention { max_rows: Some(32_000), ..Retention::default() });
+    let mut sweep = logged.shard.begin_sweep(TABLE);
+    while logged.shard.advance_sweep(&mut sweep) != SweepState::Done {
+        logged.shard.take_victims(&mut sweep).into_iter().for_each(|entry| logged.apply(entry));
+        logged.apply(LogEntry::Tick { elapsed_ms: 20_000 });
+    }
+    assert_eq!(logged.stored(0..20_000).len(), 20_000);
+    assert!(logged.stats().rows <= 32_000);
+}
