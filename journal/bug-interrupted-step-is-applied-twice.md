@@ -10,3 +10,10 @@ A handler that itself calls `update` or `step` in the middle of another gets an 
 are reported as of unknown outcome. `Job.updates_in_step` tells whether an `update` was taken.
 
 **The test.** The tests of signal handlers in `tests/jobs/test_accounting.py`. They run a handler at every place where Python can.
+
+**A sibling in PyTorch.** `Optimizer.step` forgot its gradients only after the push had returned, so a step that was cut short just then, and repeated, applied them twice.
+It now asks whether they were taken, whatever was raised: of the job's count of handovers, or without a job of a receipt that no handler can come before.
+An interruption while it advanced the anchors also made the next step raise a false `WeightError`. `tests/pytorch/test_interrupted_steps.py` shows both.
+
+**A sibling in `close`.** A handler that raised after the gradients that no step had taken were counted, and before their report, left them unreported for good.
+They are now in a warning. `test_a_close_reports_what_was_never_stepped_wherever_a_signal_handler_raises` shows it.

@@ -11,3 +11,7 @@ The audit still takes every status but 0 for a violation.
 **The cost.** A program that restores under its own unflushed updates exits with 120, unless it calls `reopen` on those tables.
 
 **The test.** `test_updates_that_a_restore_has_shut_out_set_the_exit_status_too` in `tests/client/test_lifetime.py`.
+
+**A sibling: a client that an exit handler makes.** Python never runs a handler that is registered by another. Such a client was flushed only as the interpreter
+took it apart, and a loss left the status at 0, often without a word. Now every connection that is still open after the last handler is closed then, and a failure gives 120.
+`test_a_client_that_an_exit_handler_makes_is_flushed` in `tests/client/test_lifetime.py` shows it.

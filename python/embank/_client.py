@@ -399,7 +399,8 @@ class Client:
         for (table, ids, gradients), rate in zip(updates, rates, strict=True):
             prepared.append(table._prepare_update(ids, gradients, rate))
         try:
-            _native.update(prepared)
+            # Python runs no signal handler between a call that `map` makes and the noting of its result.
+            getattr(updates, "receipts", []).extend(map(_native.update, [prepared]))
         finally:
             self._last_write = object()
 
@@ -486,6 +487,14 @@ class Client:
         if connection is None or self._closed:
             raise Error("the client is closed")
         return connection
+
+
+class TrackedUpdates(list[tuple[Table, Ids, ArrayLike]]):
+    """Updates for `update_many`, outside a job. Whatever that raises, they have a receipt if it took them."""
+
+    def __init__(self, updates: Updates) -> None:
+        super().__init__(updates)
+        self.receipts: list[None] = []
 
 
 def _command() -> list[str]:

@@ -22,6 +22,7 @@ _STATUS_OF_A_FAILED_FLUSH = 120
 
 # The processes in which a flush failed with no caller to tell. A forked child inherits this set.
 _failed_pids: set[int] = set()
+_open_connections: "set[Connection]" = set()
 # The connections that threads have made in a child of `multiprocessing` after its target had returned.
 _late_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 _LAST_THREAD = "embank-last"
@@ -44,6 +45,7 @@ class Connection:
         self._finalizer = weakref.finalize(owner, self._close_unasked, None)
         self._finalizer.atexit = False
         atexit.register(self._close_at_exit)
+        _open_connections.add(self)
         self._child_finalizer: multiprocessing.util.Finalize[None] | None = None
         if multiprocessing.parent_process():
             self._close_with_child()
@@ -97,6 +99,7 @@ class Connection:
         self._is_released = True
         self._finalizer.detach()
         atexit.unregister(self._close_at_exit)
+        _open_connections.discard(self)
         if self._child_finalizer:
             self._child_finalizer.cancel()
         if self._on_close:
@@ -130,12 +133,28 @@ class Connection:
             raise  # Python prints it and carries on.
 
 
-@atexit.register  # Registered before any connection's function, so it runs after them all.
-def _set_exit_status() -> None:
+class _AfterExitHandlers:
+    """Closes the connections that exit handlers have made.
+
+    Python never runs a handler that another one registers. But once all have run it lets go of their
+    arguments, of which this is one.
+    """
+
+    def __del__(self) -> None:
+        if sys._getframe().f_back is None:  # Any caller is only forgetting the handlers, as after a fork.
+            _close_all(list(_open_connections))
+            _set_exit_status()
+
+
+def _set_exit_status(_: object = None) -> None:
     # Exceptions are ignored this late, and `os._exit` would skip other libraries' clean-up and leave open
     # files unwritten. But Python documents that a standard stream's failed last flush sets the status.
-    if os.getpid() in _failed_pids:
+    if os.getpid() in _failed_pids and not isinstance(sys.stderr, _FailsItsLastFlush):
         sys.stderr = _FailsItsLastFlush(sys.stderr)
+
+
+# Registered before any connection's function, so it runs after them all.
+atexit.register(_set_exit_status, _AfterExitHandlers())
 
 
 class _FailsItsLastFlush:
@@ -163,12 +182,16 @@ def _close_after_other_threads() -> None:
         it for it in threading.enumerate() if it.is_alive() and not it.daemon and it.name != _LAST_THREAD
     ]:
         others[0].join()
-    for connection in list(_late_connections):
+    _close_all(list(_late_connections))
+    _exit_child_if_failed()
+
+
+def _close_all(connections: list[Connection]) -> None:
+    for connection in connections:
         try:
             connection._close_at_exit()
         except Exception:
             traceback.print_exc()
-    _exit_child_if_failed()
 
 
 def _exit_child_if_failed() -> None:

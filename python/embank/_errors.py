@@ -176,7 +176,11 @@ class HistoryChanged(Error):
 
 
 class UpdatesLost(Error):
-    """Updates that `update` or `step` had accepted will never be acknowledged. Each is reported once."""
+    """Updates that `update` or `step` had accepted will never be acknowledged. Each is reported once.
+
+    The report goes to one call, in whichever thread. A `flush`, `drain` or `close` that is waiting at that
+    time raises too, with counts of 0. One that begins later does not.
+    """
 
     refused: int
     """Updates that certainly were not applied."""

@@ -11,6 +11,8 @@ from embank._errors import Error, UpdatesLost, warn
 
 # A table's settings, and one update of it.
 Entry = tuple[TableInfo, "_native._Update"]
+# A job's name, and how many updates its close has left refused, and how many of unknown outcome.
+Unstepped = tuple[str, tuple[int, int]]
 
 
 class OpenStep:
@@ -66,12 +68,13 @@ class OpenStep:
             finally:
                 self._is_stepping = False
 
-    def close(self) -> tuple[int, int]:
-        """Take no more updates. Return how many that leaves refused, and how many of unknown outcome."""
+    def close(self, lost: list[Unstepped]) -> None:
+        """Take no more updates. Those that waited go to `lost`, with no call in between for a signal."""
         with self._lock:
             count = sum(len(_merge(updates)[1]) for updates in _by_table(self.entries()))
             self._buffer, self.is_closed = (0, []), True
-            return (0, count) if self._is_stepping else (count, 0)
+            if count:
+                lost += [(self.name, (0, count) if self._is_stepping else (count, 0))]
 
     def _check_idle(self) -> None:
         if self._is_adding or self._is_stepping:
@@ -88,27 +91,38 @@ def close_and_report(
 
     They are counted only afterwards, since `close` ends any step that another thread is waiting in.
     """
+    unstepped: list[Unstepped] = []
+    report: UpdatesLost | None = None
     try:
-        close()
-    except UpdatesLost as lost:
-        if more := _close_steps(steps):
-            lost.refused += more.refused
-            lost.unknown += more.unknown
-            lost.args = (f"{lost}; and {more}",)
+        try:
+            close()
+        except UpdatesLost as lost:
+            report = lost
+        if more := _close_steps(steps, unstepped):
+            if report:
+                report.args, unstepped = (f"{report}; and {more}",), []
+                report.refused += more.refused
+                report.unknown += more.unknown
+            elif cause is None:
+                report, unstepped = more, []
+            else:  # That exception is the likely reason why there was no step, so it must not be replaced.
+                warn(str(more), RuntimeWarning)
+                unstepped = []
+        if report:
+            raise report
+    except BaseException as error:
+        if report and error is not report:  # A signal handler's exception has taken its place.
+            warn(str(report), RuntimeWarning)
         raise
-    except BaseException:
-        if more := _close_steps(steps):
+    finally:
+        if more := _close_steps(steps, unstepped):
             warn(str(more), RuntimeWarning)
-        raise
-    if (more := _close_steps(steps)) and cause is not None:
-        # That exception is the likely reason why there was no step, so another must not take its place.
-        warn(str(more), RuntimeWarning)
-    elif more:
-        raise more
+        report = None  # Its traceback holds this frame.
 
 
-def _close_steps(steps: Sequence[OpenStep]) -> UpdatesLost | None:
-    lost = [(step.name, counts) for step in list(steps) if any(counts := step.close())]
+def _close_steps(steps: Sequence[OpenStep], lost: list[Unstepped]) -> UpdatesLost | None:
+    for step in list(steps):
+        step.close(lost)
     if not lost:
         return None
     names = " or ".join(repr(name) for name, _ in lost)

@@ -372,3 +372,34 @@ def test_a_local_cluster_ignores_settings_that_are_meant_for_a_real_one(monkeypa
         monkeypatch.delenv("EMBANK_TLS_CA")
         with pytest.raises(embank.Denied):
             embank.connect(client.address, token="another")
+
+
+@pytest.mark.parametrize("loses", [False, True])
+@pytest.mark.parametrize("finalizers", ["run", "have ended"])
+@pytest.mark.parametrize("imported", ["before", "after", "within"])
+def test_a_client_that_an_exit_handler_makes_is_flushed(client, new_table, name, imported, finalizers, loses):
+    table = new_table(staleness=BOUNDS_ONLY)
+    code = f"""if True:
+        import atexit, numpy, weakref
+        def train():
+            global table
+            import embank
+            table = embank.connect({client.address!r}).table({name!r})
+            for _ in range(5):
+                table.update([1], table.lookup([1]))
+            assert table.stats().dirty_rows == 1
+            if {loses}:
+                table.client.job("never steps", [table])
+                table.update([1], [[1, 1]])
+        if {imported == "before"}:
+            import embank
+        atexit.register(train)
+        if {finalizers == "have ended"}:
+            weakref.finalize(numpy, int)  # The first one registers the handler that ends them all.
+        if {imported == "after"}:
+            import embank
+    """
+    command = [sys.executable, "-c", code]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert table.read([1])[1] == [5]
+    assert (done.returncode, "UpdatesLost" in done.stderr) == (120 * loses, loses), done.stderr

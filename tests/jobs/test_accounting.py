@@ -1,9 +1,9 @@
 """Each update is applied once or reported once, whatever other threads and signal handlers do meanwhile."""
 
 import itertools
-import sys
+import warnings
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -11,36 +11,10 @@ from trainers import IDS, ONES, declare_job, open_table
 
 import embank
 from harness import Cluster, wait_until
+from harness.signals import Alarm, handler_at, raise_alarm
 
 ONE = -ONES[:1]
 HOLDING = embank.Staleness(adaptive=False)
-
-
-class Alarm(Exception):
-    pass
-
-
-def raise_alarm():
-    raise Alarm
-
-
-@contextmanager
-def handler_at(place, handler):
-    """Runs `handler` at one of the package's places where Python can run a signal's. Yields if it did."""
-    places, calls = itertools.count(), []
-
-    def profile(frame, event, _):
-        is_ours = frame.f_globals.get("__name__", "").startswith("embank")
-        is_ours &= frame.f_code.co_name != "<genexpr>"  # Python ignores what one raises while it is dropped.
-        if event in ("call", "c_return") and is_ours and next(places) == place:
-            calls.append(place)
-            handler()
-
-    sys.setprofile(profile)
-    try:
-        yield calls
-    finally:
-        sys.setprofile(None)
 
 
 def losses_of(call):
@@ -187,3 +161,59 @@ def test_a_second_update_in_a_step_keeps_the_counts_of_each_batch(connect, name)
     table.flush()
     values, versions = table.read([7, 8, 9])
     assert (values[:, 0].tolist(), versions.tolist()) == ([1, 2, 0], [1, 1, 0])
+
+
+@pytest.mark.parametrize("closed", ["job", "client"])
+def test_a_close_reports_what_was_never_stepped_wherever_a_signal_handler_raises(connect, name, closed):
+    for place in itertools.count():
+        table = declare_job(connect(), name, job=f"{name}-{place}")
+        table.update([1, 2, 3], -ONES[:3])
+        close, reports = getattr(table, closed).close, []
+        with warnings.catch_warnings(record=True) as warned:
+            warnings.simplefilter("always")
+            try:
+                with handler_at(place, raise_alarm) as calls:
+                    close()
+            except (Alarm, embank.UpdatesLost) as error:
+                reports += [it for it in (error, error.__context__) if isinstance(it, embank.UpdatesLost)]
+            try:
+                close()
+            except embank.UpdatesLost as lost:
+                reports.append(lost)
+        reports += [it.message for it in warned if it.category is RuntimeWarning]
+        assert [str(it).partition(":")[0] for it in reports] == ["3 updates were refused"], place
+        table.client.close()
+        if not calls:
+            break
+    assert place > 10
+
+
+@pytest.mark.parametrize("trainers", [1, 2])
+@pytest.mark.parametrize("second", ["flush", "close"])
+def test_no_flush_returns_normally_beside_the_one_that_is_told_of_a_loss(tmp_path, name, trainers, second):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, ThreadPoolExecutor() as pool:
+        place = {"trainers": trainers, "settings": {"staleness": HOLDING}}
+        tables = [
+            declare_job(embank.connect(cluster.address), name, trainer=n, **place) for n in range(trainers)
+        ]
+        table, job = tables[0], tables[0].job
+        with embank.connect(cluster.address) as operator:
+            witness = open_table(operator, name)
+            operator.drop_table(name)
+            with pytest.raises(embank.TableDropped):
+                wait_until(lambda: witness.read([1]) is None, "the shard refuses")
+        cluster.servers[0].pause()
+        try:
+            for it in tables:
+                it.job.step([(it, [1], ONE)])
+            calls = [pool.submit(table.client.flush)]
+            assert not wait(calls, 0.5).done
+            calls.append(pool.submit(table.client.flush if second == "flush" else job.close))
+            assert not wait(calls, 0.5).done
+        finally:
+            cluster.servers[0].resume()
+        errors = [it.exception() for it in calls]
+        for it in tables:
+            losses_of(it.client.close)
+        assert [type(it) for it in errors] == [embank.UpdatesLost] * 2
+        assert sum(it.refused + it.unknown for it in errors) == trainers

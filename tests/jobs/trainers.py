@@ -120,13 +120,13 @@ def fork_a_sleeper() -> int:
 
 
 def agent_sockets() -> list[socket.socket]:
-    found = []
+    found = {}  # By socket, since a copy may get a number that the listing has yet to come to.
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
-            if os.readlink(f"/proc/self/fd/{descriptor}").startswith("socket:"):
+            if (name := os.readlink(f"/proc/self/fd/{descriptor}")).startswith("socket:"):
                 copy = socket.socket(fileno=os.dup(descriptor))
-                found += [copy] if "embank-agent" in str(copy.getpeername()) else []
-    return found
+                found |= {name: copy} if "embank-agent" in str(copy.getpeername()) else {}
+    return list(found.values())
 
 
 def shared_memory() -> list[tuple[int, int]]:

@@ -136,6 +136,8 @@ pub struct PendingCall {
     pub(crate) began: Time,
     pub(crate) progress: Progress,
     pub(crate) consent: fn() -> bool,
+    /// How many reports of losses the group had made when it first saw this call.
+    pub(crate) earlier_reports: Option<u64>,
 }
 
 /// How far a call has come.
@@ -154,7 +156,7 @@ pub(crate) enum Progress {
 impl PendingCall {
     /// A `call` that the trainer of this `rank` begins `now`.
     pub fn new(now: Time, rank: Rank, call: Call) -> Self {
-        Self { rank, call, began: now, progress: Progress::NotBegun, consent: || true }
+        Self { rank, call, began: now, progress: Progress::NotBegun, consent: || true, earlier_reports: None }
     }
 
     /// Has a step ask for `consent` once nothing else can keep it from being accepted. Without that it fails with

@@ -147,7 +147,7 @@ pub enum Full {
 
 /// Updates that were accepted and will never be acknowledged. Each is reported once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{refused} updates were refused and {unknown} are of unknown outcome: {reason}")]
+#[error("{}: {reason}", self.describe())]
 pub struct Lost {
     /// How many were certainly not applied.
     pub refused: u64,
@@ -155,6 +155,21 @@ pub struct Lost {
     pub unknown: u64,
     /// Why the first of them was lost.
     pub reason: Box<Error>,
+}
+
+impl Lost {
+    /// Whether it only says that another call of the same trainer, made at the same time, has reported a loss.
+    pub fn is_counted_elsewhere(&self) -> bool {
+        (self.refused, self.unknown) == (0, 0)
+            && !matches!(*self.reason, Error::Refused(Cause::AgentLost { .. }))
+    }
+
+    fn describe(&self) -> String {
+        if self.is_counted_elsewhere() {
+            return "updates were lost, and the error of another call counts them".into();
+        }
+        format!("{} updates were refused and {} are of unknown outcome", self.refused, self.unknown)
+    }
 }
 
 impl Error {

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Job, Table
+from embank._client import TrackedUpdates
 from embank.torch import _fsdp
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
@@ -165,8 +166,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         rank's previous step.
 
         A gradient is pushed once and then forgotten. If this raises, no table has accepted its gradient,
-        and all are kept: call it again, after :meth:`zero_grad` if you want to drop them. After Ctrl-C, drop
-        them: it may strike between a gradient's being accepted and forgotten.
+        and all are kept: call it again, after :meth:`zero_grad` if you want to drop them. A signal handler
+        may raise, as on Ctrl-C, after they were accepted. They are then forgotten, so a second call does not
+        push them again, but in a job it is another step: ``job.next_step`` tells.
 
         Args:
             closure: Computes the loss and its gradients, as for any optimizer.
@@ -318,9 +320,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         # While FSDP has an anchor gathered, a write to it would be lost.
         owners = (it for it in self._owners if is_sharded(it.anchor) or not _fsdp.is_managed(it))
         trained = [it for it in owners if it.anchor.requires_grad]
-        for module in trained:
-            module._value.advance(module.anchor.dtype)
-        put_back(trained)
+        try:
+            for module in trained:
+                module._value.advance(module.anchor.dtype)
+            put_back(trained)
+        except BaseException:  # After a signal handler's, the next step would take them for written to.
+            put_back(trained)
+            raise
 
     @torch.no_grad()
     def _push_early(self) -> None:
@@ -363,11 +369,22 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 gradients.append(merged[1])
                 rates.append(rate)
         before_push(tables)
-        updates = list(zip(tables, batches, download(gradients, divisor), strict=True))
-        if job := self._job_on(client):
-            job.step(updates, lr=rates)
-        elif updates:
-            client.update_many(updates, lr=rates)
+        updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
+        job = self._job_on(client)
+        handovers = job._native.handovers() if job else 0
+        try:
+            if job:
+                job.step(updates, lr=rates)
+            elif updates:
+                client.update_many(updates, lr=rates)
+            self._forget_gradients(client)
+        except BaseException:
+            # A signal handler may raise after they were taken.
+            if updates.receipts or (job and job._native.handovers() != handovers):
+                self._forget_gradients(client)
+            raise
+
+    def _forget_gradients(self, client: Client) -> None:
         for module in self._table_modules:
             if module.tables[0].client is client:
                 module._gradients.clear()

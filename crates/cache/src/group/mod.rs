@@ -211,8 +211,8 @@ impl Group {
     }
 
     fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
-        let PendingCall { rank, call, began, progress, consent } = pending;
-        let rank = *rank;
+        let PendingCall { rank, call, began, progress, consent, earlier_reports } = pending;
+        let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
         match call {
             Call::Open { table, history } => {
                 self.handle_history(*history);
@@ -239,9 +239,9 @@ impl Group {
                 // Rows that were gathered earlier lack the versions that these pushes have brought.
                 tables.iter().for_each(|&table| self.discard_early_rows(table));
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
-                self.tables.take_lost(rank, &tables).map_or(Ok(()), Err)?;
+                self.tables.check_flushed(rank, &tables, earlier_reports)?;
             }
-            Call::Overwrite(rows) => ready!(self.overwrite(rank, rows, progress))?,
+            Call::Overwrite(rows) => ready!(self.overwrite(rank, rows, progress, earlier_reports))?,
             Call::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
@@ -250,7 +250,7 @@ impl Group {
             }
             Call::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
-                self.take_lost(rank).map_or(Ok(()), Err)?;
+                self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
             }
             Call::Abandon { table, successor } => {
                 for handle in self.tables.abandon(*table, *successor) {
@@ -261,7 +261,7 @@ impl Group {
                 self.handle_departure(now, rank);
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
-                self.take_lost(rank).map_or(Ok(()), Err)?;
+                self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
             }
             Call::Stop(reason) => {
                 self.end_job(now, reason.to_string());
@@ -397,7 +397,13 @@ impl Group {
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
     }
 
-    fn overwrite(&mut self, rank: Rank, rows: &mut Gradients, progress: &mut Progress) -> Poll<Result<()>> {
+    fn overwrite(
+        &mut self,
+        rank: Rank,
+        rows: &mut Gradients,
+        progress: &mut Progress,
+        earlier_reports: u64,
+    ) -> Poll<Result<()>> {
         let mut batch = None;
         if matches!(progress, Progress::NotBegun) && !self.steps.is_waiting(rank) {
             self.steps.check_present(rank)?;
@@ -411,7 +417,7 @@ impl Group {
             values: rows.values.clone(),
         }));
         self.tables.for_writing(rows.table)?;
-        Poll::Ready(self.tables.take_lost(rank, &[rows.table]).map_or(Ok(()), |lost| Err(lost.into())))
+        Poll::Ready(self.tables.check_flushed(rank, &[rows.table], earlier_reports))
     }
 
     /// Takes the step if every trainer has handed it over, and ends the job if one never will.

@@ -23,6 +23,8 @@ pub(super) struct Tables {
     /// The longest lease of any table, under the bounds that it had when it was first opened. Hosts hear of later bounds
     /// in different steps, so those cannot decide how many steps all of them take.
     steps_to_drain: u32,
+    /// How often a trainer has been told of a table's losses.
+    reports: u64,
 }
 
 struct OpenTable {
@@ -37,6 +39,8 @@ struct OpenTable {
     /// For each trainer, the losses that it has not been told of. A push does not say whose updates it holds, so
     /// every trainer is told of all.
     untold: Vec<Option<Lost>>,
+    /// For each trainer, the number and the reason of the latest report that it has had.
+    told: Vec<Option<(u64, Box<Error>)>>,
 }
 
 impl Tables {
@@ -68,6 +72,7 @@ impl Tables {
                 is_abandoned: false,
                 stats: Stats { rows_moved: vec![0; config.shards as usize], ..Stats::default() },
                 untold: vec![None; config.trainers() as usize],
+                told: vec![None; config.trainers() as usize],
             });
             return Ok((handle, Some(table)));
         };
@@ -179,9 +184,25 @@ impl Tables {
     pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {
         let untold = tables.iter().filter_map(|handle| {
             let open = &mut self.all[handle.0 as usize];
-            open.untold[rank.0 as usize].take().filter(|_| !open.is_abandoned)
+            let lost = open.untold[rank.0 as usize].take().filter(|_| !open.is_abandoned)?;
+            self.reports += 1;
+            open.told[rank.0 as usize] = Some((self.reports, lost.reason.clone()));
+            Some(lost)
         });
         untold.reduce(|earlier, lost| combine(Some(earlier), lost))
+    }
+
+    pub fn reports(&self) -> u64 {
+        self.reports
+    }
+
+    /// Ends a call that waited for acknowledgements, and began after so many `earlier_reports`. It also fails if another
+    /// of the trainer's calls has been told of a loss meanwhile, but does not count those updates again.
+    pub fn check_flushed(&mut self, rank: Rank, tables: &[Handle], earlier_reports: u64) -> Result<()> {
+        self.take_lost(rank, tables).map_or(Ok(()), Err)?;
+        let mut told = tables.iter().filter_map(|it| self.all[it.0 as usize].told[rank.0 as usize].as_ref());
+        told.find(|(number, _)| *number > earlier_reports)
+            .map_or(Ok(()), |(_, reason)| Err(Lost { refused: 0, unknown: 0, reason: reason.clone() }.into()))
     }
 
     pub fn count(&mut self, handle: Handle, shard: ShardId, counts: &Stats) {

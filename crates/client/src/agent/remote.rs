@@ -262,7 +262,11 @@ impl AgentSession {
         let closed = match self.exchange(&Operation::Close, &mut [], timeout) {
             // A loss has been reported already, or there was none.
             Err(Error::Closed | Error::Refused(Cause::AgentLost { .. })) | Ok(_) => None,
-            Err(Error::UpdatesLost(Lost { refused: 0, unknown: 0, .. })) => None,
+            Err(Error::UpdatesLost(lost @ Lost { refused: 0, unknown: 0, .. }))
+                if !lost.is_counted_elsewhere() =>
+            {
+                None
+            }
             Err(error) => Some(error),
         };
         let tables = Vec::from_iter(self.state.lock().dims.keys().copied().map(Some).chain([None]));
@@ -304,8 +308,10 @@ impl State {
     /// Takes the answers that have come for calls that were given up, and returns whether all have.
     fn catch_up(&mut self) -> io::Result<bool> {
         for connection in &mut self.idle {
-            if let Some(Err(lost @ Error::UpdatesLost(_))) = connection.late_answer()? {
-                self.untold = self.untold.take().into_iter().chain([lost]).reduce(worse);
+            if let Some(Err(Error::UpdatesLost(lost))) = connection.late_answer()?
+                && !lost.is_counted_elsewhere()
+            {
+                self.untold = self.untold.take().into_iter().chain([lost.into()]).reduce(worse);
             }
         }
         Ok(!self.idle.iter().any(Connection::is_overdue))

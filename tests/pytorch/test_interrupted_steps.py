@@ -1,0 +1,31 @@
+"""A step that a signal handler's exception cuts short pushes each gradient once."""
+
+import itertools
+from contextlib import nullcontext, suppress
+
+import pytest
+import torch
+
+import embank
+from embank.torch import Embedding, Optimizer
+from harness.signals import Alarm, handler_at, raise_alarm
+
+
+@pytest.mark.parametrize("has_job", [False, True])
+def test_a_step_that_is_repeated_pushes_its_gradients_once_wherever_a_handler_raised(make_table, has_job):
+    tables = [make_table(optimizer=embank.Sgd(1), init=embank.Zeros()) for _ in range(2)]
+    model = torch.nn.ModuleList(Embedding(table) for table in tables)
+    with tables[0].client.job(tables[0].name, tables) if has_job else nullcontext():
+        optimizer = Optimizer(model)
+        for place in itertools.count():
+            sum(-module(torch.tensor([place])).sum() for module in model).backward()
+            with suppress(Alarm), handler_at(place, raise_alarm) as calls:
+                optimizer.step()
+            optimizer.step()
+            optimizer.zero_grad()
+            if not calls:
+                break
+        optimizer.drain()
+    assert place > 50
+    for table in tables:
+        assert table.read(range(place + 1))[0][:, 0].tolist() == [1] * (place + 1)
