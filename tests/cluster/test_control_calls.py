@@ -190,7 +190,7 @@ def test_a_change_of_retention_waits_for_a_silent_shard_but_not_for_one_that_is_
         add_one(cluster.address)
         for server in cluster.servers:
             server.pause()
-        with embank.connect(cluster.address, timeout=2) as client, pytest.raises(embank.Unavailable):
+        with pytest.raises(embank.Unavailable), embank.connect(cluster.address, timeout=2) as client:
             client.table("ads", retention=AN_HOUR)
         for server in cluster.servers:
             server.resume()
@@ -228,7 +228,7 @@ def split(tmp_path: Path) -> Iterator[tuple[Cluster, WireTap]]:
 def test_a_coordinator_that_has_lost_etcd_gives_no_wrong_answer(split: tuple[Cluster, WireTap]) -> None:
     cluster, link = split
     cut_off, well = (coordinator.address for coordinator in cluster.coordinators)
-    with embank.connect(well) as truth, embank.connect(cut_off, timeout=2) as alone:
+    with embank.connect(well) as truth, embank.connect(cut_off) as alone:
         wait_until(alone.tables, "both know the table")
         link.cut()
         wait_until(lambda: alone.status()["trouble"], "the cut is noticed")
@@ -248,8 +248,8 @@ def test_a_coordinator_that_has_lost_etcd_gives_no_wrong_answer(split: tuple[Clu
         # With no other to ask, it confirms what the servers vouch for, and nothing else.
         truth.table("new", retention=AN_HOUR)
         cluster.coordinators[1].kill()
-        with pytest.raises(embank.Unavailable):
-            alone.table("new", retention=FOREVER)
+        with pytest.raises(embank.Unavailable), embank.connect(cut_off, timeout=2) as impatient:
+            impatient.table("new", retention=FOREVER)
     with embank.connect(cluster.address) as client:
         client.table("new", retention=AN_HOUR).read([0])
 
@@ -278,7 +278,8 @@ def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(tmp_path
     etcd._command.append(f"--quota-backend-bytes={4 << 20}")
     with etcd, Cluster(tmp_path, servers=3, shards=3, etcd=etcd, coordinators=2) as cluster:
         wait_until(
-            lambda: etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).returncode, "it is full"
+            lambda: b"space" in etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).stderr,
+            "it is full",
         )
         cluster.servers[0].kill()
 
@@ -316,4 +317,4 @@ def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path)
         cluster.id_of(server.start())
         for address in both, f"127.0.0.1:{free_port()},{cluster.address}":
             with pytest.raises(embank.Denied):
-                embank.connect(address, token="wrong", tls_ca=ours.certificate, timeout=2)
+                embank.connect(address, token="wrong", tls_ca=ours.certificate)
