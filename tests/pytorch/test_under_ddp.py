@@ -118,6 +118,15 @@ def clip_ranks_that_never_meet(client):
     return job.train(steps=1 + job.rank, max_norm=0.1)
 
 
+def clip_in_a_join_of_the_optimizer_alone(client):
+    """Only the last rank has data, so the joint gradient is a share of its own."""
+    job = Job(client, lambda it: it)
+    job.model.top.requires_grad_(False)
+    with Join([job.optimizer]) if client else nullcontext():
+        norms = job.train(steps=int(job.rank == RANKS - 1), max_norm=100)
+    return [it if client else it / RANKS for it in norms]
+
+
 def sparse_gradients(client):
     job = Job(client, sparse=True)
     job.train()
@@ -167,6 +176,19 @@ def divide_by_fsdps_own_factor(client):
     return job.train(max_norm=100), job.weights()
 
 
+def step_while_fsdp_has_the_weights_gathered(client):
+    job = Job(client, sharded)
+    for stays_gathered in True, False, True, False:
+        job.model.set_reshard_after_backward(not stays_gathered)
+        job.optimizer.zero_grad()
+        job.loss().backward()
+        with torch.no_grad():
+            job.loss()
+        job.optimizer.step()
+        job.model.reshard()
+    return job.weights()
+
+
 def divide_by_the_ranks_that_are_left(client):
     with pytest.raises(ValueError, match="divide_by_initial") if client else nullcontext():
         Job(client).join(divide_by_initial_world_size=False)
@@ -203,10 +225,12 @@ SCRIPTS = [
     skip_a_nan_after_pushes_in_the_backward_pass,
     accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision,
     divide_by_fsdps_own_factor,
+    step_while_fsdp_has_the_weights_gathered,
     divide_by_the_ranks_that_are_left,
     copy_earlier_parameters_back,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
+    clip_in_a_join_of_the_optimizer_alone,
     clip_ranks_that_never_meet,
 ]
 
