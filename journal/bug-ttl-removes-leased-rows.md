@@ -10,6 +10,11 @@ within `ttl` does not count, so a pause still empties the table.
 Hosts send nothing while their job pauses, so a row could still go in a pause that was shorter than `ttl`. The pause now counts as time in which updates are held, if the primary knows
 of a host that has neither drained nor gone (`holders.rs`). Counting it for every job would keep all mature rows for a whole `ttl` after each job's end.
 
+A checkpoint of a job that has not drained lacks what its hosts hold, so the rows in use expired as soon as they were restored. Such a checkpoint now puts the time of a table with a `ttl` back by
+that of the job's last lease. All of its restored rows go that much later.
+
+**Still open.** Only a primary's memory of its connections tells a paused job from one that has ended. A failover or a broken connection in the pause loses that.
+
 Sparing only the rows that moved within their last period would not do. A row that is used every 75 steps may reach its shard 124 steps apart. Nor does a row's present period tell what is held, since it shrinks when one host pushes early.
 
 Other workers had a smaller form of the same fault. They held an update for up to half of `ttl`, so one that came late in a row's life could arrive after its end. They now hold it for a sixteenth,
@@ -17,5 +22,5 @@ and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so 
 
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
 
-**The tests.** `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
+**The tests.** `test_rows_are_not_saved_as_idle_...` in `tests/checkpoints/test_retention_restored.py`, `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
 `a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...` and `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` in `crates/cache/tests/cache/copies.rs`.

@@ -1,6 +1,8 @@
 """Checkpoints and failovers bring back no removed row, and lose no count or age."""
 
+import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -95,3 +97,29 @@ def test_ages_outlive_a_chain_of_checkpoints_though_shards_differ_in_time_and_ha
         table = open_table(client, max_rows=len(fresh))
         wait_until(lambda: table.stats(shards=True).shards.rows_evicted, "a row is evicted")
         assert np.flatnonzero(table.read(old + fresh)[0][:, 0]).tolist() == fresh
+
+
+def test_rows_are_not_saved_as_idle_for_the_time_in_which_a_job_has_held_their_updates(tmp_path):
+    """They would expire as soon as they were restored, under a `ttl` that is shorter than a lease."""
+
+    def saved_time_ms(name):
+        client.checkpoint(tmp_path / name)
+        (manifest,) = (tmp_path / name).rglob("*.json")
+        return int(re.search(r'"time_ms": *(\d+)', manifest.read_text())[1])
+
+    def train(host):
+        with embank.connect(client.address) as own:
+            table = own.table("ads")
+            with own.job("job", [table], host=host, hosts=2) as job:
+                for _ in range(10):
+                    job.step([(table, IDS, np.ones_like(table.lookup(IDS)))])
+                    time.sleep(0.3)
+                held = saved_time_ms("held") if host == 0 else None
+                job.drain()
+        return held
+
+    with embank.local(shards=1) as client, ThreadPoolExecutor(2) as pool:
+        update(open_table(client, ttl=3600), IDS)
+        client.table("ads", staleness=embank.Staleness(slack=1, adaptive=False))
+        held, _ = pool.map(train, range(2))
+        assert saved_time_ms("drained") - held > 1000

@@ -116,6 +116,18 @@ impl Shard {
         self.ages(table).now_ms()
     }
 
+    /// The time that a checkpoint saves for a table whose updates a synchronous job is holding.
+    ///
+    /// It lacks those updates, so the rows in use look idle for as long as a lease takes. Under a `ttl` they must not
+    /// expire for that once they are restored, and so the time is put back by as much.
+    pub fn time_before_holds_ms(&self, id: TableId) -> u64 {
+        let held_ms = self.tables.get(&id).and_then(|table| {
+            let ttl_ms = table.retention.time_to_live()?.as_millis().try_into().unwrap_or(u64::MAX);
+            Some(table.push_stats.holds.longest_ms(&self.timeline, ttl_ms, &Default::default()))
+        });
+        self.time_ms(id).saturating_sub(held_ms.unwrap_or(0))
+    }
+
     /// What a table remembers of its rounds, if the shard has it.
     pub fn round_history(&self, table: TableId) -> Option<&RoundHistory> {
         Some(&self.tables.get(&table)?.push_stats.history)

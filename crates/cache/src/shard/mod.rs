@@ -30,6 +30,7 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{Cause, Error, History, InForecast, ReadKind, ReplyBody, RequestBody, Time};
 
+use self::asking::{Occasion, Wanted};
 use self::flush_timer::FlushTimer;
 use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
@@ -42,6 +43,8 @@ use crate::stream::{Destination, News, Stream};
 /// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
 /// would keep the cores on which they are about to wake.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
+/// A host that pauses asks for news no more often. A new `ttl` comes into force after twice this at the soonest.
+const NEWS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct ShardCache {
     state: State,
@@ -49,6 +52,8 @@ pub(crate) struct ShardCache {
     calendar: Calendar,
     expected: ExpectedPushes,
     flush_timer: FlushTimer,
+    /// When it next asks about the tables whose updates it holds, unless a step comes first.
+    asks_at: Time,
     /// The orders that wait for the step under way to be finished.
     orders: VecDeque<Arc<Order>>,
     /// The step that is begun and not finished.
@@ -77,6 +82,7 @@ impl ShardCache {
     pub fn new(shard: ShardId, config: Arc<HostConfig>) -> Self {
         Self {
             flush_timer: FlushTimer::new(config.cache.flush_interval),
+            asks_at: Time::default(),
             state: State::new(shard, config),
             reader: Reader::default(),
             calendar: Calendar::new(),
@@ -193,6 +199,7 @@ impl ShardCache {
         self.state.recall_overtaken_rows();
         let is_needed = self.reader.has_lookups() && !self.reader.is_peeking(&self.state);
         self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || is_needed);
+        self.heed_ttls();
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -202,7 +209,7 @@ impl ShardCache {
             Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
         self.wakes_at = stream
             .into_iter()
-            .chain(self.flush_deadline())
+            .chain(self.flush_deadline().map(|deadline| deadline.min(self.asks_at)))
             .chain(self.leaves_at)
             .chain(self.gives_way_until)
             .min();
@@ -256,16 +263,13 @@ impl ShardCache {
     /// The first half of a step: all that the next step's lookups need, and nothing else.
     fn begin_step(&mut self, step: Arc<JointStep>) {
         let state = &mut self.state;
+        self.asks_at = next_news(state);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
         for gradients in &step.tables {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
-                // A row in use must not expire because its updates are being held.
-                if let Some(longest_hold) = known.retention.longest_hold() {
-                    self.flush_timer.shorten(longest_hold);
-                }
             }
         }
         std::mem::take(&mut self.expected).settle(state);
@@ -482,6 +486,22 @@ impl ShardCache {
         (is_needed && tables.values().any(|known| known.dirty_rows > 0)).then(|| self.flush_timer.deadline())
     }
 
+    /// A row in use must not expire because its updates are being held. So a host that pauses still hears of a new `ttl`.
+    fn heed_ttls(&mut self) {
+        let is_due = self.asks_at <= self.state.now && self.flush_deadline().is_some();
+        let mut wanted = (is_due && self.plan.is_none()).then(|| Wanted::new(self.state.step, &self.state));
+        for (&table, known) in self.state.tables.iter().filter(|(_, known)| known.dirty_rows > 0) {
+            known.retention.longest_hold().into_iter().for_each(|longest| self.flush_timer.shorten(longest));
+            if let Some(wanted) = wanted.as_mut().filter(|_| !known.is_unreadable) {
+                wanted.add_table(table, &self.state);
+            }
+        }
+        wanted.into_iter().for_each(|wanted| wanted.ask(Occasion::Lookup, &mut self.state));
+        if is_due {
+            self.asks_at = next_news(&self.state);
+        }
+    }
+
     fn push_old_gradients(&mut self) {
         let slots = Vec::from_iter(self.flush_timer.advance(self.state.now, self.state.copies.slots()));
         writing::push_held(&slots, &mut self.state);
@@ -507,4 +527,9 @@ impl ShardCache {
     fn wake(&mut self) {
         self.wakes_at = Some(Time::default());
     }
+}
+
+/// A host that pauses hears from a shard about as often as one that trains.
+fn next_news(state: &State) -> Time {
+    state.now + state.config.cache.max_read_delay.max(NEWS_INTERVAL)
 }

@@ -141,3 +141,18 @@ fn under_a_ttl_no_update_is_held_for_longer_than_its_shard_allows_for() {
         assert!((0..100).all(|id| rig.truth(RowId(id)).1 == Version(steps)));
     }
 }
+
+#[test]
+fn a_host_that_has_paused_sends_what_it_holds_before_a_new_ttl_comes_into_force() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    (0..10).for_each(|_| _ = rig.step(0, &batch(0..100)));
+    rig.wait(Duration::from_millis(3100));
+    let is_sent = |rig: &Rig| (0..100).all(|id| rig.truth(RowId(id)).1 == Version(10));
+    assert!(!is_sent(&rig));
+    let retention = Retention { ttl: Some(8.0), ..Retention::default() };
+    let tables = vec![TableInfo { retention, ..rig.table.clone() }];
+    let catalog = Catalog { revision: 2, last_table: rig.table.id, tables, ..Catalog::default() };
+    (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone())).unwrap());
+    rig.wait(Duration::from_millis(1500));
+    assert!(is_sent(&rig));
+}

@@ -1,5 +1,6 @@
 //! An operator's connection to a server, and that of a worker who only counts a table's rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,6 +136,14 @@ impl PrimaryReplica for BlockingReplica {
 
     fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
         self.1.block_on(self.0.submit(entry))
+    }
+
+    fn held_tables(&self, tables: &[TableId]) -> BTreeSet<TableId> {
+        let _runtime = self.1.enter();
+        let held = self.0.drive(|replica, _| {
+            tables.iter().copied().filter(|&table| replica.is_held(table, None) == Some(true)).collect()
+        });
+        held.unwrap_or_default()
     }
 }
 
