@@ -15,6 +15,9 @@ from a new one.
 While it waits it hangs up. A call whose caller has gone is dropped, as is one that is 15 s old. And the map records the last revision in
 which a caller amended anything: a change is refused if that is newer than the call's connection. A caller that is still there asks again.
 
+A known issue remains: a later call that changes nothing writes nothing, so it does not shut out an earlier one that is still on its way.
+A write for each such call would have every trainer that starts change the map, and none could start while etcd is full.
+
 ## What it cost
 
 A new field in the map. Of two changes at the same moment, one takes a second attempt.

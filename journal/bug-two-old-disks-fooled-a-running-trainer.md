@@ -16,8 +16,9 @@ earlier in the log or with fewer pushes than were known when the read was sent, 
 the shard keeps finding a gap before the oldest push, the cache closes its writer to learn the count.
 
 A client with no such proof cannot know. That is so of a new one, and of one whose writer is newer than the snapshot, once the log has grown
-past its last position.
+past its last position. The second is a known issue: to close it, answers would have to name the mark of the epoch that logged that position.
 
 ## The test
 
 `a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`.
+The test after it shows what is open.

@@ -1,5 +1,7 @@
 """What a command or a change of a table confirms is true, whatever befalls the call or one coordinator."""
 
+import contextlib
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -40,6 +42,17 @@ def total(address: str) -> float:
 
 def states(cluster: Cluster) -> list[str]:
     return [shard["state"] for shard in cluster.status()["shards"]]
+
+
+@contextlib.contextmanager
+def tapped(cluster: Cluster) -> Iterator[dict[Node, WireTap]]:
+    """Runs the cluster, and gives each server's link to its coordinator."""
+    with contextlib.ExitStack() as stack:
+        links = {server: stack.enter_context(WireTap(cluster.address)) for server in cluster.servers}
+        for server, link in links.items():
+            server.args[server.args.index(cluster.address)] = link.address
+        with cluster:
+            yield links
 
 
 def test_a_drain_does_not_end_when_its_server_falls_silent_in_mid_move(tmp_path: Path) -> None:
@@ -106,6 +119,68 @@ def test_no_loss_is_accepted_while_its_holders_may_be_serving_unheard(tmp_path: 
         for server in ids:
             cluster.run("forget", server)
         assert "EMPTY" in cluster.run("accept-loss", 0)
+
+
+@pytest.mark.parametrize("role", ["spare", "backup"])
+def test_a_copy_that_turns_up_after_an_accepted_loss_is_set_aside(tmp_path: Path, role: str) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=1)
+    with tapped(cluster) as links:
+        add_one(cluster.address)
+        (unheard, gone), (coordinator,) = cluster.servers, cluster.coordinators
+        others = [cluster.id_of(gone)]
+        cluster.kill_all()
+        links[unheard].cut()
+        new = [cluster.new_server(), cluster.new_server()]
+        for node in coordinator, unheard, *new:
+            node.start()
+        others += map(cluster.id_of, new)
+        wait_until(lambda: states(cluster) == ["lost"], "the shard is lost")
+        wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        cluster.wait_until_redundant(without=[unheard])
+        if role == "backup":
+            new[0].kill()
+        links[unheard].heal()
+        orphan = unheard.data / "orphan-0"
+        wait_until(orphan.exists, "the copy is set aside", patience_s=30)
+        cluster.wait_until_redundant()
+        add_one(cluster.address, IDS[:7])
+        assert total(cluster.address) == 7
+
+    # As the runbook has it.
+    with Cluster(tmp_path / "rescue", servers=1, shards=1) as rescue:
+        rescue.kill_all()
+        (server,) = rescue.servers
+        for node in rescue.coordinators[0], server:
+            shutil.rmtree(node.data)
+        shutil.copytree(orphan, server.data / "shard-0")
+        for name in "identity", "map":
+            shutil.copy(unheard.data / name, server.data)
+        rescue.coordinators[0].start()
+        server.start()
+        rewrite = ["rewrite-map", rescue.address, "--without", ",".join(map(str, others))]
+        wait_until(lambda: run_embank(*rewrite).returncode == 0, "the map is written")
+        rescue.id_of(rescue.new_server().start())
+        for words in [["forget", rescue.address, other] for other in others]:
+            wait_until(lambda words=words: run_embank(*words).returncode == 0, "a server is forgotten")
+        wait_until(lambda: run_embank("accept-loss", rescue.address, 0).returncode == 0, "the copy is taken")
+        assert total(rescue.address) == len(IDS)
+
+
+def test_an_accepted_loss_overwrites_no_damaged_copy(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        (server,) = cluster.servers
+        for _ in range(5):
+            add_one(cluster.address)
+        server.stop()
+        (log,) = (server.data / "shard-0").glob("log-*")
+        damaged = bytearray(log.read_bytes())
+        damaged[0] ^= 1
+        log.write_bytes(damaged)
+        server.start()
+        wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        add_one(cluster.address)
+        assert total(cluster.address) == len(IDS)
+        assert (server.data / "orphan-0" / log.name).read_bytes() == damaged
 
 
 def test_an_accepted_loss_whose_answer_is_lost_is_still_reported(tmp_path: Path) -> None:
@@ -199,6 +274,26 @@ def test_a_change_of_retention_waits_for_a_silent_shard_but_not_for_one_that_is_
             server.kill()
         with embank.connect(cluster.address) as client:
             client.table("ads", retention=FOREVER)
+
+
+def test_a_change_of_retention_waits_for_a_primary_that_has_lost_its_backup(tmp_path: Path) -> None:
+    """It commits nothing, but what it logs under the old retention would be committed later."""
+    cluster = Cluster(tmp_path, servers=2, shards=1)
+    with tapped(cluster) as links, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = open_table(client, retention=embank.Retention(min_count=2))
+        table.update(IDS + 1000, np.ones((len(IDS), 1), np.float32))
+        table.flush()
+        primary, backup = cluster.holders()
+        links[primary].cut()
+        backup.kill()
+        with pytest.raises(embank.Unavailable), embank.connect(cluster.address, timeout=2) as impatient:
+            impatient.table("ads", retention=FOREVER)
+        links[primary].heal()
+        client.table("ads", retention=FOREVER)
+        table.update(IDS, np.full((len(IDS), 1), -1, np.float32))
+        backup.start()
+        table.flush()
+        assert total(cluster.address) == len(IDS)
 
 
 def test_a_dropped_table_takes_no_more_updates(tmp_path: Path) -> None:

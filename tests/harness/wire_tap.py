@@ -21,7 +21,7 @@ class WireTap:
         self._listener = socket.create_server(("127.0.0.1", free_port()))
         self._sockets: list[socket.socket] = []
         self._lock = threading.Lock()
-        self._is_cut = False
+        self._is_cut = self._then_cuts = False
         self._marker: bytes | None = None
         self._held: list[tuple[socket.socket, bytes]] = []
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -48,9 +48,15 @@ class WireTap:
     def heal(self) -> None:
         self._is_cut = False
 
-    def hold_next(self, marker: bytes) -> None:
-        """Keep back the next piece that has `marker` in it. Only its sender sees the connection end."""
-        self._marker = marker
+    def hold_next(self, marker: bytes, then_cuts: bool = False) -> None:
+        """Keep back the next piece that has `marker` in it. Only its sender sees the connection end.
+
+        With `then_cuts`, no new connection gets through afterwards.
+        """
+        self._marker, self._then_cuts = marker, then_cuts
+
+    def is_holding(self) -> bool:
+        return bool(self._held)
 
     def release(self) -> None:
         """Deliver what was kept back, and wait until it is answered."""
@@ -82,6 +88,7 @@ class WireTap:
                     break
                 if source is near and self._marker and self._marker in data:
                     self._marker = None
+                    self._is_cut |= self._then_cuts
                     self._held.append((far, data))
                     return _hang_up(near)
                 sink.sendall(data)

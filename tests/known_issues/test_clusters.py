@@ -31,6 +31,7 @@ from known_issues import (
     known_issue,
     many_tables,
     ones,
+    patiently,
     running,
     tried_thrice,
     within,
@@ -314,3 +315,21 @@ def test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted
                 table.update(IDS, np.ones((len(IDS), 1), np.float32))
                 table.flush()
                 expect(False, "an update of the old history was acknowledged")
+
+
+@known_issue("A change that timed out can still land after a later call has confirmed the old setting")
+@tried_thrice
+def test_a_late_change_does_not_outlive_a_call_that_takes_it_back(tmp_path: Path) -> None:
+    forever = embank.Retention()
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, WireTap(cluster.address) as tap:
+        add_one(cluster.address)
+        late = patiently(lambda: embank.connect(tap.address, timeout=1))
+        with late, embank.connect(cluster.address) as client:
+            info = client.tables()[0]
+            tap.hold_next(b"counts", then_cuts=True)
+            while not tap.is_holding():
+                with contextlib.suppress(embank.Unavailable):
+                    late._open_table(info, "counts", 1, retention=embank.Retention(ttl=3600))
+            client.table("counts", retention=forever)
+            tap.release()
+            expect(client.tables()[0].retention == forever, "rows will expire")

@@ -4,7 +4,7 @@
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
-use crate::map::{ClusterMap, Incarnation, Member, Pair, RetentionChange, ServerState};
+use crate::map::{ClusterMap, GivenUp, Incarnation, Member, Pair, RetentionChange, ServerState};
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
 
@@ -259,6 +259,9 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     placement.form(primary, backup);
     placement.forming = Some(Pair { epoch, primary, backup });
     placement.from_scratch = best.is_none();
+    let salvaged = best.and_then(|_| copy(&primary)).map(|copy| copy.tip).unwrap_or_default();
+    let after = map.given_up.get(&shard).map_or(salvaged, |earlier| earlier.after.min(salvaged));
+    map.given_up.insert(shard, GivenUp { after, before: epoch });
     map.catalog.history = map.catalog.history.next();
     map.catalog.revision += 1;
     Ok(())

@@ -233,22 +233,35 @@ impl Coordinator {
 
     /// A shard that may still be taking updates under a retention that has been changed.
     ///
-    /// One that is down for certain does not count, since its next primary needs a later map.
+    /// One whose primary is gone for certain does not count, since the next needs a later map. It is not enough that
+    /// the backup is gone: the primary would go on logging, and a later epoch would commit all of that.
     pub fn shard_with_old_retention(&self) -> Option<ShardId> {
         let change = Some(self.map.retention_change).filter(|change| change.is_pending)?;
-        self.shard_behind(change.catalog, |_| true)
+        self.shard_behind(change.catalog, |shard, pair| {
+            !self.monitor.has_left(&self.map, shard, pair, pair.primary)
+        })
     }
 
     /// A shard whose newest pair runs, and whose active primary does not go by this `revision` of the catalog yet.
     pub fn running_shard_without_catalog(&self, revision: u64) -> Option<ShardId> {
-        self.shard_behind(revision, |pair| pair.members().all(|holder| self.map.is_running(holder)))
+        self.shard_behind(revision, |shard, _| {
+            self.map
+                .placement(shard)
+                .newest()
+                .iter()
+                .flat_map(Pair::members)
+                .all(|it| self.map.is_running(it))
+                && self.monitor.pair_that_may_serve(&self.map, shard).is_some()
+        })
     }
 
-    /// Whether a primary has reported after `time`, and no server has a newer map than ours. A primary has seen every
-    /// change of retention that was confirmed, so this vouches for our map when the store cannot.
+    /// Whether both holders of a shard have reported after `time`, and no server has a newer map than ours. Nobody can
+    /// have replaced their primary then, and a primary has seen every change of retention that was confirmed. So this
+    /// vouches for our map when the store cannot.
     pub fn is_vouched_for_since(&self, time: Time) -> bool {
         let mut pairs = self.map.shards.iter().flat_map(|placement| placement.active);
-        !self.is_behind() && pairs.any(|pair| self.monitor.report_since(pair.primary, time).is_some())
+        !self.is_behind()
+            && pairs.any(|pair| pair.members().all(|it| self.monitor.report_since(it, time).is_some()))
     }
 
     /// The servers that the map takes for running, though we have not heard them for so many failure timeouts.
@@ -362,15 +375,13 @@ impl Coordinator {
         !self.is_behind() && change::is_lost(&self.map, &self.monitor, shard)
     }
 
-    fn shard_behind(&self, revision: u64, counts: impl Fn(Pair) -> bool) -> Option<ShardId> {
+    /// A shard that `counts`, given its active pair, and whose primary has not reported that `revision` of the catalog.
+    fn shard_behind(&self, revision: u64, counts: impl Fn(ShardId, Pair) -> bool) -> Option<ShardId> {
         self.map.placements().map(|(shard, _)| shard).find(|&shard| {
             let has_it = |pair: &Pair| {
                 self.monitor.replica(pair.primary, shard).is_some_and(|it| it.catalog >= revision)
             };
-            let placement = self.map.placement(shard);
-            let is_behind = placement.active.is_some_and(|pair| !has_it(&pair))
-                && placement.newest().is_some_and(&counts);
-            is_behind && self.monitor.pair_that_may_serve(&self.map, shard).is_some()
+            self.map.placement(shard).active.is_some_and(|pair| !has_it(&pair) && counts(shard, pair))
         })
     }
 

@@ -29,8 +29,8 @@ pub use change::Change;
 pub use coordinator::Coordinator;
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
-    ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,
-    Placement, Position, RetentionChange, ServerEntry, ServerState,
+    ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner, Member,
+    Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;

@@ -43,6 +43,24 @@ pub struct ClusterMap {
     pub accepted_losses: Vec<(u64, AcceptedLoss)>,
     /// The token of the last call that wrote this map back into its store, for the same reason.
     pub rewritten_by: u64,
+    /// The shards whose loss has ever been accepted.
+    pub given_up: BTreeMap<ShardId, GivenUp>,
+}
+
+/// The part of a shard's log that accepted losses went on without. A server that was away may turn up with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// The last entry that was salvaged.
+    pub after: Position,
+    /// The epoch that began without the rest.
+    pub before: Epoch,
+}
+
+impl GivenUp {
+    /// Whether a log that ends at `tip` may have some of it.
+    pub fn includes(&self, tip: Position) -> bool {
+        self.after < tip && tip.epoch < self.before
+    }
 }
 
 /// A change of retention. Under the old one a shard would drop updates, or remove rows, that the new one keeps.
@@ -234,6 +252,7 @@ impl ClusterMap {
             retention_change: RetentionChange::default(),
             accepted_losses: Vec::new(),
             rewritten_by: 0,
+            given_up: BTreeMap::new(),
         }
     }
 

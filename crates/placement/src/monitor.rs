@@ -240,17 +240,19 @@ impl Monitor {
     /// is cut off from the coordinators serves on.
     pub fn pair_that_may_serve(&self, map: &ClusterMap, shard: ShardId) -> Option<Pair> {
         let pair = map.placement(shard).active?;
-        let has_left = |holder: Member| {
-            let (entry, heard) = (&map.servers[&holder.server], self.servers.get(&holder.server));
-            let has_its_address =
-                |it: &Report| it.member != holder && it.contact.address == entry.contact.address;
-            entry.forgotten
-                || entry.incarnation != holder.incarnation
-                || heard.is_some_and(|it| it.report.member == holder && self.has_crashed(it))
-                || self.replica(holder, shard).is_some_and(|it| it.epoch > pair.epoch)
-                || (entry.state == ServerState::Dead && self.reports().any(has_its_address))
-        };
-        (!pair.members().any(has_left)).then_some(pair)
+        (!pair.members().any(|holder| self.has_left(map, shard, pair, holder))).then_some(pair)
+    }
+
+    /// Whether something shows that `holder` takes no more part in `pair`.
+    pub fn has_left(&self, map: &ClusterMap, shard: ShardId, pair: Pair, holder: Member) -> bool {
+        let (entry, heard) = (&map.servers[&holder.server], self.servers.get(&holder.server));
+        let has_its_address =
+            |it: &Report| it.member != holder && it.contact.address == entry.contact.address;
+        entry.forgotten
+            || entry.incarnation != holder.incarnation
+            || heard.is_some_and(|it| it.report.member == holder && self.has_crashed(it))
+            || self.replica(holder, shard).is_some_and(|it| it.epoch > pair.epoch)
+            || (entry.state == ServerState::Dead && self.reports().any(has_its_address))
     }
 
     /// Whether it is neither heard nor declared dead: we have just started, or the silence is suspect.

@@ -377,3 +377,15 @@ fn undoing_the_drain_of_a_server_that_has_stopped_can_be_repeated() {
     cluster.run(10);
     assert_eq!(cluster.spread(2), (4, 4));
 }
+
+#[test]
+fn a_primary_vouches_for_a_map_only_together_with_its_backup() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let asked = cluster.now;
+    cluster.now = cluster.now + Duration::from_millis(100);
+    // On the other side of a partition the backup may have taken over, and the tables may have changed since.
+    for (holder, vouches) in cluster.map().in_sync(ShardId(0)).into_iter().zip([false, true]) {
+        cluster.coordinator.handle_report(cluster.now, cluster.report(holder.0));
+        assert_eq!(cluster.coordinator.is_vouched_for_since(asked), vouches);
+    }
+}

@@ -97,6 +97,8 @@ pub enum Output {
     Submitted(u64, Result<(), Refusal>),
     /// Two other servers hold the shard: drop the replica and delete its folder.
     Retire,
+    /// Keep the files as they are for an operator, and give all later commands to an empty disk.
+    SetAside,
 }
 
 /// Counts since the replica started, and its present backlogs.

@@ -38,7 +38,7 @@ mod sweeper;
 mod timing;
 mod writes;
 
-use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};
+use embank_placement::{ClusterMap, ClusterSettings, GivenUp, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
@@ -97,6 +97,11 @@ struct Core {
     round_times: Option<RoundTimes>,
     /// The epoch of the last lease that we granted, and when that ends.
     granted_lease: Option<(Epoch, Time)>,
+    /// What accepted losses went on without, and whether our files have been set aside for it.
+    given_up: Option<GivenUp>,
+    is_set_aside: bool,
+    /// The files could not be read, so the log only seems to be empty.
+    was_damaged: bool,
     /// How many reads have arrived.
     reads: u64,
     /// Numbers sessions and copies.
@@ -129,6 +134,9 @@ impl Replica {
             out,
             round_times: None,
             granted_lease: None,
+            given_up: None,
+            is_set_aside: false,
+            was_damaged: found.damage.is_some(),
             reads: 0,
             serial: 0,
             now,
@@ -147,6 +155,7 @@ impl Replica {
             return;
         }
         self.epoch = pair.epoch;
+        core.note_given_up(map.given_up.get(&core.out.shard).copied());
 
         let (is_primary, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
         let follows = is_backup || placement.learner.is_some_and(|learner| learner.member == core.me);
@@ -190,6 +199,7 @@ impl Replica {
             core.state.abandon_copy(&mut core.out);
         }
         if map.is_spare(core.out.shard, core.me) {
+            core.set_aside_if_given_up();
             core.out.push(Output::Retire);
         }
     }
@@ -434,8 +444,27 @@ impl Core {
 
     /// Discards the log and the rows, and starts a new log after `base`.
     fn start_after(&mut self, base: Position) {
+        self.set_aside_if_given_up();
         self.log.reset(base, &mut self.out);
         self.state.restart(&self.log, &mut self.out);
+    }
+
+    fn note_given_up(&mut self, given_up: Option<GivenUp>) {
+        if given_up != self.given_up {
+            (self.given_up, self.is_set_aside) = (given_up, false);
+            // Damaged files are of no use where they are, and the first entry would take their place.
+            if std::mem::take(&mut self.was_damaged) && self.log.tip().0 == 0 {
+                self.out.push(Output::SetAside);
+            }
+        }
+    }
+
+    /// Keeps files that are about to go, if they may be the only ones with what an accepted loss went on without.
+    fn set_aside_if_given_up(&mut self) {
+        if !self.is_set_aside && self.given_up.is_some_and(|it| it.includes(self.log.outline.tip)) {
+            self.is_set_aside = true;
+            self.out.push(Output::SetAside);
+        }
     }
 
     fn flush(&mut self) {

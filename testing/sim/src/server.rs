@@ -439,6 +439,8 @@ impl Hosted {
                         removals.handle_deleted(place, state.applied());
                     }
                 }
+                // Nothing in a simulated cluster would read those files again.
+                Output::SetAside => {}
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));
                     self.add_counters(env);

@@ -362,3 +362,37 @@ fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
         assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
     }
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: A running trainer may not notice that both disks of a shard were put back"
+)]
+fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
+    let row = batch([1]);
+    let train = |rig: &mut Rig| {
+        for _ in 0..5 {
+            rig.step(0, &row);
+            rig.flush(0);
+        }
+    };
+    let [mut rig, snapshot] = [(); 2].map(|()| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached(), uncached()]);
+        train(&mut rig);
+        rig
+    });
+    // After a pause the worker takes a new writer, which the old disks will take for one that has expired.
+    rig.wait(Duration::from_secs(30));
+    train(&mut rig);
+    rig.shards = snapshot.shards;
+    for _ in 0..40 {
+        rig.update(1, &batch([2]));
+        rig.flush(1);
+    }
+    rig.try_update(0, &row);
+    rig.wait(Duration::from_secs(10));
+    let outcome = rig.try_lookup(0, &row).expect("the lookup ends");
+    assert!(
+        outcome.is_err(),
+        "known issue: A running trainer may not notice that both disks of a shard were put back"
+    );
+}

@@ -4,7 +4,7 @@
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! map            the newest cluster map that the server has seen
 //! shard-7/       one replica's log, extents and manifest
-//! orphan-7/      one that was found with no identity, and is kept only for an operator to look at. The next is orphan-7.2
+//! orphan-7/      one that had no identity, or that an accepted loss gave up, kept for an operator. The next is orphan-7.2
 //! ```
 
 use std::net::SocketAddr;
@@ -139,20 +139,26 @@ impl DataDir {
         Ok(retired)
     }
 
+    /// Renames a replica's folder for good, and returns it. It is the operator's to delete, like any earlier one.
+    pub fn set_aside(&self, shard: ShardId) -> std::io::Result<PathBuf> {
+        let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!(".{number}")));
+        let mut names = suffixes.map(|suffix| self.path().join(format!("{ORPHAN}{shard}{suffix}")));
+        let orphan = names.find(|name| !name.exists()).expect("some name is free");
+        std::fs::rename(self.replica_path(shard), &orphan)?;
+        std::fs::File::open(self.path())?.sync_all()?;
+        Ok(orphan)
+    }
+
     /// With no identity, nobody knows which cluster the replicas are of. The server joins as a new one.
     fn set_replicas_aside(&self) -> Result<()> {
         for shard in self.shards()? {
-            // One that was set aside earlier is the operator's to delete.
-            let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!(".{number}")));
-            let mut names = suffixes.map(|suffix| self.path().join(format!("{ORPHAN}{shard}{suffix}")));
-            let orphan = names.find(|name| !name.exists()).expect("some name is free");
+            let orphan = self.set_aside(shard)?;
             tracing::error!(
                 ?orphan,
                 "the folder's identity was lost: a replica is set aside, and may be deleted"
             );
-            std::fs::rename(self.replica_path(shard), orphan)?;
         }
-        Ok(std::fs::File::open(self.path())?.sync_all()?)
+        Ok(())
     }
 
     fn numbered(&self, prefix: &str) -> Result<Vec<ShardId>> {

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use embank_rows::ShardId;
-use embank_store::{Completion, Disk, DiskConfig, RealFs};
+use embank_store::{Completion, Disk, DiskConfig, RealFs, Recovered};
 
 use super::Server;
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
@@ -34,15 +34,19 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
     std::thread::Builder::new().name(format!("disk-{shard}")).spawn(work).expect("a thread can be had");
 }
 
+fn open(server: &Server, shard: ShardId) -> io::Result<(Disk<RealFs>, Recovered)> {
+    let fs = RealFs::open(server.data_dir.replica_path(shard))?;
+    let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
+    Disk::open(fs, settings)
+}
+
 fn run_disk(
     server: &Arc<Server>,
     shard: ShardId,
     queue: DiskQueue,
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<()> {
-    let fs = RealFs::open(server.data_dir.replica_path(shard))?;
-    let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
-    let (mut disk, found) = Disk::open(fs, settings)?;
+    let (mut disk, found) = open(server, shard)?;
     match &found.damage {
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
@@ -78,11 +82,15 @@ fn run_requests(
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<Shutdown> {
     loop {
-        let (mut commands, mut shutdown) = (Vec::new(), None);
+        let (mut commands, mut shutdown, mut sets_aside) = (Vec::new(), None, false);
         let first = requests.recv().expect("a queue ends with its last request");
         for request in std::iter::once(first).chain(requests.try_iter()) {
             match request {
                 DiskRequest::Run(command) => commands.push(command),
+                DiskRequest::SetAside => {
+                    sets_aside = true;
+                    break;
+                }
                 DiskRequest::Last(last) => shutdown = Some(last),
             }
         }
@@ -92,6 +100,14 @@ fn run_requests(
         drop(batch);
         if completions.iter().any(|completion| matches!(completion, Completion::Synced { .. })) {
             server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
+        }
+        if sets_aside {
+            let orphan = server.data_dir.set_aside(hosted.shard)?;
+            tracing::error!(
+                ?orphan,
+                "a replica may have updates that an accepted loss gave up: it is set aside, and may be deleted"
+            );
+            *disk = open(server, hosted.shard)?.0;
         }
         if let Some(shutdown) = shutdown {
             return Ok(shutdown);

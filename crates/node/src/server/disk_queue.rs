@@ -8,6 +8,8 @@ use embank_store::Command;
 
 pub(super) enum DiskRequest {
     Run(Command),
+    /// Move the files out of the way, and go on in an empty folder.
+    SetAside,
     Last(Shutdown),
 }
 
@@ -27,6 +29,10 @@ pub(super) struct Synced(Receiver<()>);
 impl DiskQueue {
     pub fn run(&self, command: Command) {
         self.send(DiskRequest::Run(command));
+    }
+
+    pub fn set_aside(&self) {
+        self.send(DiskRequest::SetAside);
     }
 
     pub fn stop(self) -> Synced {

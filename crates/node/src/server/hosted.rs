@@ -178,10 +178,13 @@ impl HostedReplica {
             match output {
                 Output::Reply(to, reply) => self.server.workers.post(to, reply),
                 Output::Peer(to, message) => running.peers.post(&self.server, to, message),
+                // Its files are about to go, or have been set aside.
+                Output::Disk(_) if has_retired => {}
                 Output::Disk(command) => running.disk.run(command),
                 Output::Submitted(ticket, outcome) => {
                     running.submitted.remove(&ticket).map(|caller| caller.send(outcome));
                 }
+                Output::SetAside => running.disk.set_aside(),
                 Output::Retire => has_retired = true,
             }
         }
