@@ -4,12 +4,13 @@
 
 **The cause.** Adam's held steps travel as a move and the whole new state. Nothing said which life of the row they were worked out from.
 
-**The fix.** The push names the version of the copy that the steps began from. If the shard's row is of a later generation, and has taken another number of steps than that copy had,
-the copy was of a removed row. Its move is applied, since the steps were acknowledged, and its state is not. A later generation alone would not do,
-because a copy of an id that had no row yet may be older than some other row's removal. Older logs name no versions, and replay as before.
+**The fix.** Adam's state is linear in the gradients. So a push now carries only the moments that its own steps would give a new row. The shard decays the row's moments by that many steps, and adds them.
+Nobody has to know whether the row was removed. The steps' move is applied as before, since they were acknowledged. Older logs lack the flag for this, and replay as before.
 
-The rule misses a row that is removed before its first push is acknowledged, and a new row to which others have given exactly as many steps as the copy had.
+A first try sent the copy's version, and dropped the state if the row seemed to be of a later life. That missed a row that was removed before its first push was acknowledged, and a new row
+that was just as old as the copy. It also dropped a sound row's moments, if another row was removed before this one was made and two of its pushes were on their way.
 
-**What it cost.** Eight bytes for each row that carries Adam's state.
+**What it cost.** The shard's moments differ from the copy's by rounding, so a solo `Adam` ends with other last bits. Each held step updates a second pair of moments in place of copying the first.
 
-**The test.** `test_adams_moments_go_with_a_deleted_row_and_with_no_other` in `tests/cache/test_local_steps.py`.
+**The test.** `test_adams_moments_go_with_a_deleted_row_and_with_no_other` in `tests/cache/test_local_steps.py`, and
+`adams_moments_go_with_their_own_rows_removal_alone_though_no_push_is_acknowledged` in `crates/cache/tests/cache/exactness.rs`.

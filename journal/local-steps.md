@@ -33,7 +33,8 @@ Each buffer has its own learning rate, the largest of its steps, and weights eac
 on a change of rate, and its constant, are gone. A row pays four bytes for its rate only when that differs from its push's.
 
 For Adam we first meant to push differences of the moments too. Their rounding errors never decay on the shard, while the moments themselves do, so a
-row whose gradients had shrunk would have come back with garbage in them. The moments go as values, and only the move as a difference.
+row whose gradients had shrunk would have come back with garbage in them. The moments went as values, until [that brought a removed row's back](bug-deleted-row-kept-adam-moments.md).
+Now the shard decays its own, with their errors, and adds what the held steps bring.
 
 One worker, MovieLens-1M, a factorisation machine with 16 floats, batch 1,024, prefetch on, through real servers, one run each:
 

@@ -100,17 +100,8 @@ def test_held_steps_on_a_lossy_wire_end_near_exact_ones_though_some_columns_get_
     assert np.abs(lossy - exact).max() < 0.1 * np.abs(exact).max()
 
 
-AS_OLD_AS_THE_COPY = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A removed row's Adam moments come back if others give its new row exactly as many steps",
-)
-
-
 @pytest.mark.parametrize("wire", ["f32", "compact"])
-@pytest.mark.parametrize(
-    ("id", "steps_of_new_row"), [(7, 0), (7, 60), (8, 0), pytest.param(7, 50, marks=AS_OLD_AS_THE_COPY)]
-)
+@pytest.mark.parametrize(("id", "steps_of_new_row"), [(7, 0), (7, 50), (7, 60), (8, 0)])
 def test_adams_moments_go_with_a_deleted_row_and_with_no_other(name, wire, id, steps_of_new_row):
     cache, ones = embank.CacheConfig(wire=wire, flush_interval=3600), np.ones((1, 4), np.float32)
     with embank.local(shards=1) as operator, embank.connect(operator.address, cache=cache) as worker:

@@ -8,7 +8,9 @@
 //! | Any, for one step | The gradient | None |
 //! | SGD | The sum of the gradients, each weighted by its learning rate | None |
 //! | Both Adagrads | The one gradient that makes the same move | The squares that were added |
-//! | Adam | How far the values moved | The new moments |
+//! | Adam | How far the values moved | The moments that the steps would give a new row |
+//!
+//! No state travels that the steps did not make themselves, so a row that was removed meanwhile does not get its own back.
 //!
 //! A lossy wire gives all columns of a row about the same error. Element-wise Adagrad would divide that by each column's
 //! own root, which may be zero, so there its steps travel as a move too: see [`HeldSteps::turn_into_move`].
@@ -16,6 +18,7 @@
 //! FTRL has no such form, so each of its steps is sent alone.
 
 use crate::decay::Uses;
+use crate::format::Format;
 use crate::optimizer::{
     MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, rowwise_step, square,
 };
@@ -120,12 +123,14 @@ impl HeldSteps {
         let (held, held_state) = buffer.split_at_mut(dim);
         if let Optimizer::Adam { .. } = optimizer {
             if !self.has_state {
+                held_state.fill(0.0);
+                optimizer.add_moments_of(held_state, held);
                 held.fill(0.0);
                 optimizer.adam_move(held, &row[dim..], self.lr);
             }
             optimizer.step(row, gradient, lr);
             optimizer.adam_move(held, &row[dim..], lr);
-            held_state.copy_from_slice(&row[dim..]);
+            optimizer.add_moments_of(held_state, gradient);
         } else {
             if !self.has_state {
                 held_state.fill(0.0);
@@ -155,10 +160,13 @@ impl HeldSteps {
     }
 
     /// Under the Adagrads: replaces the gradient in `buffer`, which has state, by how far it has moved `row`, the copy.
-    /// The update is then for [`Optimizer::apply_move`], and no more steps can be added to it.
+    /// The update is then for [`Optimizer::apply_move`], as Adam's always is, and no more steps can be added to it.
     #[inline]
     pub fn turn_into_move(self, optimizer: &Optimizer, row: &[f32], buffer: &mut [f32], dim: usize) {
         debug_assert!(self.has_state);
+        if !optimizer.is_adagrad() {
+            return;
+        }
         let (values, state) = row.split_at(dim);
         optimizer.with_divisors(&mut buffer[..dim], values, state, |held, _, divisor| {
             -self.lr * (held / divisor).clamp(-MAX_LR, MAX_LR)
@@ -203,15 +211,67 @@ fn add_held_squares(sums: &mut [f32], added: &[f32], values: &[f32]) {
     }
 }
 
+/// `beta` to the power of `steps`, with the same bits on every machine.
+#[inline]
+fn power(beta: f32, steps: u16) -> f64 {
+    let bits = (0..u16::BITS - steps.leading_zeros()).rev();
+    bits.fold(1.0, |power, bit| power * power * if steps >> bit & 1 == 1 { f64::from(beta) } else { 1.0 })
+}
+
+/// Decays Adam's `state` as the `update`'s steps do, and adds what they bring. So the errors of rounding decay too.
+#[inline]
+fn add_held_moments(state: &mut [f32], betas: [f32; 2], update: RowUpdate<'_>) {
+    let (dim, (corrections, moments)) = (update.gradient.len(), state.split_at_mut(2));
+    let ranges = [(-MAX_PUSHED_GRADIENT, MAX_PUSHED_GRADIENT), (0.0, MAX_SQUARE)];
+    let halves = moments.chunks_mut(dim).zip(update.state[2..].chunks(dim)).zip(ranges);
+    for ((correction, beta), ((moments, added), (least, most))) in
+        corrections.iter_mut().zip(betas).zip(halves)
+    {
+        let kept = power(beta, update.steps);
+        let exact = 1.0 - kept * (1.0 - f64::from(*correction));
+        *correction = (exact as f32).max(correction.next_up()).min(1.0);
+        for (moment, added) in moments.iter_mut().zip(added) {
+            *moment = ((kept * f64::from(*moment) + f64::from(*added)) as f32).clamp(least, most);
+        }
+    }
+}
+
 impl Optimizer {
-    /// Applies local steps whose `gradient` is how far the values moved. Only the Adagrads' state is taken from them.
+    /// Whether local steps that have state cross a wire of this `format` for [`Self::apply_move`].
+    #[inline]
+    pub fn sends_moves(&self, format: Format) -> bool {
+        match self {
+            Self::Adam { .. } => true,
+            Self::Adagrad { .. } => format != Format::F32,
+            Self::Sgd { .. } | Self::RowwiseAdagrad { .. } | Self::Ftrl { .. } => false,
+        }
+    }
+
+    /// Applies local steps whose `gradient` is how far the values moved, and whose `state` adds to the row's.
     #[inline]
     pub fn apply_move(&self, row: &mut [f32], update: RowUpdate<'_>) {
         let (values, state) = row.split_at_mut(update.gradient.len());
-        if self.is_adagrad() {
-            add_held_squares(state, update.state, values);
+        match *self {
+            Self::Adagrad { .. } | Self::RowwiseAdagrad { .. } => {
+                add_held_squares(state, update.state, values)
+            }
+            Self::Adam { beta1, beta2, .. } => add_held_moments(state, [beta1, beta2], update),
+            Self::Sgd { .. } | Self::Ftrl { .. } => {}
         }
         accumulate(values, update.gradient, 1.0);
+    }
+
+    /// Under Adam: takes `gradient` into the moments of `state`, as a step does.
+    #[inline]
+    fn add_moments_of(&self, state: &mut [f32], gradient: &[f32]) {
+        let Self::Adam { beta1, beta2, .. } = *self else { unreachable!("only Adam has moments") };
+        let (means, squares) = state[2..].split_at_mut(gradient.len());
+        vectorised!({
+            for ((mean, squares), &g) in means.iter_mut().zip(squares).zip(gradient) {
+                *mean += (1.0 - beta1) * (g - *mean);
+                *squares += (1.0 - beta2) * (square(g) - *squares);
+            }
+        })
     }
 
     /// As [`Self::amend`], for a move.
@@ -233,6 +293,7 @@ impl Optimizer {
         }
         let (values, state) = row.split_at_mut(gradient.len());
         if let Self::Adam { .. } = self {
+            // Only an earlier release's log has these, with the whole state.
             accumulate(values, gradient, 1.0);
             for (i, (new, &given)) in state.iter_mut().zip(update.state).enumerate() {
                 *new = match i {
@@ -337,6 +398,35 @@ mod tests {
 
     const DIM: usize = 11;
 
+    /// As a shard applies what came over an exact wire.
+    fn apply(optimizer: &Optimizer, row: &mut [f32], update: RowUpdate<'_>) {
+        match optimizer.sends_moves(Format::F32) && !update.state.is_empty() {
+            true => optimizer.apply_move(row, update),
+            false => optimizer.apply(row, update),
+        }
+    }
+
+    #[test]
+    fn adams_held_steps_keep_the_shards_state_with_the_copys_over_a_long_run() {
+        let optimizer = Optimizer::adam(0.001);
+        for steps in [2, 7, 100] {
+            let mut shard = vec![0.0; 1 + optimizer.state_floats(1)];
+            let (mut copy, mut buffer) = (shard.clone(), shard.clone());
+            for push in 0..40_000 / steps {
+                let mut held = HeldSteps::default();
+                for step in 0..steps {
+                    let gradient = (2.0 + ((push + step) as f32).sin()) / (1 + push) as f32;
+                    held.step(&optimizer, &mut copy, &mut buffer, &[gradient], 0.001);
+                }
+                optimizer.apply_move(&mut shard, held.update(&buffer, 1));
+                for (found, wanted) in shard.iter().zip(&copy).skip(1) {
+                    assert!((found / wanted - 1.0).abs() < 1e-4, "{shard:?} and {copy:?}");
+                }
+            }
+            assert_eq!(shard[1..3], [1.0; 2]);
+        }
+    }
+
     proptest! {
         #[test]
         fn held_steps_take_the_shards_row_to_where_the_copy_is_whatever_their_rates(
@@ -353,7 +443,7 @@ mod tests {
                     optimizer.step(&mut plain, gradient, *lr);
                     held.step(&optimizer, &mut copy, &mut buffer, gradient, *lr);
                     if (*is_pushed && i % 4 == 0) || i + 1 == steps.len() {
-                        optimizer.apply(&mut shard, std::mem::take(&mut held).update(&buffer, DIM));
+                        apply(&optimizer, &mut shard, std::mem::take(&mut held).update(&buffer, DIM));
                     }
                 }
                 prop_assert_eq!(&copy, &plain);
@@ -375,7 +465,7 @@ mod tests {
                 gradients.iter().for_each(|gradient| held.step(&optimizer, &mut copy, &mut buffer, gradient, 0.1));
                 let update = held.update(&buffer, DIM);
                 optimizer.amend(&mut copy, update, &rounded);
-                optimizer.apply(&mut shard, RowUpdate { gradient: &rounded, ..update });
+                apply(&optimizer, &mut shard, RowUpdate { gradient: &rounded, ..update });
                 for (found, wanted) in copy.iter().zip(&shard) {
                     prop_assert!((found - wanted).abs() <= 1e-4, "{optimizer:?}");
                 }
@@ -416,7 +506,9 @@ mod tests {
                 let mut row = vec![0.0; 2 + optimizer.state_floats(2)];
                 for floats in &updates {
                     let state: Vec<_> = floats[2..row.len()].iter().map(|x| x * 1e18).collect();
-                    optimizer.apply(&mut row, RowUpdate { steps: 2, state: &state, ..RowUpdate::plain(&floats[..2], MAX_LR) });
+                    let update = RowUpdate { steps: 2, state: &state, ..RowUpdate::plain(&floats[..2], MAX_LR) };
+                    optimizer.apply(&mut row, update);
+                    optimizer.apply_move(&mut row, update);
                     optimizer.step(&mut row, &floats[..2], MAX_LR);
                 }
                 prop_assert!(row.iter().all(|x| x.is_finite()), "{optimizer:?}: {row:?}");

@@ -138,8 +138,7 @@ impl ShardTable {
                 }
                 planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
                 let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut decayed);
-                let before = Version({ row.header.version }.0 - u64::from(update.steps));
-                match block.is_move(update_at, &spec, before) {
+                match block.is_move(update_at) {
                     true => spec.optimizer.apply_move(row.floats, RowUpdate { gradient, ..update }),
                     false => spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update }),
                 }

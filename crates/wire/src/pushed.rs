@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use embank_rows::{
-    Basis, Block, BlockBuilder, BlockReader, Format, KeptGradient, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer,
-    Precision, RowId, RowUpdate, TableSpec, Uses, Version,
+    Basis, Block, BlockBuilder, BlockReader, Format, KeptGradient, MAX_LR, MAX_PUSHED_GRADIENT, Precision,
+    RowId, RowUpdate, TableSpec, Uses,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,22 +94,16 @@ pub struct PushedRows {
     kept: Bytes,
     /// Each row's rate is the mean of those that its gradients were made with, which a round then goes by.
     has_own_rates: bool,
-    /// The "gradient" of a row that carries Adagrad's local steps is how far its values moved.
+    /// Local steps are how far a row's values moved, and what they add to its state. If not, Adam's replace the state,
+    /// as in an earlier release's log.
     has_moves: bool,
-    /// Empty, or for each row that carries local steps the [`Version`] of the copy that they began from.
-    copy_versions: Bytes,
 }
 
 impl PushedRows {
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
         let decided = self.verdicts.len() + self.kept.len();
-        self.ids.len()
-            + self.counts.len()
-            + self.gradients.len()
-            + self.states.len()
-            + self.copy_versions.len()
-            + decided
+        self.ids.len() + self.counts.len() + self.gradients.len() + self.states.len() + decided
     }
 
     /// The ids alone, for counting and for probing an index ahead.
@@ -191,27 +185,16 @@ impl PushedRows {
         self.has_own_rates
     }
 
-    /// Says that the local steps in it are for [`Optimizer::apply_move`].
+    /// Says that the local steps in it are for [`embank_rows::Optimizer::apply_move`].
     #[must_use]
     pub fn with_moves(self) -> Self {
         Self { has_moves: true, ..self }
     }
 
-    /// Whether only the move of the update `at` counts, for a row that had this `version` before it.
-    ///
-    /// Adam's local steps bring the row's whole state. If their copy was of a row that has been removed since, that
-    /// state must not come back. A later generation does not prove that by itself, since the copy may be of no row at all,
-    /// or of the one that its own steps have made since.
+    /// Whether the update `at` is one of those.
     #[inline]
-    pub fn is_move(&self, at: UpdateAt, spec: &TableSpec, version: Version) -> bool {
-        let is_of_removed_row = || {
-            let place = at.state_offset as usize / self.format.state_bytes(spec.state_floats());
-            let copy = self.copy_versions.as_chunks().0.get(place).map(|&it| Version(u64::from_le_bytes(it)));
-            copy.is_some_and(|copy| {
-                copy.generation() < version.generation() && ![0, version.age()].contains(&copy.age())
-            })
-        };
-        at.has_state && (self.has_moves || is_of_removed_row())
+    pub fn is_move(&self, at: UpdateAt) -> bool {
+        at.has_state && self.has_moves
     }
 
     /// Whether any row is not simply applied.
@@ -271,10 +254,6 @@ impl PushedRows {
             "the push is cut short",
         )?;
         ensure(self.states.len() == with_state * state_bytes, "optimizer state of the wrong width")?;
-        ensure(
-            [0, with_state * size_of::<Version>()].contains(&self.copy_versions.len()),
-            "versions of other rows than those with local steps",
-        )?;
         ensure(are_rates_sound, "a learning rate is negative, too large or not finite")?;
         ensure(
             self.format.is_within(&self.gradients, spec.dim, MAX_PUSHED_GRADIENT)
@@ -327,7 +306,6 @@ pub struct PushedRowsBuilder {
     counts: Vec<u8>,
     gradients: BlockBuilder,
     states: Vec<u8>,
-    copy_versions: Vec<u8>,
 }
 
 impl PushedRowsBuilder {
@@ -345,18 +323,12 @@ impl PushedRowsBuilder {
             counts: Vec::with_capacity(rows * 2),
             gradients: BlockBuilder::new(format, dim, rows, basis),
             states: Vec::new(),
-            copy_versions: Vec::new(),
         }
     }
 
     /// The most bytes that one row can add.
     pub fn max_row_bytes(format: Format, spec: &TableSpec) -> usize {
-        let version_bytes =
-            if let Optimizer::Adam { .. } = spec.optimizer { size_of::<Version>() } else { 0 };
-        MAX_HEADER_BYTES
-            + version_bytes
-            + format.row_bytes(spec.dim)
-            + format.state_bytes(spec.state_floats())
+        MAX_HEADER_BYTES + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats())
     }
 
     /// The most rows that are sure to fit in one push.
@@ -367,11 +339,7 @@ impl PushedRowsBuilder {
     /// The size of the rows so far, or [a little more](BlockBuilder::bytes).
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.ids.len()
-            + self.counts.len()
-            + self.gradients.bytes()
-            + self.states.len()
-            + self.copy_versions.len()
+        self.ids.len() + self.counts.len() + self.gradients.bytes() + self.states.len()
     }
 
     /// Adds a row with a plain gradient, at the push's own learning rate.
@@ -421,12 +389,6 @@ impl PushedRowsBuilder {
         at
     }
 
-    /// Says which copy the local steps of the last row began from. Under Adam, call it for each row that has any.
-    #[inline]
-    pub fn add_copy_version(&mut self, version: Version) {
-        self.copy_versions.extend_from_slice(&version.0.to_le_bytes());
-    }
-
     /// How many rows were added.
     pub fn rows(&self) -> usize {
         self.ids.len() / 8
@@ -434,7 +396,7 @@ impl PushedRowsBuilder {
 
     /// The rows, ready to send.
     pub fn finish(self) -> PushedRows {
-        let Self { format, lr, ids, counts, gradients, states, copy_versions } = self;
+        let Self { format, lr, ids, counts, gradients, states } = self;
         PushedRows {
             format,
             lr,
@@ -448,7 +410,6 @@ impl PushedRowsBuilder {
             kept: Bytes::new(),
             has_own_rates: false,
             has_moves: false,
-            copy_versions: copy_versions.into(),
         }
     }
 }

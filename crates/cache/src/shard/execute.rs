@@ -118,7 +118,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     let mut builder = PushedRowsBuilder::with_basis(format, dim, known.lr, rows.len(), &typical.basis);
     let most_for_a_row = PushedRowsBuilder::max_row_bytes(format, spec) + BlockBuilder::MAX_HEADER_BYTES;
     let (noise, mut to_amend) = (mix(table.noise ^ mix(state.step)), Vec::new());
-    let has_moves = is_solo && format != Format::F32 && matches!(spec.optimizer, Optimizer::Adagrad { .. });
+    let has_moves = is_solo && spec.optimizer.sends_moves(format);
     let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
 
     for (i, row) in rows.iter().enumerate() {
@@ -158,9 +158,6 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
         };
         let pushed = PushedRow { id: entry.id, updates, occurrences };
         let at = builder.add_update(pushed, update, precision, mix(noise ^ entry.id.0));
-        if held.steps.has_state() && matches!(spec.optimizer, Optimizer::Adam { .. }) {
-            builder.add_copy_version(entry.version);
-        }
         if is_solo {
             if earlier.is_some() && format != Format::F32 {
                 to_amend.push((at, entry.copy, entry.held, held.steps));

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call, Gradients};
 use embank_rows::{Batch, Format, Optimizer, RowId, ShardId};
-use embank_wire::Staleness;
+use embank_shard::LogEntry;
+use embank_wire::{RemovalCause, Staleness};
 use rand::prelude::*;
 
-use crate::rig::{DIM, ROWWISE, Rig, SHARDS, TABLE, batch, fixed};
+use crate::rig::{DIM, ROWWISE, Rig, SHARDS, TABLE, batch, fixed, shard_of};
 
 const OPTIMIZERS: [Optimizer; 4] = [
     Optimizer::sgd(0.05),
@@ -180,6 +181,51 @@ fn a_float_that_a_trainer_spoils_after_its_check_counts_as_zero_on_every_wire() 
                 version.0 == 1 && values.iter().all(|it| (it - wanted).abs() < 0.4),
                 "{wire}: {values:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn adams_moments_go_with_their_own_rows_removal_alone_though_no_push_is_acknowledged() {
+    let (adam, id, row) = (OPTIMIZERS[3], RowId(1), batch([1]));
+    let shard = shard_of(id);
+    let neighbour = (2..).map(RowId).find(|&it| shard_of(it) == shard).unwrap();
+    for (removed, acknowledged) in [(id, 0), (neighbour, 0), (neighbour, 1)] {
+        let mut rig = Rig::new(adam, fixed(1000, 64), &[CacheConfig::default()]);
+        let plain = &mut Plain(adam, BTreeMap::new());
+        let remove = |rig: &mut Rig| {
+            let entry =
+                LogEntry::Remove { table: rig.table.id, ids: vec![removed], cause: RemovalCause::Deleted };
+            rig.commit(shard, entry).unwrap();
+        };
+        // This opens the writer.
+        rig.step(0, &batch([neighbour.0]));
+        rig.flush(0);
+        rig.lookup(0, &row);
+        if removed != id {
+            remove(&mut rig);
+        }
+        for (push, gradient) in [1.0, if removed == id { 0.0 } else { 2.0 }, 0.0].into_iter().enumerate() {
+            rig.holds_pushes = push >= acknowledged;
+            (0..3).for_each(|_| update(&mut rig, plain, &row, &[gradient; DIM], 0.05));
+            rig.try_flush(0);
+        }
+        assert!(rig.holds_pushes && rig.network.len() == 3 - acknowledged);
+        if removed == id {
+            let first = rig.network.pop_front().unwrap();
+            rig.deliver(first);
+            remove(&mut rig);
+        }
+        rig.holds_pushes = false;
+        rig.flush(0);
+
+        let before = rig.truth(id).0;
+        rig.call(0, Call::Evict(vec![TABLE]));
+        update(&mut rig, plain, &row, &[0.0; DIM], 0.05);
+        rig.flush(0);
+        match removed == id {
+            true => assert_eq!(rig.truth(id).0, before, "the new row has momentum"),
+            false => plain.assert_has(&row, &rig.truth(id).0, &format!("{acknowledged} acknowledged")),
         }
     }
 }
