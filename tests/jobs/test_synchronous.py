@@ -195,6 +195,32 @@ def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(cluster, name)
     assert results[0] == results[1]
 
 
+@pytest.mark.parametrize(
+    ("wire", "staleness"), [("f32", LEASED), ("compact", embank.Staleness(adaptive=False))]
+)
+def test_a_job_whose_rate_changes_in_every_step_repeats_its_bits_after_a_roll_back_and_a_failover(
+    tmp_path, wire, staleness
+):
+    settings = {"optimizer": embank.RowwiseAdagrad(0.03), "staleness": staleness}
+    schedule = "setattr(model, 'rate', lambda optimizer, step: optimizer.lr * (step % 7) / 15)"
+    url, source = tmp_path / "checkpoints", "model.train(table, 100, 2, 0.005)"
+    with Cluster(tmp_path, servers=3, shards=4) as cluster:
+        job = [2, 1, 1], cluster.address, "t", {"wire": wire}
+        with team_of(*job, **settings) as team:
+            team.run(schedule)
+            team.run("model.train(table, 300), job.drain()")
+            [next_step] = set(team.run("job.next_step"))
+            team.table.client.checkpoint(url, progress=False)
+            went_on = team.run(source), team.run("job.drain()"), team.table.read(model.ALL_IDS)[0].tobytes()
+            assert team.total("rows_pushed") < 0.95 * team.total("host_rows"), "no row had a lease"
+        with embank.connect(cluster.address) as client:
+            client.restore(url, overwrite=True, progress=False)
+        with team_of(*job, first_step=next_step, **settings) as team:
+            team.run(schedule)
+            served = team.run_with_a_fault(source, cluster.holders()[0].kill)
+            assert (served, team.run("job.drain()"), team.table.read(model.ALL_IDS)[0].tobytes()) == went_on
+
+
 def hosts_with_long_leases(join) -> list[embank.Table]:
     settings = {"staleness": embank.Staleness(adaptive=False, write_bound=18)}
     return [join(host=host, hosts=2, settings=settings) for host in range(2)]
