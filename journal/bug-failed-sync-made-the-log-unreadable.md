@@ -9,7 +9,8 @@ replica as empty. Only the bytes of the failed append were unreadable, and only 
 half a second for its other replicas to do the same. If it is killed sooner, the pages are still in memory, and the restart
 [writes them again](bug-failed-sync-trusted-after-restart.md).
 
-A read error in the log still counts as damage. Taking one for a torn write could lose acknowledged updates in silence.
+A read error in the log still counts as damage. Taking one for a torn write could lose acknowledged updates in silence. So a server that is killed in its failing sync,
+and whose pages are evicted before it restarts, still needs its disk mounted again. That is a known issue.
 
 **What it cost.** A server whose disk has failed may take half a second longer to stop.
 

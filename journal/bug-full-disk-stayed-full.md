@@ -11,6 +11,10 @@ On a low disk compaction now goes on until garbage is 2.5% of the rows, and not 
 
 A first try let any flush that fitted use that quarter. Flushes of new rows then spent it before the operator did anything, and the eviction could not be logged.
 
-**What it cost.** More compaction while writes are refused anyway. A disk with no byte free still needs some, since the drop has to be logged.
+What a flush has left to write was first judged by the slots that it had yet to look at, so a large table with a few changes kept a dropped table's log on the disk. Tables now count their unsaved rows.
 
-**The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go` in `crates/replica/tests/pair.rs`.
+**Still open.** The log cannot go before the other tables' changes in it are saved. If those do not fit in the reserve, dropping a table that is only in the log frees nothing. Nor does any drop on a disk with no byte free.
+
+**What it cost.** More compaction while writes are refused anyway.
+
+**The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go` and the two `a_dropped_tables_log_goes_…` in `crates/replica/tests/pair.rs`.

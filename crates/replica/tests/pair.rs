@@ -413,6 +413,68 @@ fn a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go() {
     }
 }
 
+/// Whether a full disk gets room back when a table that is only in the log is dropped, while a flush is stuck on
+/// the `pushed` rows of another table, which had 10,000 before.
+fn dropping_a_logged_table_makes_room(pushed: impl Iterator<Item = u64>) -> bool {
+    const RESERVE_BYTES: u64 = 64 << 10;
+    const DROPPED: TableId = TableId(2);
+    let mut pair = Pair::with(["one", "other"], 256 << 10, RESERVE_BYTES);
+    let push_rows = |pair: &mut Pair, table, ids: Vec<u64>| {
+        let writer = pair.open();
+        for (ids, sequence) in ids.chunks(100).zip(1..) {
+            let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+            ids.iter()
+                .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+            let tables = vec![TablePush { table, rows: rows.finish() }];
+            let push = Push { writer, sequence: Sequence(sequence), tag: None, tables };
+            assert!(matches!(pair.ask(RequestBody::Push(push)), Some(ReplyBody::Acknowledged { .. })));
+        }
+    };
+    let set_disk = |pair: &mut Pair, disk| pair.replicas[0].0.set_headroom(Headroom { memory: true, disk });
+    let change_catalog = |pair: &mut Pair, change: fn(&mut Vec<TableInfo>)| {
+        let mut catalog = pair.replicas[0].0.shard().unwrap().catalog().clone();
+        (catalog.revision, catalog.last_table) = (catalog.revision + 1, DROPPED);
+        change(&mut catalog.tables);
+        pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog));
+        pair.settle();
+    };
+    push_rows(&mut pair, TABLE, (0..10_000).collect());
+    // A low disk has all rows flushed.
+    set_disk(&mut pair, false);
+    pair.wait(EXPIRY / 2);
+    set_disk(&mut pair, true);
+    change_catalog(&mut pair, |it| it.push(TableInfo { id: DROPPED, name: "u".into(), ..it[0].clone() }));
+
+    push_rows(&mut pair, TABLE, pushed.collect());
+    push_rows(&mut pair, DROPPED, (0..10_000).collect());
+    let fs = pair.replicas[0].1.fs_mut();
+    let spares = fs.list().unwrap().into_iter().filter(|name| name.starts_with("spare"));
+    let spare_bytes: u64 = spares.map(|name| fs.size(&name).unwrap()).sum();
+    fs.set_capacity(Some(fs.used_bytes() - spare_bytes + RESERVE_BYTES));
+    set_disk(&mut pair, false);
+    pair.wait(Duration::from_secs(5));
+    let free_bytes = |pair: &mut Pair| pair.replicas[0].1.fs_mut().free_bytes().unwrap();
+    assert!(free_bytes(&mut pair) < RESERVE_BYTES + 1000, "the flush is stuck");
+
+    change_catalog(&mut pair, |it| it.truncate(1));
+    pair.wait(Duration::from_secs(40));
+    free_bytes(&mut pair) > RESERVE_BYTES + 10_000
+}
+
+#[test]
+fn a_dropped_tables_log_goes_from_a_full_disk_though_a_large_table_has_a_few_changes_in_it() {
+    assert!(dropping_a_logged_table_makes_room((0..10_000).step_by(50)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: A full disk can stay full after a table is dropped")]
+fn a_dropped_tables_log_goes_from_a_full_disk_though_another_has_many_new_rows_in_it() {
+    assert!(
+        dropping_a_logged_table_makes_room(10_000..13_000),
+        "known issue: A full disk can stay full after a table is dropped"
+    );
+}
+
 /// Of the rows that a disk gives back with all of its log.
 fn digest_after_a_restart(fs: SimFs) -> u64 {
     let (mut disk, found) = Disk::open(fs, DiskConfig::default()).unwrap();

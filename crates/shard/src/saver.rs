@@ -143,7 +143,8 @@ impl Saver {
             (None, Some(flush)) => {
                 let tombstones: u64 =
                     shard.tables.values().map(|it| it.tombstone_bytes(flush.position)).sum();
-                Some(tombstones + flush.walk.bytes_left(shard, RowStore::count)).filter(|&it| it <= log_bytes)
+                Some(tombstones + flush.walk.bytes_left(shard, RowStore::count_unsaved))
+                    .filter(|&it| it <= log_bytes)
             }
             (None, None) => None,
         }

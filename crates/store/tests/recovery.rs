@@ -456,3 +456,72 @@ fn no_record_is_cut_off_in_silence_after_a_clean_stop() {
         assert_eq!(reopen(disk.into_fs()).1.recovered.damage, None);
     }
 }
+
+#[test]
+fn no_fault_in_a_clean_stop_or_after_it_makes_a_sound_folder_look_damaged() {
+    let stopped = reopen(fill(SimFs::default())).0.close().unwrap();
+    let next_lives = [
+        vec![],
+        vec![Command::Truncate { after: LogIndex(10) }],
+        vec![Command::Reset { after: (Epoch(1), LogIndex(3)) }, append(3, [4], 3)],
+        vec![append(2, 12..=20, 11), SYNC, Command::Truncate { after: LogIndex(11) }],
+    ];
+    for (commands, changes) in next_lives.iter().flat_map(|it| (0..40).map(move |changes| (it, changes))) {
+        for seed in 0..8 {
+            let mut fs = stopped.clone();
+            fs.set_capacity((seed == 7).then(|| fs.used_bytes()));
+            fs.fail_after(changes);
+            let _ = Disk::open(&mut fs, SMALL).and_then(|(mut disk, _)| {
+                disk.run_batch(commands.clone())?;
+                disk.close().map(drop)
+            });
+            fs.fail_after(u64::MAX);
+            for power_is_cut in [seed > 0, true] {
+                power_is_cut.then(|| fs.crash(seed));
+                let damage = Disk::open(&mut fs, SMALL).unwrap().1.damage;
+                assert_eq!(damage, None, "{commands:?}, {changes} changes, seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_that_is_put_back_after_a_start_without_it_is_sound() {
+    let (mut disk, found) = reopen(fill(SimFs::default()));
+    disk.run_batch(save(5, 5, found.blocks.unwrap()).0).unwrap();
+    disk.run(Command::Trim { through: LogIndex(5) }).unwrap();
+    let mut intact = disk.close().unwrap();
+    let logs = Vec::from_iter(intact.list().unwrap().into_iter().filter(|name| name.starts_with("log")));
+    assert!(logs[0].ends_with('1'), "{logs:?}");
+
+    let mut fs = intact.clone();
+    logs.iter().for_each(|name| fs.remove(name).unwrap());
+    assert!(Disk::open(&mut fs, SMALL).unwrap().1.damage.is_some());
+    for name in &logs {
+        fs.create(name).unwrap();
+        fs.write_if_room(name, 0, &intact.read(name, 0, usize::MAX).unwrap()).unwrap();
+    }
+    assert_eq!(reopen(fs).1, reopen(intact).1);
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: A server that is killed in a failing sync may then take its log for damaged"
+)]
+fn a_log_is_sound_though_a_failed_syncs_pages_were_neither_cut_off_nor_kept() {
+    let (mut disk, before) = reopen(fill(SimFs::default()));
+    disk.run(append(2, [12], 11)).unwrap();
+    disk.fs_mut().fail_after(0);
+    assert!(disk.run(SYNC).is_err());
+    let mut fs = disk.into_fs();
+    fs.fail_after(u64::MAX);
+    fs.evict_pages();
+
+    let mut mounted_again = fs.clone();
+    mounted_again.crash(0);
+    assert_eq!(reopen(mounted_again).1.records, before.records);
+    assert!(
+        reopen(fs).1.records == before.records,
+        "known issue: A server that is killed in a failing sync may then take its log for damaged"
+    );
+}

@@ -14,7 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::checked::{DRAFT_SUFFIX, damage};
 use super::log_file::{LogFile, Watermarks};
-use super::{Manifest, Record, Recovered};
+use super::{Manifest, Record, Recovered, tip};
 use crate::Fs;
 
 /// The most that spare files may hold. They are kept only while the disk has this much free, too.
@@ -47,6 +47,8 @@ impl DiskLog {
             }
             closed.push_back(file);
         }
+        // Before anything is written, so that a log which is put back does not meet one that was made meanwhile.
+        tip::check(fs, closed.back().map(|newest| newest.last().1).unwrap_or_default())?;
         let newest = match closed.pop_back() {
             Some(newest) => newest.write_again(fs, found.synced)?,
             None => LogFile::create(fs, 0, Default::default(), None)?,

@@ -362,7 +362,6 @@ fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
         fs.remove(name)?;
     }
     let (log, mut recovered) = DiskLog::open(fs)?;
-    tip::check(fs, log.last())?;
     let (extents, manifest) = ExtentSet::open(fs)?;
     if let Some(manifest) = &manifest {
         if !log.covers(manifest) {

@@ -58,7 +58,7 @@ impl Selection {
     pub(super) fn takes(&self, home: Home) -> bool {
         match &self.0 {
             Wanted::All => home != Home::FREE,
-            Wanted::Unsaved => home.0 & UNSAVED != 0,
+            Wanted::Unsaved => home.is_unsaved(),
             Wanted::SavedIn(wanted) => wanted.get(home.extent()) == Some(&true),
         }
     }
@@ -78,6 +78,11 @@ impl Home {
     }
 
     #[inline(always)]
+    fn is_unsaved(self) -> bool {
+        self.0 & UNSAVED != 0
+    }
+
+    #[inline(always)]
     fn extent(self) -> usize {
         usize::from(self.0 & !UNSAVED)
     }
@@ -90,6 +95,7 @@ pub(super) struct Homes {
     /// How many rows have their latest copy in each extent, by its number, and in any.
     rows_in: Vec<u32>,
     saved_rows: u32,
+    unsaved_rows: u32,
 }
 
 impl Homes {
@@ -127,12 +133,16 @@ impl Homes {
     /// The row's copy on disk stays where it is, since a replay starts from it.
     #[inline(always)]
     pub fn mark_unsaved(&mut self, slot: u32) {
-        self.get_mut(slot).0 |= UNSAVED;
+        let home = self.get_mut(slot);
+        let before = std::mem::replace(home, Home(home.0 | UNSAVED));
+        self.unsaved_rows += u32::from(!before.is_unsaved());
     }
 
     #[inline]
     pub fn set(&mut self, slot: u32, home: Home) {
-        let (from, to) = (std::mem::replace(self.get_mut(slot), home).extent(), home.extent());
+        let before = std::mem::replace(self.get_mut(slot), home);
+        self.unsaved_rows = self.unsaved_rows - u32::from(before.is_unsaved()) + u32::from(home.is_unsaved());
+        let (from, to) = (before.extent(), home.extent());
         if from != 0 {
             self.rows_in[from] -= 1;
             self.saved_rows -= 1;
@@ -150,6 +160,10 @@ impl Homes {
 
     pub fn saved_rows(&self) -> u32 {
         self.saved_rows
+    }
+
+    pub fn unsaved_rows(&self) -> u32 {
+        self.unsaved_rows
     }
 
     pub fn bytes(&self) -> u64 {

@@ -300,6 +300,11 @@ impl RowStore {
         self.homes.rows_in(extent)
     }
 
+    /// How many rows [`Selection::UNSAVED`] takes.
+    pub fn count_unsaved(&self) -> u32 {
+        self.homes.unsaved_rows()
+    }
+
     /// How many rows have a copy in any extent.
     pub fn count_saved(&self) -> u32 {
         self.homes.saved_rows()
