@@ -12,3 +12,6 @@ A table's `flush` in a job also covers the client's own cache, which may have ac
 
 **The test.** `an_update_that_is_still_waiting_when_its_trainer_leaves_is_not_accepted` in `crates/cache/tests/cache/outages.rs`, and the tests of closing in
 `tests/jobs/test_accounting.py`, which close at every point of a call in turn.
+
+**A sibling: a signal handler that closes in the middle of a close.** Its call returned at once, with nothing flushed, so a handler that then ended the program lost the updates.
+It now waits for them too. `test_a_signal_handler_that_closes_in_the_middle_of_a_close_waits_for_the_flush` shows it.

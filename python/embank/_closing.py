@@ -87,13 +87,12 @@ class Connection:
 
     def _close_native(self, timeout: float) -> None:
         with self._closing:
-            if self._is_closing:  # This is a signal handler, in the middle of the flush.
-                return
+            was_closing = self._is_closing  # Then this is a signal handler, in the middle of the flush.
             try:
                 self._is_closing = True
                 self.native.close(timeout)
             finally:
-                self._is_closing = False
+                self._is_closing = was_closing
 
     def _release(self) -> None:
         self._is_released = True

@@ -1,6 +1,8 @@
 """Each update is applied once or reported once, whatever other threads and signal handlers do meanwhile."""
 
 import itertools
+import signal
+import threading
 import warnings
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -11,6 +13,7 @@ from trainers import IDS, ONES, declare_job, open_table
 
 import embank
 from harness import Cluster, wait_until
+from harness.process import PATIENCE_S
 from harness.signals import Alarm, handler_at, raise_alarm
 
 ONE = -ONES[:1]
@@ -217,3 +220,50 @@ def test_no_flush_returns_normally_beside_the_one_that_is_told_of_a_loss(tmp_pat
             losses_of(it.client.close)
         assert [type(it) for it in errors] == [embank.UpdatesLost] * 2
         assert sum(it.refused + it.unknown for it in errors) == trainers
+
+
+@pytest.mark.parametrize("trainers", [1, 2])
+@pytest.mark.parametrize("closed", ["job", "client"])
+def test_a_signal_handler_that_closes_in_the_middle_of_a_close_waits_for_the_flush(
+    tmp_path, name, closed, trainers
+):
+    """It may well end the program next."""
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, ThreadPoolExecutor() as pool:
+        place = {"trainers": trainers, "settings": {"staleness": HOLDING}}
+        tables = [
+            declare_job(embank.connect(cluster.address), name, trainer=n, **place) for n in range(trainers)
+        ]
+        table, close, seen = tables[0], getattr(tables[0], closed).close, []
+        has_begun, has_closed = threading.Event(), threading.Event()
+        for it in tables:
+            it.lookup(IDS)
+        cluster.servers[0].pause()
+        for it in tables:
+            it.job.step([(it, IDS, -ONES)])
+
+        def handler(*_):
+            has_begun.set()
+            close()
+            seen.append(table.stats().updates_pending)
+            has_closed.set()
+            raise Alarm
+
+        def signal_during_the_flush():
+            try:
+                wait_until(lambda: table.stats().rows_pushed, "the flush has begun")
+                signal.raise_signal(signal.SIGUSR1)
+                has_begun.wait(PATIENCE_S)
+                has_closed.wait(0.5)
+            finally:
+                cluster.servers[0].resume()
+
+        earlier = signal.signal(signal.SIGUSR1, handler)
+        try:
+            pool.submit(signal_during_the_flush)
+            with pytest.raises(Alarm):
+                close()
+        finally:
+            signal.signal(signal.SIGUSR1, earlier)
+            for it in tables:
+                it.client.close()
+        assert seen == [0] and table.stats().updates_acknowledged == trainers * len(IDS)

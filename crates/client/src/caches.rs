@@ -200,12 +200,10 @@ impl Caches {
         self.state.lock().is_closed
     }
 
-    /// Closes every cache. If updates are lost, the error counts them all.
+    /// Closes every cache, and waits for any that is being closed already. If updates are lost, the error counts them all.
     pub fn close(&self, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
-        if std::mem::replace(&mut state.is_closed, true) {
-            return Ok(());
-        }
+        state.is_closed = true;
         let (own, jobs) = (state.own.clone(), state.jobs.clone());
         drop(state);
         let jobs = jobs.iter().map(|(name, session)| self.end_job(name, session, timeout));

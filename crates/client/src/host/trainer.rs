@@ -99,7 +99,13 @@ impl Calls for Trainer {
         let (shared, began) = (&self.host.shared, self.host.shared.now());
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
-            Operation::Close if self.is_closed.swap(true, Relaxed) => Answer::Done,
+            Operation::Close if self.is_closed.swap(true, Relaxed) => {
+                // The first close may still be flushing, as when a signal handler makes this one.
+                match shared.call(self.rank, Call::Leave, timeout) {
+                    Ok(_) | Err(Error::Closed) => Answer::Done,
+                    Err(error) => return Err(error),
+                }
+            }
             Operation::Close => self.close(timeout).map(|()| Answer::Done)?,
             _ if self.is_closed.load(Relaxed) => return Err(Error::Closed),
             _ => match operation.to_call(given)? {
