@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
-from trainers import IDS, ONES, declare_job, open_table
+from trainers import IDS, ONES, declare_job, open_table, step
 
 import embank
 from harness import Cluster, wait_until
@@ -191,15 +191,13 @@ def test_a_close_reports_what_was_never_stepped_wherever_a_signal_handler_raises
     assert place > 10
 
 
-@pytest.mark.parametrize("trainers", [1, 2])
-@pytest.mark.parametrize("second", ["flush", "close"])
-def test_no_flush_returns_normally_beside_the_one_that_is_told_of_a_loss(tmp_path, name, trainers, second):
+def test_a_flush_and_a_close_that_wait_for_the_same_lost_updates_both_raise(tmp_path, name):
     with Cluster(tmp_path, servers=1, shards=1) as cluster, ThreadPoolExecutor() as pool:
-        place = {"trainers": trainers, "settings": {"staleness": HOLDING}}
-        tables = [
-            declare_job(embank.connect(cluster.address), name, trainer=n, **place) for n in range(trainers)
-        ]
-        table, job = tables[0], tables[0].job
+        place = {"trainers": 2, "settings": {"staleness": HOLDING}}
+        table, other = (
+            declare_job(embank.connect(cluster.address), name, trainer=n, **place) for n in range(2)
+        )
+        step(table, other)
         with embank.connect(cluster.address) as operator:
             witness = open_table(operator, name)
             operator.drop_table(name)
@@ -207,19 +205,18 @@ def test_no_flush_returns_normally_beside_the_one_that_is_told_of_a_loss(tmp_pat
                 wait_until(lambda: witness.read([1]) is None, "the shard refuses")
         cluster.servers[0].pause()
         try:
-            for it in tables:
-                it.job.step([(it, [1], ONE)])
             calls = [pool.submit(table.client.flush)]
-            assert not wait(calls, 0.5).done
-            calls.append(pool.submit(table.client.flush if second == "flush" else job.close))
-            assert not wait(calls, 0.5).done
+            wait_until(lambda: table.stats().rows_pushed, "the flush has begun")
+            calls.append(pool.submit(table.job.close))
+            with pytest.raises(embank.JobEnded):
+                wait_until(other.job.step, "the close has begun")
         finally:
             cluster.servers[0].resume()
         errors = [it.exception() for it in calls]
-        for it in tables:
+        for it in table, other:
             losses_of(it.client.close)
         assert [type(it) for it in errors] == [embank.UpdatesLost] * 2
-        assert sum(it.refused + it.unknown for it in errors) == trainers
+        assert sum(it.refused + it.unknown for it in errors) == 2 * len(IDS)
 
 
 @pytest.mark.parametrize("trainers", [1, 2])

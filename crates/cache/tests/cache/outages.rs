@@ -362,3 +362,19 @@ fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
         assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
     }
 }
+
+#[test]
+fn a_call_that_waits_for_lost_updates_fails_though_another_call_has_reported_them() {
+    for call in [Call::Flush(None), Call::Flush(Some(vec![TABLE])), Call::Settle, Call::Leave] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+        rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
+        rig.update(0, &batch(0..50));
+        let mut waiting = PendingCall::new(rig.now, Rank(0), call);
+        assert!(rig.workers[0].group.poll(rig.now, &mut waiting).is_pending());
+        rig.wait(Duration::from_secs(2));
+        assert!(matches!(rig.try_flush(0), Some(Err(Error::UpdatesLost(Lost { refused: 50, .. })))));
+        let ended = rig.workers[0].group.poll(rig.now, &mut waiting);
+        assert!(matches!(ended, Poll::Ready(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 0, .. })))));
+        rig.flush(0);
+    }
+}
