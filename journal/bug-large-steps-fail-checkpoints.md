@@ -15,6 +15,9 @@ Before such an entry is applied, its rows are saved for the snapshot, a bound's 
 between. A bit for each row keeps the scan from emitting those again. The bound on memory stays, and so does the drop of a
 snapshot whose reader stalls.
 
+Three or more snapshots of one shard, such as a checkpoint and two exports, still failed at their joint bound. They now share it out
+before each entry, and the entry waits for those that need more than their share.
+
 ## What it cost
 
 Such a step waits until the destination has taken the old values of its rows.
@@ -22,4 +25,4 @@ Such a step waits until the destination has taken the old values of its rows.
 ## The test
 
 `test_a_checkpoint_is_exact_beside_steps_that_each_change_the_whole_shard` in `tests/checkpoints/test_beside_others.py`, and
-`an_entry_that_changes_every_row_waits_for_a_snapshot_...` in `crates/shard/tests/shard/scans.rs`.
+`an_entry_that_changes_every_row_waits_for_a_snapshot_...` and `several_snapshots_all_outlast_...` in `crates/shard/tests/shard/scans.rs`.

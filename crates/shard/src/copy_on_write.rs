@@ -16,6 +16,9 @@ use crate::block::{RowBlock, RowBlockBuilder};
 /// The size of a block, and so about the longest that taking one keeps a shard from serving: 0.1 ms.
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
 
+/// However many snapshots there are, together they hold at most so many times the bound of one.
+pub(crate) const JOINT_BOUNDS: u64 = 3;
+
 /// The snapshots that a shard has given out.
 #[derive(Default)]
 pub(crate) struct Snapshots(pub Vec<Weak<Mutex<SnapshotState>>>);
@@ -37,13 +40,12 @@ impl Snapshots {
         let alive: Vec<_> = self.0.iter().filter_map(Weak::upgrade).collect();
         let mut guard = CopyOnWrite { table, states: alive.iter().map(|state| state.lock()).collect() };
         change(&mut guard);
-        // However many snapshots there are, together they hold at most three times the bound of one.
         guard.states.sort_by_key(|state| state.saved_bytes);
         let mut total_bytes = 0;
         for state in &mut guard.states {
             total_bytes += state.saved_bytes;
             if state.saved_bytes > 2 * state.max_bytes
-                || (state.saved_bytes > 0 && total_bytes > 3 * state.max_bytes)
+                || (state.saved_bytes > 0 && total_bytes > JOINT_BOUNDS * state.max_bytes)
             {
                 **state = SnapshotState { overran: true, ..SnapshotState::default() };
             }
@@ -72,6 +74,8 @@ pub(crate) struct SnapshotState {
     pub removed: VecDeque<(TableId, Arc<[RowId]>)>,
     pub saved_bytes: u64,
     pub max_bytes: u64,
+    /// What it may hold for now, which is less than `max_bytes` while other snapshots need room too.
+    pub allowed_bytes: u64,
     pub overran: bool,
     /// The last entry whose rows were saved ahead of it, and how many of them have been looked at.
     pub prepared: (LogIndex, usize),
@@ -79,7 +83,7 @@ pub(crate) struct SnapshotState {
 
 impl SnapshotState {
     pub fn backlog(&self) -> f32 {
-        (self.saved_bytes as f64 / self.max_bytes.max(1) as f64) as f32
+        (self.saved_bytes as f64 / self.allowed_bytes.max(1) as f64) as f32
     }
 
     /// Saves a row now, so that neither the scan nor a change has to. It does not, and says so, if it is past its bound.

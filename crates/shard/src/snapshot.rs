@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
 use crate::block::{RowBlock, RowBlockBuilder};
-use crate::copy_on_write::{BLOCK_BYTES, SnapshotState, TableSnapshot, new_block};
+use crate::copy_on_write::{BLOCK_BYTES, JOINT_BOUNDS, SnapshotState, TableSnapshot, new_block};
 use crate::entry::LogEntry;
 use crate::shard::Shard;
 
@@ -113,7 +113,9 @@ impl Shard {
         }
         let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
         planted!(Bug::CheckpointKeepsRemovedRows, removed.clear());
-        let state = Arc::new(Mutex::new(SnapshotState { tables, removed, max_bytes, ..Default::default() }));
+        let state =
+            SnapshotState { tables, removed, max_bytes, allowed_bytes: max_bytes, ..Default::default() };
+        let state = Arc::new(Mutex::new(state));
         self.snapshots.0.push(Arc::downgrade(&state));
         Ok(Snapshot { state, is_whole })
     }
@@ -133,15 +135,29 @@ impl Shard {
         let counts = blocks()
             .map(|it| (it.table, it.rows.ids().len()))
             .chain(removed().map(|(id, ids)| (id, ids.len())));
-        let most_bytes: u64 =
-            counts.flat_map(|(id, rows)| stores(id).map(move |(_, it)| it.row_bytes() * rows as u64)).sum();
+        let most_bytes = Vec::from_iter(
+            counts.flat_map(|(id, rows)| stores(id).map(move |(id, it)| (id, it.row_bytes() * rows as u64))),
+        );
+        let most_after = |state: &SnapshotState| {
+            let ours = most_bytes.iter().filter(|(id, _)| state.tables.contains_key(id));
+            state.saved_bytes + ours.map(|(_, bytes)| bytes).sum::<u64>()
+        };
 
+        let alive = Vec::from_iter(self.snapshots.0.iter().filter_map(Weak::upgrade));
+        let mut states = Vec::from_iter(alive.iter().map(|it| it.lock()).filter(|it| !it.overran));
+        // Each gets an equal share of what those that need less have left of their joint bound.
+        states.sort_by_cached_key(|state| most_after(state));
+        let mut bytes_left = JOINT_BOUNDS * states.iter().map(|it| it.max_bytes).min().unwrap_or_default();
         let mut has_room = true;
-        for state in self.snapshots.0.iter().filter_map(Weak::upgrade) {
-            let state = &mut *state.lock();
-            if state.saved_bytes + most_bytes <= state.max_bytes + state.max_bytes / 2 {
+        for (sharers, state) in (1..=states.len() as u64).rev().zip(&mut states) {
+            let (state, share) = (&mut **state, bytes_left / sharers);
+            let (needed, limit) = (most_after(state), share.min(state.max_bytes + state.max_bytes / 2));
+            bytes_left -= needed.min(limit);
+            if needed <= limit {
+                state.allowed_bytes = state.max_bytes;
                 continue;
             }
+            state.allowed_bytes = limit / 3 * 2;
             if state.prepared.0 != self.applied.next() {
                 state.prepared = (self.applied.next(), 0);
             }
@@ -154,6 +170,7 @@ impl Shard {
                 state.prepared.1 += usize::from(is_saved);
                 is_saved
             });
+            has_room &= state.saved_bytes <= limit;
         }
         has_room
     }
@@ -173,10 +190,9 @@ impl Shard {
             return Err(SnapshotError::Overrun);
         }
         for (&id, part) in &mut state.tables {
-            if let Some(block) = part
-                .saved
-                .pop_front_if(|block| block.bytes() >= BLOCK_BYTES || state.saved_bytes >= state.max_bytes)
-            {
+            if let Some(block) = part.saved.pop_front_if(|block| {
+                block.bytes() >= BLOCK_BYTES || state.saved_bytes >= state.allowed_bytes
+            }) {
                 state.saved_bytes -= block.bytes() as u64;
                 return Ok(Some((id, self.stamped(id, block))));
             }

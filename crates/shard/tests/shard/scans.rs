@@ -222,6 +222,38 @@ fn an_entry_that_changes_every_row_waits_for_a_snapshot_that_stays_exact_and_wit
 }
 
 #[test]
+fn several_snapshots_all_outlast_entries_that_change_every_row() {
+    for count in [3, 4, 9] {
+        let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
+        let writer = logged.open();
+        let touch = |sequence, from| {
+            push(TABLE, writer, sequence, &Vec::from_iter((from..100_000).rev().map(|id| (id, 1.0))))
+        };
+        logged.apply(touch(1, 0));
+        let mut readers = Vec::new();
+        // Two have saved much by the time that the others begin.
+        for (added, entry) in [(2, touch(2, 85_000)), (count - 2, touch(3, 90_000)), (0, touch(4, 0))] {
+            let expected = all_rows(&mut logged.shard);
+            for _ in 0..added {
+                let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
+                readers.push((snapshot, Rows::new(), expected.clone()));
+            }
+            while !logged.shard.make_room_for(&entry) {
+                assert!(logged.shard.awaits_snapshot());
+                for (snapshot, rows, _) in readers.iter_mut().filter(|it| it.0.backlog() > 1.0) {
+                    take(&logged.shard, snapshot, rows);
+                }
+            }
+            logged.apply(entry);
+        }
+        for (snapshot, mut rows, expected) in readers {
+            while take(&logged.shard, &snapshot, &mut rows) {}
+            assert!(rows == expected);
+        }
+    }
+}
+
+#[test]
 fn a_copy_of_a_shard_knows_the_marks_of_its_log() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
     logged.apply(LogEntry::Mark(Mark(7)));
