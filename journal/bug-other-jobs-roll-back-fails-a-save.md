@@ -13,6 +13,7 @@ A snapshot failed as a whole once one of its tables had gone.
 A snapshot goes on without such a table, and says so. If another table has taken its name, the checkpoint makes a further pass on
 top of the first, with that table and whatever has changed. So a long checkpoint loses no work. A backup fails after 16 passes. A
 model's save fails at once for its own tables, and after three passes leaves out the others that keep being replaced.
+Its own are those of every rank. At first only rank 0's counted, so a save could succeed without another rank's table.
 
 ## What it cost
 
@@ -20,4 +21,5 @@ New fields and a new reply in the calls of a transfer.
 
 ## The test
 
-The first two tests in `tests/checkpoints/test_beside_others.py`.
+The first two tests in `tests/checkpoints/test_beside_others.py`, and `test_a_save_fails_without_the_table_of_any_rank` in
+`tests/pytorch/test_save.py`.

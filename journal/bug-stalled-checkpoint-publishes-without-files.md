@@ -15,10 +15,16 @@ The number is chosen first, and the lock is checked before each attempt and once
 never comes after its successor. If it has lost the lock it takes its manifest back and fails, unless that is whole and the
 latest: a prune may have removed all others for its sake.
 
+That holds only if no other checkpoint lies between it and the one that it builds on. A review showed a success without files: one
+writer's manifest came late, the next took the number after it and stalled too, and a prune removed their common base. So the number is
+now chosen together with the base, and a writer that finds it taken starts again.
+
 ## What it cost
 
-A writer that is killed between those last two steps can leave a broken manifest below the latest, until it is pruned.
+A writer that is killed between those last two steps can leave a broken manifest below the latest, until it is pruned. A writer
+during whose work a late manifest appears does that work again.
 
 ## The test
 
-The two tests of a writer that stalls, in `tests/checkpoints/test_nothing_sound_is_lost.py`.
+The two tests of a writer that stalls, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
+`test_a_writer_that_stalls_after_another_was_late_keeps_its_files` in `tests/checkpoints/test_s3_faults.py`.

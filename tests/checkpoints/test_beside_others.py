@@ -112,6 +112,24 @@ def test_a_checkpoint_is_exact_beside_steps_that_each_change_the_whole_shard(s3:
         assert len(set(operator.table("ads").read(ids)[1].tolist())) == 1
 
 
+def test_a_step_that_waits_for_a_snapshot_goes_on_once_the_destination_has_stalled(s3: FaultyS3) -> None:
+    ids, cache = np.arange(60_000), embank.CacheConfig(bytes=0, wire="int8")
+    with embank.local(shards=1, cache=cache) as client, embank.connect(client.address) as operator:
+        client.import_table("ads", np.zeros((len(ids), 64), np.float32), optimizer=embank.Adam(0.001))
+        table, versions = client.table("ads"), []
+
+        def step(count: int) -> None:
+            if count == 1:
+                table.update(ids, np.ones((len(ids), 64), np.float32))
+                table.flush()
+                versions.append(set(table.read(ids)[1].tolist()))
+
+        in_each_snapshot(s3, step)
+        operator.checkpoint(URL)
+        operator.restore(URL, overwrite=True)
+        assert versions == [{2}] == [set(operator.table("ads").read(ids)[1].tolist())]
+
+
 def test_calls_that_an_outage_leaves_waiting_do_not_keep_the_survivor_from_its_partner(
     tmp_path: Path,
 ) -> None:

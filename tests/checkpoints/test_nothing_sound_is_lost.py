@@ -11,7 +11,7 @@ import pytest
 from trained import IDS, contents, files, train
 
 import embank
-from harness import NO_CACHE, embank_command, wait_until
+from harness import NO_CACHE, Cluster, embank_command, wait_until
 
 
 @pytest.fixture
@@ -51,6 +51,24 @@ def test_a_sound_checkpoint_is_not_pruned_for_damaged_ones(
     expected = contents(client)
     client.restore(url, overwrite=True)
     assert contents(client) == expected
+
+
+@pytest.mark.parametrize("finder", ["verify", "restore", "restore by the servers"])
+def test_no_checkpoint_builds_on_a_file_that_was_found_damaged(tmp_path: Path, finder: str) -> None:
+    url = tmp_path / "saved"
+    flags = ["--checkpoint-root", str(url)] * (finder == "restore by the servers")
+    with (
+        Cluster(tmp_path / "cluster", 1, 2, server_flags=flags) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        train(client, 1)
+        client.checkpoint(url)
+        # The first of them to be found ends the reading.
+        for path in url.glob("rows/*"):
+            path.write_bytes(b"?" + path.read_bytes()[1:])
+        with pytest.raises(embank.FileDamaged):
+            embank.verify_checkpoint(url) if finder == "verify" else client.restore(url, overwrite=True)
+        assert client.checkpoint(url) == embank.verify_checkpoint(url)
 
 
 def test_a_manifest_that_cannot_be_listed_does_not_lose_its_files(

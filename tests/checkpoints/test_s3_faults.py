@@ -4,6 +4,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -66,6 +67,62 @@ def test_a_checkpoint_is_saved_once_although_an_answer_is_lost(
         saved = client.checkpoint(URL)
     assert not faults
     assert embank.list_checkpoints(URL) == [saved] == [embank.verify_checkpoint(URL)]
+
+
+def test_no_checkpoint_builds_on_a_file_that_a_prune_could_not_read(s3: FaultyS3) -> None:
+    with embank.local(shards=1, cache=NO_CACHE) as client:
+        train(client, 0)
+        client.checkpoint(URL)
+        earlier = set(s3.objects)
+        client.checkpoint(URL, full=True)
+        lost = {key for key in s3.objects.keys() - earlier if key.endswith(".rows")}
+        s3.fault = lambda method, key, _: 403 if method == "GET" and key in lost else None
+        with pytest.raises(embank.FileError, match="nothing was pruned"):
+            embank.prune_checkpoints(URL, keep=1)
+        assert client.checkpoint(URL) == embank.verify_checkpoint(URL)
+
+
+def test_a_writer_that_stalls_after_another_was_late_keeps_its_files(
+    s3: FaultyS3,
+) -> None:
+    """The late manifest lets a prune take the files of the checkpoint before it."""
+    stages, is_pruning, may_go_on = ["late writer", "stall"], threading.Event(), threading.Event()
+    with embank.local(shards=1, cache=NO_CACHE) as client, ThreadPoolExecutor(1) as pool:
+        train(client, 0)
+        client.checkpoint(URL)
+        client.checkpoint(URL, full=True)
+        late, prunes = {"ads/checkpoint-000002.json": s3.objects.pop("ads/checkpoint-000002.json")}, []
+
+        def fault(method: str, key: str, stage: str) -> None:
+            if stage != "before":
+                return
+            if stages == ["late writer", "stall"] and method == "POST" and key.endswith(".rows"):
+                stages.pop(0)
+                s3.objects.update(late)
+            elif stages == ["stall"] and method == "PUT" and key.endswith("checkpoint-000003.json"):
+                stages.pop(0)
+                # A stalled writer renews nothing.
+                stalled.extend({it.rpartition(".")[0] for it in list(s3.objects) if "/lock-" in it})
+                with s3.lock:
+                    for name in [it for it in s3.objects if "/lock-" in it]:
+                        del s3.objects[name]
+                prunes.append(pool.submit(embank.prune_checkpoints, URL, keep=1))
+                assert is_pruning.wait(60)
+                stalled.clear()
+            elif method == "PUT" and any(key.startswith(it) for it in stalled):
+                is_pruning.wait(60)
+            elif prunes and method == "GET" and key.endswith(".rows"):
+                is_pruning.set()
+                may_go_on.wait(60)
+
+        stalled: list[str] = []
+        s3.fault = fault
+        try:
+            saved = client.checkpoint(URL)
+        finally:
+            may_go_on.set()
+        assert not stages and prunes[0].result() == [1]
+    assert embank.verify_checkpoint(URL) == saved
 
 
 def test_a_download_may_take_any_time_while_it_flows(s3: FaultyS3, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -88,6 +88,21 @@ def test_a_save_does_not_prune_its_own_checkpoint_for_a_later_one(client, tmp_pa
     assert resume(tmp_path, state, tables="roll back") == {}
 
 
+def test_a_save_whose_rows_are_damaged_leaves_the_one_before_in_force(client, tmp_path):
+    def damage_the_new_files():
+        for path in set(tmp_path.glob("tables/rows/*")) - earlier:
+            path.write_bytes(b"?" + path.read_bytes()[1:])
+
+    state = state_of(client)
+    save(tmp_path, state | {"step": 1})
+    earlier = set(tmp_path.glob("tables/rows/*"))
+    with pytest.raises(embank.FileDamaged):
+        save(tmp_path, state | {"step": 2, "disk": Meanwhile(damage_the_new_files)})
+    assert resume(tmp_path, state, tables="roll back") == {"step": 1}
+    save(tmp_path, state | {"step": 3})
+    assert resume(tmp_path, state, tables="roll back") == {"step": 3}
+
+
 def test_a_save_syncs_every_folder_that_leads_to_it(client, tmp_path, monkeypatch):
     synced, fsync = set(), os.fsync
     monkeypatch.setattr(os, "fsync", lambda it: (synced.add(os.fstat(it).st_ino), fsync(it)))
@@ -260,6 +275,18 @@ def test_the_state_of_a_sharded_optimizer_is_saved_whole(client, tmp_path):
     assert results[0][0] == 5
     for _, found, expected in results:
         torch.testing.assert_close(found, expected)
+
+
+def save_while_the_last_ranks_table_goes(folder, table, rank):
+    client, checkpoint = table.client, table.client._checkpoint
+    client._checkpoint = lambda *arguments: (client.drop_table("of-1"), checkpoint(*arguments))[1]
+    with pytest.raises(embank.TableDropped, match="of-1"):
+        embank.torch.save_tables(embank.torch.Embedding(client.table(f"of-{rank}", 4)), folder)
+
+
+def test_a_save_fails_without_the_table_of_any_rank(client, tmp_path):
+    save_it = partial(save_while_the_last_ranks_table_goes, tmp_path / "run")
+    on_ranks(2, save_it, client.table("unused", 1), tmp_path)
 
 
 def test_the_hooks_of_both_optimizers_see_their_state_dicts(client):

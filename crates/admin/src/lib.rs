@@ -22,7 +22,7 @@ pub use embank_checkpoint::{Checkpoint, Location};
 pub use embank_client::{Error, Options, Result};
 pub use export::ExportOptions;
 pub use import::{ImportOptions, ImportSummary, Matrix};
-pub use maintenance::{PruneSummary, list, prune, verify};
+pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
 pub use operator::Operator;
 pub use restore::RestoreOptions;
 pub use save::SaveOptions;

@@ -8,7 +8,6 @@ use embank_checkpoint::row_file;
 use embank_checkpoint::{Location, WriteLock};
 use embank_shard::RowBlock;
 use embank_wire::transfer::RowFile;
-use embank_wire::{Cause, FileFault};
 
 use crate::task_pool::TaskPool;
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
@@ -41,8 +40,18 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
             block.rows(table.spec.row_floats()).map(drop).map_err(|why| location.damaged(&file.name, why))
         };
         row_file::read(location, &checkpoint.shards[shard].files, check_width, on_progress)
-    })?;
+    })
+    .inspect_err(|error| checkpoint.note_damage(location, error))?;
     Ok(checkpoint)
+}
+
+/// Makes sure that checkpoint `id` is as sound as any before it, for a caller who is about to give those up.
+pub fn verify_added(location: &Location, id: u64, interrupted: fn() -> bool) -> Result<()> {
+    let checkpoint = Checkpoint::load(location, Some(id))?;
+    let mut old = list(location)?;
+    old.retain(|&(other, _)| other < id);
+    checkpoint.check_present(location)?;
+    read_unshared(location, &checkpoint, &old, &mut BTreeSet::new(), interrupted)
 }
 
 /// Removes all but the latest `keep` checkpoints, and the files that only they needed.
@@ -50,6 +59,16 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
 /// It refuses unless the oldest and the latest that it would keep are as sound as any that it would remove. Manifests
 /// go first, so a prune that is cut short leaves no checkpoint without its files.
 pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<PruneSummary> {
+    prune_after(location, keep, None, interrupted)
+}
+
+/// As [`prune`], but does not read the checkpoint again that has just been [`verified`](verify_added).
+pub fn prune_after(
+    location: &Location,
+    keep: usize,
+    verified: Option<u64>,
+    interrupted: fn() -> bool,
+) -> Result<PruneSummary> {
     if keep == 0 {
         return Err(Error::Invalid("keep must be at least 1".into()));
     }
@@ -57,8 +76,7 @@ pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Res
         // Taking the lock would create a folder whose name may be a typing mistake.
         return Ok(PruneSummary::default());
     }
-    let pool = TaskPool { show_progress: false, interrupted };
-    location.with_write_lock(interrupted, |lock| remove_old(location, lock, keep, pool))
+    location.with_write_lock(interrupted, |lock| remove_old(location, lock, keep, verified, interrupted))
 }
 
 impl Transfers {
@@ -72,7 +90,8 @@ fn remove_old(
     location: &Location,
     lock: &WriteLock<'_>,
     keep: usize,
-    pool: TaskPool,
+    verified: Option<u64>,
+    interrupted: fn() -> bool,
 ) -> Result<PruneSummary> {
     // Listed before the manifests, so that no file is judged without the manifest that names it.
     let files = location.list(ROWS)?;
@@ -82,7 +101,11 @@ fn remove_old(
     let kept = old.split_off(old.len().saturating_sub(keep)).into_iter();
     let kept = kept.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
     let kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
-    read_unshared(location, &kept, &old, pool).map_err(refuse)?;
+    let mut read = BTreeSet::new();
+    // The latest first, since damage that is noted there keeps the next checkpoint from building on it.
+    for checkpoint in kept.last().into_iter().chain(kept.first()).filter(|it| Some(it.id) != verified) {
+        read_unshared(location, checkpoint, &old, &mut read, interrupted).map_err(refuse)?;
+    }
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
     let released: BTreeSet<_> =
         old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files).map(|file| &file.name).collect();
@@ -106,33 +129,28 @@ fn remove_old(
     Ok(pruned)
 }
 
-/// Reads each file of the first and last of the `kept` that one of the `old` does without, and notes which are damaged.
+/// Reads each file of the `kept` that one of the `old` does without and that has not been `read`, and notes any damage.
 ///
 /// Damage to a file that all of the old ones need too leaves them no better than the kept.
-fn read_unshared(
+fn read_unshared<'a>(
     location: &Location,
-    kept: &[Checkpoint],
+    kept: &'a Checkpoint,
     old: &[(u64, Result<Checkpoint>)],
-    pool: TaskPool,
+    read: &mut BTreeSet<&'a str>,
+    interrupted: fn() -> bool,
 ) -> Result<()> {
     let mut sharers = BTreeMap::<&str, usize>::new();
     for file in old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files) {
         *sharers.entry(&file.name).or_default() += 1;
     }
-    let files = kept.first().into_iter().chain(kept.last()).flat_map(Checkpoint::files);
-    let files = files.filter(|file| sharers.get(&*file.name).copied().unwrap_or_default() < old.len());
-    let files = Vec::from_iter(BTreeMap::from_iter(files.map(|file| (&file.name, file))).into_values());
-    let damages = pool.run("verify", files.len(), MAX_RELAYED_SHARDS, |number, on_progress| {
-        match row_file::read(location, std::slice::from_ref(files[number]), |_, _, _, _| Ok(()), on_progress)
-        {
-            Err(damage @ Error::Refused(Cause::File { fault: FileFault::Damaged, .. })) => {
-                // If the note cannot be written, the next prune finds the damage again.
-                let _ = location.publish(&manifest::damage_note(&files[number].name), Default::default());
-                Ok(Some(damage))
-            }
-            outcome => outcome.map(|()| None),
-        }
-    })?;
-    let advise = |why: &str| format!("{why}. The next checkpoint will not build on that file");
-    damages.into_iter().flatten().next().map_or(Ok(()), |damage| Err(damage.reword_file_error(advise)))
+    let is_unshared = |file: &RowFile| sharers.get(&*file.name).copied().unwrap_or_default() < old.len();
+    let files = Vec::from_iter(kept.files().filter(|file| is_unshared(file) && read.insert(&file.name)));
+    let pool = TaskPool { show_progress: false, interrupted };
+    let outcome = pool.run("verify", files.len(), MAX_RELAYED_SHARDS, |number, on_progress| {
+        row_file::read(location, std::slice::from_ref(files[number]), |_, _, _, _| Ok(()), on_progress)
+    });
+    outcome.map(drop).map_err(|error| {
+        kept.note_damage(location, &error);
+        error.reword_file_error(|why| format!("{why}. The next checkpoint will not build on that file"))
+    })
 }

@@ -88,7 +88,8 @@ impl Transfers {
                 })?;
                 self.check_counts(&checkpoint, ids)
             },
-        )?;
+        )
+        .inspect_err(|error| checkpoint.note_damage(location, error))?;
         Ok(checkpoint)
     }
 

@@ -10,9 +10,7 @@ use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::{ShardId, TableId};
-use embank_wire::transfer::{
-    Pace, RowFile, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest,
-};
+use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, LogIndex, TableInfo};
 
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
@@ -54,10 +52,17 @@ impl Transfers {
     ) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
         location.with_write_lock(self.pool.interrupted, |lock| {
-            self.save(location, lock, is_direct, options.full, needed)
+            loop {
+                if let Some(checkpoint) = self.save(location, lock, is_direct, options.full, needed)? {
+                    return Ok(checkpoint);
+                }
+                lock.renew()?;
+                tracing::warn!("a writer that had stalled has added its checkpoint: starting again after it");
+            }
         })
     }
 
+    /// Returns nothing if the checkpoint's number was taken meanwhile.
     fn save(
         &self,
         location: &Location,
@@ -65,29 +70,28 @@ impl Transfers {
         is_direct: bool,
         full: bool,
         needed: Option<&[String]>,
-    ) -> Result<Checkpoint> {
+    ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let catalog = self.live_catalog()?;
-        let base = if full { None } else { self.find_base(location, &catalog)? };
-        let notes =
-            location.list(ROWS)?.into_iter().filter(|file| file.bytes == 0).map(|file| file.name).collect();
+        if let Some(name) = needed.into_iter().flatten().find(|name| catalog.named(name).is_none()) {
+            return Err(Cause::TableDropped { table: Some(name.clone()) }.into());
+        }
+        let latest = manifest::ids(location)?.last().copied();
+        let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, &catalog));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
-        let mut save = Save { transfers: self, location, catalog, base, notes, prefix, is_direct };
+        let id = latest.unwrap_or_default() + 1;
+        let mut save = Save { transfers: self, location, id, catalog, base, prefix, is_direct };
 
         let written = save.write_passes(created, needed);
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
-        // Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
-        for file in
-            location.list(ROWS).unwrap_or_default().iter().filter(|file| file.name.starts_with(&save.prefix))
-        {
-            if !written.as_ref().is_ok_and(|checkpoint| checkpoint.files().any(|used| used.name == file.name))
-            {
-                let _ = location.remove(&file.name);
-            }
+        save.remove_files_but_those_of(written.as_ref().ok());
+        let checkpoint = written?;
+        if checkpoint.publish(location, lock)? {
+            return Ok(Some(checkpoint));
         }
-        let mut checkpoint = written?;
-        checkpoint.publish(location, lock).map(|()| checkpoint)
+        save.remove_files_but_those_of(None);
+        Ok(None)
     }
 
     fn live_catalog(&self) -> Result<Catalog> {
@@ -96,15 +100,16 @@ impl Transfers {
         Ok(catalog)
     }
 
-    /// The latest checkpoint, if it has its files and is of this cluster. Each shard checks that it is of its own log.
-    fn find_base(&self, location: &Location, catalog: &Catalog) -> Result<Option<Checkpoint>> {
-        let latest = manifest::ids(location)?.last().and_then(|&id| Checkpoint::read(location, id).ok());
-        Ok(latest.filter(|base| {
+    /// Checkpoint `id`, if it has its files and is of this cluster. Each shard checks that it is of its own log.
+    fn read_base(&self, location: &Location, id: u64, catalog: &Catalog) -> Option<Checkpoint> {
+        Checkpoint::read(location, id).ok().filter(|base| {
             (base.cluster, base.shards.len()) == (self.id, self.shards as usize)
                 && can_add_to(base, catalog)
                 && base.shards.iter().all(|shard| shard.lags_ms.is_some())
                 && base.check_present(location).is_ok()
-        }))
+                // Whoever found one damaged file has stopped there, so none of the others is trusted either.
+                && base.has_noted_damage(location) == Ok(false)
+        })
     }
 }
 
@@ -120,16 +125,26 @@ fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
 struct Save<'a> {
     transfers: &'a Transfers,
     location: &'a Location,
+    /// The number that the checkpoint is to have.
+    id: u64,
     catalog: Catalog,
     base: Option<Checkpoint>,
-    /// The location's [notes of damage](manifest::damage_note).
-    notes: BTreeSet<String>,
     /// How the names of this checkpoint's own files start.
     prefix: String,
     is_direct: bool,
 }
 
 impl Save<'_> {
+    /// Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
+    fn remove_files_but_those_of(&self, kept: Option<&Checkpoint>) {
+        let files = self.location.list(ROWS).unwrap_or_default();
+        for file in files.iter().filter(|file| file.name.starts_with(&self.prefix)) {
+            if !kept.is_some_and(|checkpoint| checkpoint.files().any(|used| used.name == file.name)) {
+                let _ = self.location.remove(&file.name);
+            }
+        }
+    }
+
     fn write_passes(&mut self, created: u64, needed: Option<&[String]>) -> Result<Checkpoint> {
         // The tables that were there at the start. One that has come since need not be in the checkpoint.
         let names = BTreeSet::from_iter(self.catalog.tables.iter().map(|table| table.name.clone()));
@@ -212,7 +227,7 @@ impl Save<'_> {
         let own_files =
             shards.iter().flat_map(|shard| &shard.files).filter(|it| it.name.starts_with(&self.prefix));
         let checkpoint = Checkpoint {
-            id: 0,
+            id: self.id,
             created,
             cluster: self.transfers.id,
             history: self.catalog.history,
@@ -231,8 +246,7 @@ impl Save<'_> {
 
     fn write_shard(&self, shard: ShardId, on_progress: OnProgress<'_>) -> Result<(SavedShard, SnapshotInfo)> {
         let base = self.base.as_ref().map(|base| (base, &base.shards[shard.0 as usize]));
-        let is_damaged = |file: &RowFile| self.notes.contains(&manifest::damage_note(&file.name));
-        let base = base.filter(|(_, saved)| is_worth_adding_to(saved) && !saved.files.iter().any(is_damaged));
+        let base = base.filter(|(_, saved)| is_worth_adding_to(saved));
         let since = |table: &TableInfo| match base {
             Some((base, saved)) if base.tables.iter().any(|saved| saved.id == table.id) => saved.position,
             _ => LogIndex(0),

@@ -3,7 +3,7 @@
 //! It is written last and atomically, and never changed. It names every file that its checkpoint needs, those
 //! inherited from earlier ones too, so no manifest depends on another and any of them can be deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
@@ -205,22 +205,39 @@ impl Checkpoint {
         })
     }
 
-    /// Makes the checkpoint exist, under the next number. The caller has held `lock` since it chose the files.
-    pub fn publish(&mut self, location: &Location, lock: &WriteLock<'_>) -> Result<()> {
-        Self::parse(self.text().as_bytes())
+    /// Makes the checkpoint exist, unless its number is taken. The caller has held `lock` since it chose that number.
+    ///
+    /// The number must follow that of the latest checkpoint when the files were chosen. Under a later one, the checkpoint
+    /// in between would let a prune take the files that this one inherits.
+    pub fn publish(&self, location: &Location, lock: &WriteLock<'_>) -> Result<bool> {
+        let text = self.text();
+        Self::parse(text.as_bytes())
             .map_err(|why| Cause::Internal(format!("the manifest could not be read back: {why}")))?;
-        loop {
-            self.id = self.id.max(ids(location)?.last().copied().unwrap_or_default()) + 1;
-            if self.id > u32::MAX.into() {
-                return Err(
-                    Cause::Other(format!("{location} has used up its numbers: use another URL")).into()
-                );
-            }
-            // The number is chosen first, so that a writer which stalls from here on never comes after its successor.
-            lock.renew()?;
-            if location.publish(&name(self.id), self.text().into())? {
-                return lock.renew().or_else(|lost| self.withdraw_if_overtaken(location, lost));
-            }
+        if self.id > u32::MAX.into() {
+            return Err(Cause::Other(format!("{location} has used up its numbers: use another URL")).into());
+        }
+        lock.renew()?;
+        let is_published = location.publish(&name(self.id), text.into())?;
+        if is_published {
+            lock.renew().or_else(|lost| self.withdraw_if_overtaken(location, lost))?;
+        }
+        Ok(is_published)
+    }
+
+    /// Whether one of its files has a [note of damage](Self::note_damage).
+    pub fn has_noted_damage(&self, location: &Location) -> Result<bool> {
+        let names = BTreeSet::from_iter(location.list(ROWS)?.into_iter().map(|file| file.name));
+        Ok(self.files().any(|file| names.contains(&damage_note(&file.name))))
+    }
+
+    /// If `error` says that one of its files could not be read, keeps further checkpoints from building on that.
+    pub fn note_damage(&self, location: &Location, error: &Error) {
+        if let Error::Refused(Cause::File { path, fault, .. }) = error
+            && *fault != FileFault::Missing
+            && let Some(file) = self.files().find(|file| path.ends_with(&file.name))
+        {
+            // The reader may have no right to write. Then the damage has to be found again.
+            let _ = location.publish(&damage_note(&file.name), Default::default());
         }
     }
 
@@ -289,7 +306,7 @@ mod tests {
             time_ms: 0,
         };
         Checkpoint {
-            id: 0,
+            id: 1,
             created: 0,
             cluster: ClusterId(1),
             history: History(0),
@@ -304,14 +321,14 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let location = Location::open(folder.path().to_str().unwrap()).unwrap();
         let publish =
-            |it: &mut Checkpoint| location.with_write_lock(|| false, |lock| it.publish(&location, lock));
-        assert!(publish(&mut with_tables(1, vec![(Step(0), f32::NAN)])).is_err());
+            |it: &Checkpoint| location.with_write_lock(|| false, |lock| it.publish(&location, lock));
+        assert!(publish(&with_tables(1, vec![(Step(0), f32::NAN)])).is_err());
         assert!(location.publish(&name(1), vec![0; (1 << 30) + 1].into()).is_err());
         assert_eq!(ids(&location), Ok(Vec::new()));
 
         let steps = 0..=u64::from(Staleness::MAX_LEASE_STEPS);
-        let mut large = with_tables(1024, steps.map(|it| (Step(u64::MAX - it), 1.234_567_8e-5)).collect());
-        publish(&mut large).unwrap();
+        let large = with_tables(1024, steps.map(|it| (Step(u64::MAX - it), 1.234_567_8e-5)).collect());
+        assert_eq!(publish(&large), Ok(true));
         assert!(Checkpoint::load(&location, None).unwrap() == large);
         // A cluster can have four times as many tables.
         assert!((64 << 20..1 << 28).contains(&location.size(&name(1)).unwrap()));

@@ -172,6 +172,18 @@ pub(crate) fn verify_checkpoint(
 }
 
 #[pyfunction]
-pub(crate) fn prune_checkpoints(py: Python<'_>, url: &str, keep: usize) -> PyResult<Vec<u64>> {
-    detached(py, || Ok(embank_admin::prune(&Location::open(url)?, keep, interrupted)?.checkpoints))
+pub(crate) fn verify_added(py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
+    detached(py, || embank_admin::verify_added(&Location::open(url)?, checkpoint, interrupted))
+}
+
+#[pyfunction]
+pub(crate) fn prune_checkpoints(
+    py: Python<'_>,
+    url: &str,
+    keep: usize,
+    verified: Option<u64>,
+) -> PyResult<Vec<u64>> {
+    detached(py, || {
+        Ok(embank_admin::prune_after(&Location::open(url)?, keep, verified, interrupted)?.checkpoints)
+    })
 }

@@ -42,7 +42,10 @@ mod _native {
     #[pymodule_export]
     use crate::{
         batch::{Batch, deduplicate, start_numpy},
-        checkpoints::{Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_checkpoint},
+        checkpoints::{
+            Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
+            verify_checkpoint,
+        },
         client::Client,
         config::{check_lr, default_table, defaults},
         job::Job,

@@ -22,7 +22,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from embank import CheckpointNotFound, Table, _native, prune_checkpoints
+from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, refuse_declared_jobs
@@ -84,6 +84,8 @@ def save(
         # A value that resume() would refuse to unpickle must fail now, not after the crash.
         torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
         find_checkpoint(reference)  # Another save may have pruned it, if locks do not reach its machine.
+        if not tables_url:  # The earlier rows are of no use once their dense state has been replaced.
+            _native.verify_added(reference["url"], reference["checkpoint"])
 
     tables = [table for module in table_modules(models) for table in module.tables]
     timeout = tables[0].client._options["timeout"]
@@ -233,5 +235,5 @@ def _prune_before(reference: Mapping[str, Any]) -> None:
     try:
         _native.checkpoint_tables(reference["url"], reference["checkpoint"] + 1)
     except CheckpointNotFound:
-        prune_checkpoints(reference["url"], keep=1)
+        _native.prune_checkpoints(reference["url"], 1, reference["checkpoint"])
     find_checkpoint(reference)

@@ -43,9 +43,10 @@ def save_tables(
     if "://" not in location:
         location = os.path.abspath(location)
     drain_declared_jobs(tables)
+    names = sorted(_names_on_any_rank(tables, ranks))
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
-        checkpoint = ranks.on_first(lambda: client._checkpoint(location, [it.name for it in tables]))
+        checkpoint = ranks.on_first(lambda: client._checkpoint(location, names))
     assert checkpoint is not None
     for table in tables:
         past_of(table).has_checkpoint = True
@@ -72,8 +73,7 @@ def restore_tables(
     modules, ranks = table_modules(model), Ranks(group)
     tables = _tables_of(modules)
     client, url, wanted = tables[0].client, saved["url"], saved["checkpoint"]
-    # A rank may have tables of its own.
-    names = set().union(*ranks.gather({table.name for table in tables}))
+    names = _names_on_any_rank(tables, ranks)
     found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
     if missing := names - found.keys():
         raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
@@ -153,6 +153,11 @@ def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
     if len({table.client.address for table in tables}) > 1:
         raise ValueError("the tables of one save must be on one cluster")
     return tables
+
+
+def _names_on_any_rank(tables: Iterable[Table], ranks: Ranks) -> set[str]:
+    """A rank may have tables of its own."""
+    return set().union(*ranks.gather({table.name for table in tables}))
 
 
 def _details(checkpoint: Checkpoint) -> str:
