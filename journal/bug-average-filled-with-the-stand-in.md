@@ -16,8 +16,7 @@ width 1 or 5. A subclass of `Parameter` would break `fullgraph=True`, and FSDP2 
 ## What it cost
 
 State dicts, pickled models and optimizers' states with the old shape still load. `torch.distributed.checkpoint` compares shapes
-itself, and needs the planner
-that `docs/converting.md` gives.
+itself, and needed [a fix of its own](bug-old-distributed-checkpoint-refused.md).
 
 ## The test
 

@@ -1,10 +1,11 @@
 """PyTorch's own ways to keep a model either bring back all that was kept, or raise before any harm."""
 
+import copy
 import io
 import pickle
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from operator import methodcaller
 
@@ -15,6 +16,7 @@ from ranks import on_ranks
 from torch import nn
 from torch.distributed.checkpoint.state_dict import (
     StateDictOptions,
+    get_model_state_dict,
     get_state_dict,
     set_model_state_dict,
     set_optimizer_state_dict,
@@ -109,6 +111,24 @@ def test_nothing_is_loaded_if_a_later_table_refuses_its_state(client, steps_befo
     assert torch.equal(predict(IDS), last)
     with accept_current_rows():
         assert b"embank" not in pickle.dumps(embank.torch.revert(model))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_distributed_state_does_not_pass_for_whole_either(client, new_cluster, tmp_path, dtype):
+    """Under SGD no optimizer's state is missed, so only the load can tell."""
+    (model, optimizer), (later, _) = (start(it, optimizer=embank.Sgd(0.1)) for it in (client, new_cluster))
+    expected = train(model, optimizer, ids := torch.cat([IDS, IDS + FAR]))
+    tables = embank.torch.save_tables(model, tmp_path / "tables")
+    dcp.save(get_model_state_dict(model), checkpoint_id=tmp_path)
+    dcp.load(state := get_model_state_dict(later), checkpoint_id=tmp_path)
+    state["0.weight"] = state["0.weight"].to(dtype)
+    train(model, optimizer, IDS + FAR)
+    for it in later, model:
+        with pytest.raises(RowsMismatch, match="restore_tables"):
+            set_model_state_dict(it, state)
+    embank.torch.restore_tables(later, tables)
+    set_model_state_dict(later, state)
+    assert torch.equal(later(ids), expected)
 
 
 def test_revert_does_not_leave_rows_behind_unasked(client):
@@ -215,6 +235,40 @@ def test_a_state_that_was_not_copied_does_not_pair_old_rows_with_new_dense_weigh
     state["0.weight"].data.fill_(1)  # As a loader does, which brings the dense weights too.
     model.load_state_dict(state)
     assert model[0](IDS).eq(1).all()
+
+
+@pytest.mark.parametrize("keep", [dict, lambda state: {key: it.detach().cpu() for key, it in state.items()}])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_state_that_was_not_copied_goes_to_a_file_as_the_latest_model(client, keep, dtype):
+    model, optimizer = start(client, plain().to(dtype))
+    state = keep(model.state_dict())
+    for write in torch.save, pickle.dump:
+        train(model, optimizer)
+        write(state, file := io.BytesIO())
+        file.seek(0)
+        found = torch.load(file, weights_only=True) if write is torch.save else pickle.load(file)
+        torch.testing.assert_close(found, model.state_dict(), rtol=0, atol=0)
+
+
+def test_a_state_that_was_not_copied_goes_to_no_file_once_its_rows_are_out_of_reach(client):
+    with embank.connect(client.address) as closing:
+        model, optimizer = start(closing)
+        earlier = model.state_dict()
+        train(model, optimizer)
+        last = model.state_dict()
+    torch.save(last, io.BytesIO())
+    with pytest.raises(RowsMismatch, match="deepcopy"):
+        torch.save(earlier, io.BytesIO())
+
+
+@known_issue("A state dict that is copied only after more training mixes two models")
+def test_a_late_copy_of_a_state_is_of_one_model(client):
+    model, optimizer = start(client)
+    state = model.state_dict()
+    last = train(model, optimizer)
+    with suppress(RowsMismatch):
+        model.load_state_dict(copy.deepcopy(state))
+    expect(torch.equal(model(IDS), last), "old rows are beside the latest dense weights")
 
 
 def distributed_checkpoints(folder, table, rank):

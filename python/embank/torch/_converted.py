@@ -19,10 +19,15 @@ from embank import Table
 from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
-from embank.torch._loading import differing_ids, is_called_by, load_rows, note_handed_out
+from embank.torch._loading import (
+    differing_ids,
+    fingerprint_as_weight,
+    is_called_by,
+    load_rows,
+    note_handed_out,
+)
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
-from embank.torch._past import past_of
 from embank.torch._table_module import MODULES, TableModule, table_modules
 from embank.torch._weight import Weight, cannot_write
 
@@ -105,12 +110,12 @@ class Converted(TableModule):
 
     def _rows_for_state_dict(self) -> Tensor | None:
         """``None`` if the plain module's weight would lack some of the table's rows."""
-        (rows, has_rows_beyond), past = self.weight.read_and_look_beyond(), past_of(self.tables[0])
+        rows, has_rows_beyond = self.weight.read_and_look_beyond()
         is_distributed = is_called_by("_get_model_state_dict")
-        # Such a checkpoint loads only into the keys that it was saved with, which a new cluster must give
-        # too. Its other rows are in the checkpoint of `save_tables`.
-        if has_rows_beyond and not (is_distributed and (past.has_checkpoint or not past.has_stepped)):
-            return None
+        if has_rows_beyond:
+            # Such a checkpoint loads only into the keys and shapes that it was saved with, which a new
+            # cluster must give too.
+            return fingerprint_as_weight(self.weight) if is_distributed else None
         if not is_distributed:  # That may gather copies of the dense weights too.
             note_handed_out(self.weight, rows)
         return rows

@@ -2,22 +2,26 @@
 
 from __future__ import annotations
 
+import hashlib
 import sys
 import time
 import zlib
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
+import numpy as np
 import torch
 from torch import Tensor
 
-from embank import Conflict, Job, Table
+from embank import Conflict, Error, Job, Table
 from embank._batch import as_weights
 from embank.torch._fingerprint import RowsMismatch
 from embank.torch._job import Membership
 from embank.torch._past import Past, past_of
+from embank.torch._sharded import is_sharded
 from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
@@ -30,6 +34,7 @@ class _HandedOut:
     past: Past
     changes: int
     checksum: int
+    weight: ref[Weight]
 
 
 _HANDED_OUT: WeakKeyDictionary[torch.UntypedStorage, _HandedOut] = WeakKeyDictionary()
@@ -39,7 +44,42 @@ def note_handed_out(weight: Weight, rows: Tensor) -> None:
     """PyTorch's state dicts hold the live tensors. Rows cannot be, so it must show when they fall behind."""
     if not rows.is_meta:
         past = past_of(weight.table)
-        _HANDED_OUT[rows.untyped_storage()] = _HandedOut(past, past.changes, _checksum(rows))
+        _HANDED_OUT[rows.untyped_storage()] = _HandedOut(
+            past, past.changes, _checksum(rows.untyped_storage()), ref(weight)
+        )
+
+
+def _catch_up(storage: torch.UntypedStorage) -> None:
+    """``torch.save`` and ``pickle`` show this every storage. Rows that have fallen behind follow now."""
+    if not _has_fallen_behind(storage):
+        return
+    weight, rows = _HANDED_OUT[storage].weight(), None
+    # Whoever saves FSDP's weights has gathered them, and so may have copies of them.
+    with suppress(Error):
+        if isinstance(weight, Weight) and not is_sharded(weight.owner().anchor):
+            now, has_rows_beyond = weight.read_and_look_beyond()
+            rows = None if has_rows_beyond or now.nbytes != storage.nbytes() else now
+    if weight is None or rows is None:
+        raise _not_copied("a table")
+    storage.copy_(rows.untyped_storage())
+    given = _HANDED_OUT[storage]
+    given.changes, given.checksum = given.past.changes, _checksum(storage)
+
+
+# It claims no storage as its own, and so must come before PyTorch's, which begin at 10.
+torch.serialization.register_package(-19, _catch_up, lambda _storage, _location: None)
+
+
+def fingerprint_as_weight(weight: Weight) -> Tensor:
+    """Stands for a table that a weight cannot hold: a hash of it, spelled in NaN and infinity.
+
+    No table takes such values, and they outlast any change of dtype.
+    """
+    table = weight.table
+    values, counts = weight.snapshot.read()[0], table.client.table_stats(table.name)
+    digest = hashlib.sha256(values.tobytes() + str(list(counts)).encode()).digest()
+    bits = np.resize(np.unpackbits(np.frombuffer(digest, np.uint8)), values.shape)
+    return torch.where(torch.from_numpy(bits == 1), torch.inf, torch.nan).to(weight.device, weight.dtype)
 
 
 def is_called_by(function: str) -> bool:
@@ -93,7 +133,7 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
     written = [0]
 
     def prepare() -> None:
-        if is_first or _has_fallen_behind(rows):
+        if is_first or _has_fallen_behind(rows.untyped_storage()):
             writes.append(_prepare(weight, rows))
 
     def write() -> None:
@@ -148,12 +188,8 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
             f"this copy of a model shares the live rows of {table.name!r}, so loading other rows would "
             "change the original too. Load them into the original, or into a model that is not converted."
         )
-    if len(ids) and _has_fallen_behind(rows):
-        raise RowsMismatch(
-            "this state dict was not copied, so its dense weights have followed the model, as they always do "
-            f"in PyTorch, while its rows for {table.name!r} are those of when it was taken. To keep a model, "
-            "take copy.deepcopy(model.state_dict())."
-        )
+    if len(ids) and _has_fallen_behind(rows.untyped_storage()):
+        raise _not_copied(repr(table.name))
 
     def write() -> int:
         table.overwrite(ids.numpy(), as_weights(rows[ids]))
@@ -179,6 +215,15 @@ def _wait_for_other_jobs(table: Table) -> None:
 def differing_ids(weight: Weight, rows: Tensor) -> Tensor:
     """The ids at which the table is not as in ``rows``. Raises if setting those would not be enough."""
     table, (now, has_rows_beyond) = weight.table, weight.read_and_look_beyond()
+    if rows.numel() and not rows.isfinite().any():
+        if has_rows_beyond and torch.equal(rows.isnan().cpu(), fingerprint_as_weight(weight).isnan().cpu()):
+            return torch.zeros(0, dtype=torch.int64)
+        raise RowsMismatch(
+            f"the state dict has no finite rows for {table.name!r}. If the table had ids beyond "
+            "num_embeddings, get_state_dict() gave a fingerprint in their place, and the table has other "
+            "rows now. Call restore_tables first. To load the dense weights alone, do it inside "
+            "`with embank.torch.accept_current_rows():`."
+        )
     ids = torch.nonzero((rows.to(now) != now).any(dim=1)).flatten().cpu()
     if has_rows_beyond and (len(ids) or not past_of(table).is_just_restored):
         raise RowsMismatch(
@@ -190,12 +235,22 @@ def differing_ids(weight: Weight, rows: Tensor) -> Tensor:
     return ids
 
 
-def _has_fallen_behind(rows: Tensor) -> bool:
-    """Whether ``state_dict()`` gave out this very tensor, and its table has changed since but it has not."""
-    given = _HANDED_OUT.get(rows.untyped_storage())
-    return given is not None and given.changes != given.past.changes and given.checksum == _checksum(rows)
+def _not_copied(table: str) -> RowsMismatch:
+    return RowsMismatch(
+        "this state dict was not copied, so its dense weights have followed the model, as they always do "
+        f"in PyTorch, while its rows for {table} are those of when it was taken. To keep a model, "
+        "take copy.deepcopy(model.state_dict())."
+    )
 
 
-def _checksum(rows: Tensor) -> int:
+def _has_fallen_behind(storage: torch.UntypedStorage) -> bool:
+    """Whether ``state_dict()`` gave out this very memory, and its table has changed since but it has not."""
+    given = _HANDED_OUT.get(storage)
+    return given is not None and given.changes != given.past.changes and given.checksum == _checksum(storage)
+
+
+def _checksum(storage: torch.UntypedStorage) -> int:
     """A tensor's version would miss what is written through ``data`` or NumPy."""
-    return zlib.crc32(rows.cpu().contiguous().view(torch.uint8).numpy().data)
+    return zlib.crc32(
+        torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage).cpu().numpy().data
+    )

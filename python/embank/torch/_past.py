@@ -15,9 +15,6 @@ class Past:
 
     changes: int = 0
     """Rises with every step, load and roll-back."""
-    has_stepped: bool = False
-    has_checkpoint: bool = False
-    """Whether ``save_tables`` or ``restore_tables`` has had the table."""
     is_just_restored: bool = False
     """Whether ``restore_tables`` came after the last step."""
     overwritten: int = 0
@@ -27,7 +24,7 @@ class Past:
 
     def note_step(self) -> None:
         self.changes += 1
-        self.has_stepped, self.is_just_restored = True, False
+        self.is_just_restored = False
 
     def note_load(self, rows: int) -> None:
         self.changes += bool(rows)
@@ -35,7 +32,7 @@ class Past:
 
     def note_restore(self) -> None:
         self.changes += 1
-        self.has_checkpoint = self.is_just_restored = True
+        self.is_just_restored = True
         self.overwritten, self.awaited = 0, None
 
 

@@ -47,8 +47,6 @@ def save_tables(
         ranks.on_all(lambda: client.flush(tables))
         checkpoint = ranks.on_first(lambda: client._checkpoint(location, [it.name for it in tables]))
     assert checkpoint is not None
-    for table in tables:
-        past_of(table).has_checkpoint = True
     step = first_step_of(modules)
     return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint), "step": step}
 

@@ -19,6 +19,7 @@ from embank.torch import _anchor, _device, _fingerprint
 from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
 from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
+from embank.torch._old_checkpoints import allow_old_anchors
 from embank.torch._pooling import Rows, prepare
 from embank.torch._sharded import is_sharded
 from embank.torch._weight import cannot_write
@@ -70,6 +71,7 @@ class TableModule(nn.Module):
         self._calls = _Calls(len(tables))
         self._pickled_with: list[_fingerprint.Fingerprint] = []
         self._register()
+        allow_old_anchors()
 
     @property
     def anchor(self) -> Tensor:
@@ -102,6 +104,10 @@ class TableModule(nn.Module):
             super().register_parameter(name, param)
         elif param is None or param is not getattr(self, "weight", None):
             raise cannot_write(self.tables[0].name)
+
+    def state_dict(self, *args: Any, **kwargs: Any) -> Any:
+        allow_old_anchors()  # For a loader that was imported after this module was made.
+        return super().state_dict(*args, **kwargs)
 
     def get_extra_state(self) -> Tensor:
         return _fingerprint.encode(self._fingerprints())
