@@ -15,6 +15,9 @@ next `step()` raises `RowsMismatch` before it pushes. The load itself cannot rai
 before the tables are restored. The fingerprint follows the name in `table`, because a new key would keep earlier distributed checkpoints
 from loading.
 
+Rows that a load has set are counted apart, since they have no state. That count at first outlived `Client.restore`, and barred a sound
+resume in the same process. It is now kept for each history of the table.
+
 ## What it cost
 
 `Optimizer.state_dict()` now calls every shard. Earlier state dicts have no fingerprint, and load unchecked.
@@ -23,3 +26,4 @@ from loading.
 
 In `tests/pytorch/test_state_dicts.py`, `test_no_step_is_taken_without_the_rows_own_state`, and the three after it for what must not be
 refused.
+So is `test_a_load_that_a_restore_has_undone_does_not_bar_the_usual_resume`.

@@ -122,7 +122,10 @@ def test_a_damaged_dense_file_is_refused_before_anything_is_loaded(client, tmp_p
     file, weight, history = tmp_path / "dense.pt", state["top"].weight.clone(), client.status()["history"]
     sound = file.read_bytes()
     middle = sound.index(weight.detach().numpy().tobytes()) + 20_000
-    for damaged in sound[:middle] + bytes(8) + sound[middle + 8 :], sound[:middle], b"":
+    # One bit makes a tensor's entry a folder's, for which PyTorch reads nothing and returns stray memory.
+    flags = sound.rindex(b"PK\1\2", 0, sound.rindex(b"/data/0")) + 38
+    as_folder = sound[:flags] + b"\x10" + sound[flags + 1 :]
+    for damaged in sound[:middle] + bytes(8) + sound[middle + 8 :], sound[:middle], b"", as_folder:
         file.write_bytes(damaged)
         with pytest.raises(embank.FileDamaged, match=r"dense\.pt"):
             resume(tmp_path, state, tables="roll back")

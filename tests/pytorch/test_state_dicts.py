@@ -113,6 +113,7 @@ def test_nothing_is_loaded_if_a_later_table_refuses_its_state(client, steps_befo
         assert b"embank" not in pickle.dumps(embank.torch.revert(model))
 
 
+@pytest.mark.filterwarnings("ignore:.*single process")
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_a_distributed_state_does_not_pass_for_whole_either(client, new_cluster, tmp_path, dtype):
     """Under SGD no optimizer's state is missed, so only the load can tell."""
@@ -178,6 +179,18 @@ def test_the_usual_resume_works_wherever_the_rows_have_the_saved_state(client, n
         for it in optimizers:
             it.step()
     torch.testing.assert_close(train(*second), twin(IDS))
+
+
+def test_a_load_that_a_restore_has_undone_does_not_bar_the_usual_resume(client, tmp_path):
+    train(*(first := start(client)))
+    states = kept(*first)
+    client.checkpoint(tmp_path)
+    expected = train(*first)
+    first[0].load_state_dict(states[0])
+    client.restore(tmp_path, overwrite=True)
+    for it, state in zip(second := start(client), states, strict=True):
+        it.load_state_dict(state)
+    torch.testing.assert_close(train(*second), expected)
 
 
 @pytest.mark.parametrize("restores_first", [True, False])

@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use embank_link::{Link, Security, SecurityArgs};
 use embank_node::coordinator::{CoordinatorConfig, MapLocation, NewClusterConfig};
-use embank_node::{Addresses, RunState, coordinator};
+use embank_node::server::ServerConfig;
+use embank_node::{Addresses, RunState, coordinator, server};
 use embank_rows::{ShardId, TableId};
-use embank_wire::control::{Answer, Call};
-use embank_wire::{Role, ServerId};
+use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
+use embank_wire::transfer::TransferRequest;
+use embank_wire::{ClusterId, Role, ServerId};
 use tempfile::TempDir;
 use tokio::sync::{oneshot, watch};
 
-async fn start_coordinator(folder: &TempDir) -> String {
+fn security(folder: &TempDir) -> Security {
     let file = |token: &str| {
         std::fs::write(folder.path().join(token), token).unwrap();
         Some(folder.path().join(token))
@@ -21,11 +23,15 @@ async fn start_coordinator(folder: &TempDir) -> String {
         worker_token_file: file("worker"),
         ..Default::default()
     };
+    tokens.load().unwrap()
+}
+
+async fn start_coordinator(folder: &TempDir) -> String {
     let settings = CoordinatorConfig {
         map_location: MapLocation::Folder(folder.path().join("map")),
         new_cluster: NewClusterConfig { servers: 2, shards: None, durability: None, failure_timeout: None },
         addresses: Addresses { listen: "127.0.0.1:0".into(), advertise: None, metrics_listen: None },
-        security: tokens.load().unwrap(),
+        security: security(folder),
     };
     let (tell, address) = oneshot::channel();
     tokio::spawn(async {
@@ -35,10 +41,35 @@ async fn start_coordinator(folder: &TempDir) -> String {
     address.await.unwrap()
 }
 
+async fn start_server(folder: &TempDir, coordinator: String) -> String {
+    let settings = ServerConfig {
+        data: folder.path().join("data"),
+        coordinators: vec![coordinator],
+        machine: None,
+        memory_budget_bytes: 1 << 30,
+        disk_reserve_bytes: 0,
+        checkpoint_roots: Default::default(),
+        copy_bytes_per_s: 1 << 30,
+        scrub_period: Duration::from_secs(3600),
+        threads: 1,
+        handover_timeout: Duration::from_secs(1),
+        addresses: Addresses { listen: "127.0.0.1:0".into(), advertise: None, metrics_listen: None },
+        security: security(folder),
+    };
+    let (tell, address) = oneshot::channel();
+    tokio::spawn(async {
+        let (_target, run_state) = watch::channel(RunState::Run);
+        server::run(settings, run_state, |address| tell.send(address.to_owned()).unwrap()).await
+    });
+    address.await.unwrap()
+}
+
 async fn connect_as_worker(address: &str) -> Link {
-    embank_link::connect(address, &Security::default().with_token("worker").unwrap(), Role::Worker)
-        .await
-        .unwrap()
+    connect_with_workers_token(address, Role::Worker).await
+}
+
+async fn connect_with_workers_token(address: &str, role: Role) -> Link {
+    embank_link::connect(address, &Security::default().with_token("worker").unwrap(), role).await.unwrap()
 }
 
 #[tokio::test]
@@ -66,4 +97,28 @@ async fn a_malformed_call_ends_its_own_connection_only() {
     assert!(answer.unwrap().is_err());
     polite.sender.send(&Call::Status).await.unwrap();
     assert!(matches!(polite.receiver.receive().await, Ok(Answer::Status(_))));
+}
+
+#[tokio::test]
+async fn a_counter_makes_no_operators_call() {
+    // The server outlives the test, and would end the process if its folder went.
+    let folder = Box::leak(Box::new(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()));
+    let coordinator = start_coordinator(folder).await;
+    let mut link = connect_with_workers_token(&coordinator, Role::Counter).await;
+    let _ = link.sender.send(&Call::DropTable { table: TableId(1) }).await;
+    assert!(link.receiver.receive::<Answer>().await.is_err());
+
+    let mut link = connect_with_workers_token(&start_server(folder, coordinator).await, Role::Counter).await;
+    let (cluster, shard, table) = (ClusterId(1), ShardId(0), TableId(1));
+    let transfer = TransferRequest::CheckLocation { url: "/".into() };
+    for (call, is_denied) in [
+        (ServerCall::Transfer { cluster, shard, transfer }, true),
+        (ServerCall::BeginDelete { cluster, shard }, true),
+        (ServerCall::AwaitCatalog { cluster, shard, revision: 0 }, true),
+        (ServerCall::TableStats { cluster, shard, table }, false),
+    ] {
+        link.sender.send(&call).await.unwrap();
+        let answer = format!("{:?}", link.receiver.receive::<ServerAnswer>().await.unwrap());
+        assert_eq!(answer.contains("needs the operator's token"), is_denied, "{call:?}: {answer}");
+    }
 }

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
+from typing import Any
 from weakref import WeakKeyDictionary, ref
 
 import numpy as np
@@ -49,7 +50,7 @@ def note_handed_out(weight: Weight, rows: Tensor) -> None:
         )
 
 
-def _catch_up(storage: torch.UntypedStorage) -> None:
+def _catch_up(storage: Any) -> None:
     """``torch.save`` and ``pickle`` show this every storage. Rows that have fallen behind follow now."""
     if not _has_fallen_behind(storage):
         return
@@ -107,7 +108,7 @@ def load_rows(weight: Weight, rows: Tensor) -> None:
         written = _load_in_declared_job(weight, rows, table.job)
     else:
         written = _prepare(weight, rows)()
-    past_of(table).note_load(written)
+    past_of(table).note_load(table, written)
     if rows.untyped_storage() in _HANDED_OUT:
         note_handed_out(weight, rows)
     weight.follow_padding()

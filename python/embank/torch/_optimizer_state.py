@@ -114,7 +114,7 @@ def _look_for_awaited(table: Table) -> Fingerprint | None:
     now = _fingerprint.take_afresh(table, saved)
     has_not_stepped = saved.origin == now.origin and _updates(saved) == _updates(now)
     # A load can give rows the very values and versions that steps gave them, but never their state.
-    is_restored = _fingerprint.is_same(saved, now) and not past.overwritten
+    is_restored = _fingerprint.is_same(saved, now) and not past.overwritten(now)
     if has_not_stepped or is_restored or (was_fresh and _is_fresh(table, now)):
         past.awaited = None
         return None
@@ -123,7 +123,7 @@ def _look_for_awaited(table: Table) -> Fingerprint | None:
 
 def _is_fresh(table: Table, rows: Fingerprint) -> bool:
     """Whether no row has taken a step."""
-    return _updates(rows) == past_of(table).overwritten
+    return _updates(rows) == past_of(table).overwritten(rows)
 
 
 def _updates(rows: Fingerprint) -> int | None:

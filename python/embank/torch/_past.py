@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from embank import Client, Table
-from embank.torch._fingerprint import Fingerprint
+from embank.torch._fingerprint import Fingerprint, origins
 
 
 @dataclass
@@ -17,8 +18,8 @@ class Past:
     """Rises with every step, load and roll-back."""
     is_just_restored: bool = False
     """Whether ``restore_tables`` came after the last step."""
-    overwritten: int = 0
-    """The rows that loads have set. The shards count each as an update, though no optimizer has stepped."""
+    loaded: Counter[tuple[int, ...]] = field(default_factory=Counter)
+    """The rows that loads have set, by the table's ``origin``, which a restore changes."""
     awaited: tuple[Fingerprint, bool] | None = None
     """Rows whose optimizer's state was to be loaded, and is not on the cluster yet, and if it is fresh."""
 
@@ -26,14 +27,19 @@ class Past:
         self.changes += 1
         self.is_just_restored = False
 
-    def note_load(self, rows: int) -> None:
-        self.changes += bool(rows)
-        self.overwritten += rows
+    def note_load(self, table: Table, rows: int) -> None:
+        if rows:
+            self.changes += 1
+            self.loaded[tuple(origins(table.client)[table.name])] += rows
+
+    def overwritten(self, rows: Fingerprint) -> int:
+        """How many of the updates to these ``rows`` were a load's, and so no optimizer's step."""
+        return self.loaded[tuple(rows.origin or ())]
 
     def note_restore(self) -> None:
         self.changes += 1
         self.is_just_restored = True
-        self.overwritten, self.awaited = 0, None
+        self.awaited = None
 
 
 _PASTS: WeakKeyDictionary[Client, dict[str, Past]] = WeakKeyDictionary()

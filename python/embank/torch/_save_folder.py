@@ -19,6 +19,7 @@ import torch
 import embank
 
 _LOCK_FILE = "save.lock"
+_FOLDER_FLAG = 0x10
 _UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
 
 
@@ -83,6 +84,9 @@ def read_checked(path: Path) -> bytes | None:
             # Earlier versions wrote none after `set_crc32_options(False)`.
             has_checksums = any(it.CRC for it in archive.infolist())
             problem = has_checksums and (part := archive.testzip()) and f"{part} fails its checksum"
+            # PyTorch would leave such a tensor's memory as it found it.
+            if any(it.external_attr & _FOLDER_FLAG for it in archive.infolist()):
+                problem = "a part is marked as a folder"
     except MemoryError:
         raise
     except Exception as error:  # A damaged header can raise nearly anything.
