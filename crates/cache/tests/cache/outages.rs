@@ -362,3 +362,53 @@ fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
         assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
     }
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: A running trainer may not notice that both disks of a shard were put back"
+)]
+fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
+    let row = batch([1]);
+    let train = |rig: &mut Rig| {
+        for _ in 0..5 {
+            rig.step(0, &row);
+            rig.flush(0);
+        }
+    };
+    let [mut rig, snapshot] = [(); 2].map(|()| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached(), uncached()]);
+        train(&mut rig);
+        rig
+    });
+    // After a pause the worker takes a new writer, which the old disks will take for one that has expired.
+    rig.wait(Duration::from_secs(30));
+    train(&mut rig);
+    rig.shards = snapshot.shards;
+    for _ in 0..40 {
+        rig.update(1, &batch([2]));
+        rig.flush(1);
+    }
+    rig.try_update(0, &row);
+    rig.wait(Duration::from_secs(10));
+    let outcome = rig.try_lookup(0, &row).expect("the lookup ends");
+    assert!(
+        outcome.is_err(),
+        "known issue: A running trainer may not notice that both disks of a shard were put back"
+    );
+}
+
+#[test]
+fn a_call_that_waits_for_lost_updates_fails_though_another_call_has_reported_them() {
+    for call in [Call::Flush(None), Call::Flush(Some(vec![TABLE])), Call::Settle, Call::Leave] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+        rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
+        rig.update(0, &batch(0..50));
+        let mut waiting = PendingCall::new(rig.now, Rank(0), call);
+        assert!(rig.workers[0].group.poll(rig.now, &mut waiting).is_pending());
+        rig.wait(Duration::from_secs(2));
+        assert!(matches!(rig.try_flush(0), Some(Err(Error::UpdatesLost(Lost { refused: 50, .. })))));
+        let ended = rig.workers[0].group.poll(rig.now, &mut waiting);
+        assert!(matches!(ended, Poll::Ready(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 0, .. })))));
+        rig.flush(0);
+    }
+}
