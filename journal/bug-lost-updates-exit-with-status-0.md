@@ -15,3 +15,6 @@ The audit still takes every status but 0 for a violation.
 **A sibling: a client that an exit handler makes.** Python never runs a handler that is registered by another. Such a client was flushed only as the interpreter
 took it apart, and a loss left the status at 0, often without a word. Now every connection that is still open after the last handler is closed then, and a failure gives 120.
 `test_a_client_that_an_exit_handler_makes_is_flushed` in `tests/client/test_lifetime.py` shows it.
+
+The same held for a client that one of a `multiprocessing` child's last finalizers makes: its updates were dropped in silence. The very last finalizer now
+closes it. `test_a_client_that_a_childs_finalizer_makes_is_flushed` shows it.

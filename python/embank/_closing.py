@@ -170,7 +170,13 @@ class _FailsItsLastFlush:
 
 
 def _set_childs_exit_status(_: object = None) -> None:
-    multiprocessing.util.Finalize(None, _exit_child_if_failed, exitpriority=-sys.maxsize)
+    multiprocessing.util.Finalize(None, _end_child, exitpriority=-sys.maxsize)
+
+
+def _end_child() -> None:
+    # A finalizer that one of the last finalizers has registered is never run.
+    _close_all([it for it in list(_open_connections) if it._child_finalizer])
+    _exit_child_if_failed()
 
 
 multiprocessing.util.register_after_fork(_set_childs_exit_status, _set_childs_exit_status)

@@ -403,3 +403,23 @@ def test_a_client_that_an_exit_handler_makes_is_flushed(client, new_table, name,
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     assert table.read([1])[1] == [5]
     assert (done.returncode, "UpdatesLost" in done.stderr) == (120 * loses, loses), done.stderr
+
+
+@pytest.mark.parametrize("priority", [5, -5])
+def test_a_client_that_a_childs_finalizer_makes_is_flushed(client, new_table, name, priority):
+    table = new_table(staleness=BOUNDS_ONLY)
+    run_python(f"""
+        import multiprocessing.util
+        def train():
+            global table
+            table = embank.connect({client.address!r}).table({name!r})
+            for _ in range(5):
+                table.update([1], table.lookup([1]))
+        def work():
+            multiprocessing.util.Finalize(None, train, exitpriority={priority})
+        child = multiprocessing.get_context("fork").Process(target=work)
+        child.start()
+        child.join()
+        sys.exit(child.exitcode)
+    """)
+    assert table.read([1])[1] == [5]
