@@ -86,6 +86,18 @@ SLOW_LINK = """
     assert (table.read(ids[:2400])[0] == 2).all()
 """
 
+# Each shard's push is a frame of its own, so the connection is never silent. The last waits 8 s, twice its own timer.
+SLOW_LINK_TO_MANY_SHARDS = """
+    shape = "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 400kbit burst 8k latency 100ms"
+    subprocess.run(shape, shell=True, check=True)
+    before = table.stats().bytes_sent
+    table.update(ids[:1600], -ones[:1600])
+    table.flush()
+    subprocess.run("tc qdisc del dev lo root", shell=True, check=True)
+    assert (table.read(ids[:1600])[0] == 2).all()
+    print((table.stats().bytes_sent - before) / ones[:1600].nbytes)
+"""
+
 HEALING = """
     assert not reading.done()
     nft("flush ruleset")
@@ -115,6 +127,10 @@ def test_a_server_that_can_be_reached_is_given_time_to_take_a_large_push(tmp_pat
 
 def test_a_push_that_is_crossing_a_slow_link_is_not_started_again(tmp_path):
     assert run_alone(SLOW_LINK, tmp_path) == "kept"
+
+
+def test_pushes_that_wait_behind_other_shards_on_a_slow_link_are_not_sent_again(tmp_path):
+    assert float(run_alone(SLOW_LINK_TO_MANY_SHARDS, tmp_path, shards=16)) < 1.4
 
 
 def test_a_worker_that_only_listens_finds_that_the_servers_end_is_gone(tmp_path):

@@ -16,15 +16,26 @@ impl SendProgress {
 
     /// Whether bytes have arrived since this was last asked, and more are on their way behind them.
     pub fn is_under_way(&mut self) -> bool {
-        let Some((acknowledged, has_more)) = self.socket.as_ref().and_then(sent) else { return false };
-        std::mem::replace(&mut self.acknowledged_bytes, acknowledged) < acknowledged && has_more
+        let Some(sent) = self.socket.as_ref().and_then(sent) else { return false };
+        std::mem::replace(&mut self.acknowledged_bytes, sent.acknowledged_bytes) < sent.acknowledged_bytes
+            && (sent.has_unacknowledged || sent.has_backlog)
+    }
+
+    /// Whether bytes are waiting for their turn on the link, so that whatever is written now would wait too.
+    pub fn has_backlog(&self) -> bool {
+        self.socket.as_ref().and_then(sent).is_some_and(|sent| sent.has_backlog)
     }
 }
 
-/// How many bytes the peer has acknowledged, and whether there are others.
+struct Sent {
+    acknowledged_bytes: u64,
+    has_unacknowledged: bool,
+    has_backlog: bool,
+}
+
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe crate offers TCP_INFO")]
-fn sent(socket: &Socket) -> Option<(u64, bool)> {
+fn sent(socket: &Socket) -> Option<Sent> {
     use std::os::fd::AsRawFd;
 
     // SAFETY: the struct has only integers, for which zero is valid.
@@ -34,10 +45,14 @@ fn sent(socket: &Socket) -> Option<(u64, bool)> {
     let status = unsafe {
         libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut bytes)
     };
-    (status == 0).then_some((info.tcpi_bytes_acked, info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0))
+    (status == 0).then_some(Sent {
+        acknowledged_bytes: info.tcpi_bytes_acked,
+        has_unacknowledged: info.tcpi_unacked > 0,
+        has_backlog: info.tcpi_notsent_bytes > 0,
+    })
 }
 
 #[cfg(not(target_os = "linux"))]
-fn sent(_: &Socket) -> Option<(u64, bool)> {
+fn sent(_: &Socket) -> Option<Sent> {
     None
 }

@@ -24,6 +24,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence allowed is longer by the time that what was sent would take at this speed, as long as the
 /// server can be reached.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
+/// How often a connection that gets replies looks whether other requests have yet to leave.
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What all of a client's connections have in common.
 pub(super) struct Connector {
@@ -126,6 +128,7 @@ impl Task {
         let mut has_answered = false;
         // Whether `progress` was last asked in this same silence, and so speaks of nothing earlier.
         let mut was_silent = false;
+        let mut next_backlog_check = Instant::now();
         loop {
             let before = receiver.bytes_received();
             let patience = async {
@@ -142,6 +145,14 @@ impl Task {
             is_in_doubt = false;
             let is_moving = received.is_err() && ((progress.is_under_way() && was_silent) || bytes > 0);
             was_silent = received.is_err();
+            // One shard's replies may keep coming while another's request waits to leave.
+            let is_checked = next_backlog_check <= Instant::now();
+            if is_checked {
+                next_backlog_check = Instant::now() + BACKLOG_CHECK_INTERVAL;
+            }
+            if is_moving || (is_checked && progress.has_backlog()) {
+                self.connector.shared.partitions.tell_all(|| Message::Slow(self.id));
+            }
             match received {
                 Ok(replies) => {
                     *self.reply_due.lock() = None;
@@ -156,7 +167,6 @@ impl Task {
                     if let Some(due) = &mut *self.reply_due.lock() {
                         *due = (*due).max(Instant::now() + SILENCE_TIMEOUT);
                     }
-                    self.connector.shared.partitions.tell_all(|| Message::Slow(self.id));
                 }
                 Err(is_reachable) => {
                     let Some(due) = *self.reply_due.lock() else { continue };

@@ -22,7 +22,7 @@ pub(super) enum Message {
     Commands(Arc<[Command]>),
     Replies(ConnectionId, Vec<Reply>),
     Link(ShardId, Option<Outbox>),
-    /// Bytes are crossing this connection, though no reply has come for a while.
+    /// Requests or replies are still crossing this connection, or waiting to.
     Slow(ConnectionId),
     Stop,
 }

@@ -7,7 +7,7 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ::bytes::Bytes;
 use embank_link::{Error, Receiver, Sender};
@@ -29,8 +29,8 @@ const CONNECTION_BYTES: u64 = 256 << 10;
 const MIN_CONNECTIONS: usize = 2048;
 /// How long a caller may move no bytes at all while a pool is full.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A frame is slow when it has been arriving for so many of those.
-const SLOW_TIMEOUTS: u32 = 10;
+/// A connection is slow when it has spent this much more time within frames than between them.
+const SLOW_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Buffers {
     pub pool_bytes: usize,
@@ -46,6 +46,28 @@ pub(super) struct Frame<'a> {
     _room: Option<SemaphorePermit<'a>>,
 }
 
+/// Tells a connection whose link is full. Its requests may be in one long frame, or behind many short ones.
+#[derive(Default)]
+pub(super) struct Pace {
+    lag: Duration,
+}
+
+impl Pace {
+    fn note_idle(&mut self, time: Duration) {
+        self.lag = self.lag.saturating_sub(time);
+    }
+
+    /// Returns true once for each [`SLOW_AFTER`].
+    fn note_arriving(&mut self, time: Duration) -> bool {
+        self.lag += time;
+        let is_slow = self.lag >= SLOW_AFTER;
+        if is_slow {
+            self.lag = Duration::ZERO;
+        }
+        is_slow
+    }
+}
+
 impl Buffers {
     pub fn new(memory_budget_bytes: u64) -> Self {
         let pool_bytes = ((memory_budget_bytes / POOL_SHARE) as usize).max(MAX_BODY_BYTES);
@@ -55,31 +77,38 @@ impl Buffers {
     }
 
     /// Reads the next frame, of at most `limit` bytes. Large frames take turns, in order of arrival.
-    /// `is_slow` is called now and then while a frame goes on arriving.
+    /// `is_slow` is called now and then while frames go on arriving without a pause.
     pub async fn receive(
         &self,
         receiver: &mut Receiver,
         limit: usize,
+        pace: &mut Pace,
         is_slow: impl Fn(),
     ) -> Result<Frame<'_>, Error> {
+        let mut last = Instant::now();
+        let mut lap = || {
+            let before = std::mem::replace(&mut last, Instant::now());
+            last - before
+        };
         let bytes = receiver.next_body_bytes(limit).await?;
+        pace.note_idle(lap());
+        let mut note_progress = || pace.note_arriving(lap()).then(&is_slow);
         if bytes <= SMALL_BYTES {
-            return Ok(Frame { body: receiver.receive_body(limit).await?, _room: None });
+            let body = receiver.receive_body(limit).await?;
+            note_progress();
+            return Ok(Frame { body, _room: None });
         }
         let room = self.requests.acquire_many(bytes as u32).await.expect("the pool is never closed");
-        let mut rounds_with_bytes = 0;
         loop {
             let before = receiver.bytes_received();
             match timeout(STALL_TIMEOUT, receiver.receive_body(limit)).await {
                 Ok(body) => {
+                    note_progress();
                     receiver.release_buffer();
                     return Ok(Frame { body: body?, _room: Some(room) });
                 }
                 Err(_) if receiver.bytes_received() == before => self.check_stall(true)?,
-                Err(_) => {
-                    rounds_with_bytes += 1;
-                    (rounds_with_bytes % SLOW_TIMEOUTS == 0).then(&is_slow);
-                }
+                Err(_) => _ = note_progress(),
             }
         }
     }
@@ -132,5 +161,25 @@ impl Buffers {
             return Err(Error::Closed);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn times_slow(frames: usize, within_ms: u64, between_ms: u64) -> usize {
+        let mut pace = Pace::default();
+        let is_slow = |_: &usize| {
+            pace.note_idle(Duration::from_millis(between_ms));
+            pace.note_arriving(Duration::from_millis(within_ms))
+        };
+        (0..frames).filter(is_slow).count()
+    }
+
+    #[test]
+    fn short_frames_without_a_pause_are_as_slow_as_one_long_frame() {
+        assert_eq!(times_slow(120, 500, 0), 6);
+        assert_eq!(times_slow(10_000, 400, 500), 0);
     }
 }

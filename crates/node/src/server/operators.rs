@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::Server;
+use super::buffers::Pace;
 use super::hosted::HostedReplica;
 
 /// Each call of a transfer takes one of Tokio's 512 blocking threads, and in an outage keeps it. The same threads look up
@@ -29,7 +30,7 @@ const MAX_COUNTER_FRAME_BYTES: usize = 1 << 10;
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     let limit = if link.role == Role::Operator { MAX_BODY_BYTES } else { MAX_COUNTER_FRAME_BYTES };
     loop {
-        let frame = server.buffers.receive(&mut link.receiver, limit, || ()).await?;
+        let frame = server.buffers.receive(&mut link.receiver, limit, &mut Pace::default(), || ()).await?;
         let call: ServerCall = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);

@@ -13,7 +13,7 @@ use embank_replica::{ConnectionId, Replica};
 use embank_wire::{IdExpander, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, frame};
 
 use super::Server;
-use super::buffers::Frame;
+use super::buffers::{Frame, Pace};
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
 
@@ -44,8 +44,9 @@ struct Connection<'a> {
 
 impl<'a> Connection<'a> {
     async fn serve(mut self, mut receiver: Receiver) -> Result<(), Error> {
+        let mut pace = Pace::default();
         loop {
-            let frame = self.next_frame(&mut receiver).await?;
+            let frame = self.next_frame(&mut receiver, &mut pace).await?;
             self.server.metrics.workers.count_received((frame::HEADER_BYTES + frame.body.len()) as u64);
             self.handle_frame(frame).await?;
             send_replies(self.server, &self.replies, &mut self.sender).await?;
@@ -53,7 +54,7 @@ impl<'a> Connection<'a> {
     }
 
     /// Waits for a frame, and sends replies meanwhile.
-    async fn next_frame(&mut self, receiver: &mut Receiver) -> Result<Frame<'a>, Error> {
+    async fn next_frame(&mut self, receiver: &mut Receiver, pace: &mut Pace) -> Result<Frame<'a>, Error> {
         let (server, id) = (self.server, self.id);
         let is_slow = || {
             for hosted in server.all_replicas() {
@@ -62,7 +63,7 @@ impl<'a> Connection<'a> {
         };
         let mut frame = pin!(async {
             planted!(Bug::WaitsForSlowWorker, stall_all(receiver, self.id).await);
-            server.buffers.receive(receiver, MAX_REQUEST_FRAME_BYTES, is_slow).await
+            server.buffers.receive(receiver, MAX_REQUEST_FRAME_BYTES, pace, is_slow).await
         });
         loop {
             tokio::select! {
