@@ -15,6 +15,10 @@ What a flush has left to write was first judged by the slots that it had yet to 
 
 **Still open.** The log cannot go before the other tables' changes in it are saved. If those do not fit in the reserve, dropping a table that is only in the log frees nothing. Nor does any drop on a disk with no byte free.
 
+Room set aside for that case was tried by hand: a file on the server's disk, deleted once the disk had filled, under a reserve of 32 MiB. With 4 MiB the drop was logged, but freed nothing,
+because a flush's queued blocks must be written first. With 7 MiB a log file went, unless another table had 11 MB of new rows, for which 16 MiB did. Whatever fills the disk takes that room too
+if it goes on writing. So such a file would have to be large, and be given up only for the drop itself. That is not built.
+
 **What it cost.** More compaction while writes are refused anyway.
 
 **The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go` and the two `a_dropped_tables_log_goes_…` in `crates/replica/tests/pair.rs`.

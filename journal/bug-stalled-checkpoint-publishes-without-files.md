@@ -17,7 +17,8 @@ latest: a prune may have removed all others for its sake.
 
 That holds only if no other checkpoint lies between it and the one that it builds on. A review showed a success without files: one
 writer's manifest came late, the next took the number after it and stalled too, and a prune removed their common base. So the number is
-now chosen together with the base, and a writer that finds it taken starts again.
+now chosen together with the base, and a writer that finds it taken starts again. If the same number is taken twice, by something that is
+not listed as a checkpoint, the writer fails and names it. At first it started again for ever.
 
 ## What it cost
 
@@ -26,5 +27,5 @@ during whose work a late manifest appears does that work again.
 
 ## The test
 
-The two tests of a writer that stalls, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
+The two tests of a writer that stalls and the one of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
 `test_a_writer_that_stalls_after_another_was_late_keeps_its_files` in `tests/checkpoints/test_s3_faults.py`.

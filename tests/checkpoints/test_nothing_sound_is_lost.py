@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -149,3 +150,20 @@ def test_a_writer_that_stalls_after_its_manifest_does_not_take_back_the_last_one
     with stalled_checkpoint(client, url, after=True) as stalled:
         assert embank.prune_checkpoints(url, keep=1) == [1]
     assert stalled.returncode == 0 and embank.verify_checkpoint(url).id == 2
+
+
+def test_a_checkpoint_whose_name_something_else_has_taken_fails_and_says_so(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    before, taken = set(url.glob("rows/*")), url / "checkpoint-000002.json"
+    taken.mkdir()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            with pytest.raises(embank.Error, match=r"checkpoint-000002\.json is in the way"):
+                pool.submit(client.checkpoint, url).result(timeout=60)
+        finally:
+            taken.rmdir()
+    assert set(url.glob("rows/*")) == before
+    assert client.checkpoint(url).id == 2

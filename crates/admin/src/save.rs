@@ -52,21 +52,33 @@ impl Transfers {
     ) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
         location.with_write_lock(self.pool.interrupted, |lock| {
+            let mut taken = None;
             loop {
-                if let Some(checkpoint) = self.save(location, lock, is_direct, options.full, needed)? {
+                let latest = manifest::ids(location)?.last().copied();
+                if let Some(checkpoint) =
+                    self.save(location, lock, latest, is_direct, options.full, needed)?
+                {
                     return Ok(checkpoint);
                 }
                 lock.renew()?;
+                let id = latest.unwrap_or_default() + 1;
+                if taken.replace(id) == Some(id) {
+                    let path = location.path(&manifest::name(id));
+                    let why =
+                        format!("{path} is in the way, and is not listed as a checkpoint: move it away");
+                    return Err(Cause::Other(why).into());
+                }
                 tracing::warn!("a writer that had stalled has added its checkpoint: starting again after it");
             }
         })
     }
 
-    /// Returns nothing if the checkpoint's number was taken meanwhile.
+    /// Adds the checkpoint that follows the `latest`. Returns nothing if its number was taken meanwhile.
     fn save(
         &self,
         location: &Location,
         lock: &WriteLock<'_>,
+        latest: Option<u64>,
         is_direct: bool,
         full: bool,
         needed: Option<&[String]>,
@@ -76,7 +88,6 @@ impl Transfers {
         if let Some(name) = needed.into_iter().flatten().find(|name| catalog.named(name).is_none()) {
             return Err(Cause::TableDropped { table: Some(name.clone()) }.into());
         }
-        let latest = manifest::ids(location)?.last().copied();
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, &catalog));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
