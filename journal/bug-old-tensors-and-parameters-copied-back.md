@@ -18,7 +18,9 @@ warns once if the old memory is still held. It cannot raise, since the holder ma
 
 ## What it cost
 
-Ranks that average `parameters()` by hand now get an error, which names `dense_parameters`.
+Ranks that have taken unequal numbers of steps, and then broadcast or average `parameters()`, get an error that names
+`dense_parameters`. After equal numbers the average only rounds. That raised too at first, now and then, so in a process group the
+check allows 15 units in the last place, and a step moves the stand-in by 60. `average_the_ranks_parameters` shows it.
 
 ## The test
 

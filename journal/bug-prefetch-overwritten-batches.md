@@ -20,3 +20,9 @@ Two copies of each batch's integers and small arrays.
 ## The test
 
 `test_a_loader_that_refills_anything_is_refused_before_a_wrong_batch` in `tests/pytorch/test_prefetch.py`.
+
+## What the fix missed at first
+
+Batches that share a part are looked at afresh after each step, which forgave what the loader had done to them before it. They
+are now checked first. `test_a_part_that_all_batches_share_does_not_hide_an_overwritten_one` shows it. A loop that writes to
+memory of which a waiting batch is a view raises too, since that looks just like a loader's thread that refills its buffers.

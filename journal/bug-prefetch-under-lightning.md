@@ -16,3 +16,8 @@ makes again. Any other loader's attributes are passed on.
 ## The test
 
 The first three tests of `tests/pytorch/test_prefetch.py`.
+
+## What the fix broke at first
+
+A `DataLoader` that is its own iterator recursed without end, and the result had lost its `loader`.
+`test_a_data_loader_may_be_its_own_iterator` shows both.

@@ -138,29 +138,23 @@ def test_a_trial_on_replaced_tables_repeats_the_first(client: embank.Client, tmp
     expect(torch.equal(first, second), f"they differ by {(first - second).abs().max():.2g}")
 
 
-def skip_a_step_as_the_guide_says(table: embank.Table, rank: int) -> list[tuple[list[int], torch.Tensor]]:
-    """For each case: the rows' versions, and the dense weights."""
-    results = []
-    for factor, in_backward in (1e20, False), (torch.nan, True):
-        model = embank.torch.convert(
-            Towers(), table.client, optimizer=embank.Sgd(0.1), prefix=f"{in_backward}."
-        )
-        dense = torch.optim.SGD(model.parameters(), 0.1)
-        optimizer = embank.torch.Optimizer(model, dense=dense, in_backward=in_backward)
-        parallel = nn.parallel.DistributedDataParallel(model)
-        (parallel(None, batch(rank)).sum() * (factor if rank == 0 else 1)).backward()
-        try:
-            optimizer.step()
-        except ValueError:
-            optimizer.zero_grad()
-            optimizer.step()
-        optimizer.drain()
-        results.append((model.users.table.read(range(30))[1].tolist(), model.top.weight.detach()))
-    return results
+def skip_a_step_as_the_guide_says(table: embank.Table, rank: int) -> list[int]:
+    """Returns the rows' versions."""
+    model = embank.torch.convert(Towers(), table.client, optimizer=embank.Sgd(0.1))
+    dense = torch.optim.SGD(model.parameters(), 0.1)
+    optimizer = embank.torch.Optimizer(model, dense=dense, in_backward=True)
+    parallel = nn.parallel.DistributedDataParallel(model)
+    (parallel(None, batch(rank)).sum() * (torch.nan if rank == 0 else 1)).backward()
+    try:
+        optimizer.step()
+    except ValueError:
+        optimizer.zero_grad()
+        optimizer.step()
+    optimizer.drain()
+    return model.users.table.read(range(30))[1].tolist()
 
 
-@known_issue("A gradient that only one rank refuses does not stop the others' step")
+@known_issue("Under `in_backward` one rank's NaN does not stop the other ranks' rows")
 def test_a_step_that_one_rank_refuses_is_taken_by_none(client: embank.Client, tmp_path: Path) -> None:
-    results = on_ranks(2, skip_a_step_as_the_guide_says, client.table("unused", 1), tmp_path)
-    for (versions, weights), (_, others) in zip(*results, strict=True):
-        expect(set(versions) == {1} and torch.equal(weights, others), (versions, weights, others))
+    versions, _ = on_ranks(2, skip_a_step_as_the_guide_says, client.table("unused", 1), tmp_path)
+    expect(set(versions) == {1}, versions)

@@ -125,3 +125,29 @@ def test_the_training_loop_may_change_a_batch_that_comes_again(model):
         batch["labels"] = batch["labels"].clone()
         seen.append(batch["count"].add_(1).item())
     assert seen == [1, 2, 3, 4, 5]
+
+
+def test_a_data_loader_may_be_its_own_iterator(make_table):
+    class Resumable(torch.utils.data.DataLoader):
+        def __iter__(self):
+            self.batches = super().__iter__()
+            return self
+
+        def __next__(self):
+            return next(self.batches)
+
+    loader = Resumable(torch.arange(6), batch_size=2)
+    prefetching = prefetch(loader, Embedding(make_table()))
+    assert [it.tolist() for it in prefetching] == [[0, 1], [2, 3], [4, 5]]
+    assert prefetching.loader is loader
+
+
+def test_a_part_that_all_batches_share_does_not_hide_an_overwritten_one(make_table):
+    def batches(shared, buffer):
+        yield shared, torch.zeros(1)
+        yield shared, buffer.fill_(1)
+        yield shared, buffer.fill_(2)
+
+    model = Embedding(make_table())
+    with pytest.raises(RuntimeError, match="overwritten"):
+        list(prefetch(batches(torch.ones(1), torch.zeros(1)), model))

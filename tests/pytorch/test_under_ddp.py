@@ -134,13 +134,13 @@ def sparse_gradients(client):
     return weights, (embank.torch.revert(job.model) if client else job.model).users.sparse
 
 
-def skip_a_step_that_one_rank_has_a_nan_in(client, **options):
+def skip_a_step_that_one_rank_has_a_nan_in(client, bad=torch.nan, **options):
     job = Job(client, **options)
     job.train()
     job.optimizer.zero_grad()
     # What the other ranks have pushed during their backward pass cannot be taken back.
     others = 0 if options.get("in_backward") else 1
-    (job.loss() * (torch.nan if job.rank == 0 else others)).backward()
+    (job.loss() * (bad if job.rank == 0 else others)).backward()
     if client:
         with pytest.raises(ValueError, match="finite"):
             job.optimizer.step()
@@ -156,6 +156,70 @@ def skip_a_nan_under_fsdp(client):
 
 def skip_a_nan_after_pushes_in_the_backward_pass(client):
     return skip_a_step_that_one_rank_has_a_nan_in(client, in_backward=True, wraps_last=True)
+
+
+def skip_a_gradient_that_is_too_large_for_a_table(client):
+    skip = partial(skip_a_step_that_one_rank_has_a_nan_in, client, bad=1e15)
+    return skip(), skip(wrap=sharded), skip(wrap=compiled)
+
+
+def compiled(model):
+    return DistributedDataParallel(torch.compile(model, backend="aot_eager"))
+
+
+def bring_a_large_gradient_down(client):
+    """By clipping, by hand and by a scaler, which each make it one that a table accepts."""
+    results = []
+    for wrap in DistributedDataParallel, sharded:
+        job = Job(client, wrap)
+        (job.loss() * 1e15).backward()
+        for parameter in job.model.parameters():
+            parameter.grad.div_(1e15)
+        job.optimizer.step()
+        loss, job.loss = job.loss, lambda: loss() * 1e15  # noqa: B023
+        job.train(max_norm=0.1)
+        results.append(job.weights())
+    for is_apart in False, True:
+        job, scaler = Job(client), torch.amp.GradScaler("cpu", init_scale=2.0**60)
+        optimizers = [job.optimizer]
+        if client and is_apart:
+            dense = torch.optim.SGD(job.model.parameters(), LR, fused=True)
+            job.optimizer = embank.torch.Optimizer(job.model)
+            optimizers = [dense, job.optimizer]
+        scaler.scale(job.loss()).backward()
+        for optimizer in optimizers:
+            scaler.step(optimizer)
+        results.append(job.weights())
+    return results
+
+
+def keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan(client):
+    """The others have pushed in their backward pass, and learn nothing of it."""
+    for wraps_last in (True, False) if client else ():
+        job = Job(client, in_backward=True, wraps_last=wraps_last)
+        job.optimizer.param_groups[0]["momentum"] = 0.9
+        if job.rank == 0:
+            job.model.users.register_forward_hook(lambda _, __, rows: rows + (rows * 0).sqrt())
+        job.loss().backward()
+        try:
+            job.optimizer.step()
+            assert job.rank > 0
+        except ValueError:
+            job.optimizer.zero_grad(set_to_none=False)
+            job.optimizer.step()
+        job.optimizer.drain()
+        mean = job.model.top.weight.detach() / RANKS
+        dist.all_reduce(mean)
+        torch.testing.assert_close(job.model.top.weight, mean)
+
+
+def average_the_ranks_parameters(client):
+    job = Job(client, lambda it: it)
+    for step in range(12):
+        job.train(steps=1)
+        shares = torch.rand(RANKS, generator=torch.Generator().manual_seed(step)).softmax(0)
+        for parameter in job.model.parameters():
+            dist.all_reduce(parameter.data.mul_(shares[job.rank]))
 
 
 def accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision(client):
@@ -223,6 +287,10 @@ SCRIPTS = [
     skip_a_step_that_one_rank_has_a_nan_in,
     skip_a_nan_under_fsdp,
     skip_a_nan_after_pushes_in_the_backward_pass,
+    skip_a_gradient_that_is_too_large_for_a_table,
+    bring_a_large_gradient_down,
+    keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan,
+    average_the_ranks_parameters,
     accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision,
     divide_by_fsdps_own_factor,
     step_while_fsdp_has_the_weights_gathered,

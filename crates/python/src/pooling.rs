@@ -41,17 +41,17 @@ pub(crate) fn gather(py: Python<'_>, mut tables: Vec<ToGather<'_>>, threads: usi
     Ok(())
 }
 
-/// Adds up each row's gradient, given those of the bags. Also says whether all of a table's sums are finite.
+/// Adds up each row's gradient, given those of the bags. Also gives the largest of each table's sums, or NaN.
 #[pyfunction]
 pub(crate) fn sum_by_row<'py>(
     py: Python<'py>,
     tables: Vec<ToSum<'py>>,
     threads: usize,
-) -> PyResult<Vec<(Bound<'py, PyArray2<f32>>, bool)>> {
+) -> PyResult<Vec<(Bound<'py, PyArray2<f32>>, f32)>> {
     let mut sums = tables.iter().map(Sums::new).collect::<PyResult<Vec<_>>>()?;
     let ids = sums.iter().map(|it| it.indices.len()).sum();
     py.detach(|| spread::for_each(&mut sums, ids, threads, Sums::add_up));
-    Ok(sums.into_iter().map(|it| (PyArray2::from_owned_array(py, it.of_rows), it.is_finite)).collect())
+    Ok(sums.into_iter().map(|it| (PyArray2::from_owned_array(py, it.of_rows), it.largest)).collect())
 }
 
 struct Sums<'a> {
@@ -60,7 +60,7 @@ struct Sums<'a> {
     lengths: Option<&'a [i64]>,
     weights: Option<&'a [f32]>,
     of_rows: Array2<f32>,
-    is_finite: bool,
+    largest: f32,
 }
 
 impl<'a> Sums<'a> {
@@ -73,7 +73,7 @@ impl<'a> Sums<'a> {
         if ids != indices.len() || lengths.is_some_and(|it| it.len() != bags) {
             return Err(PyValueError::new_err("the gradient does not fit the bags"));
         }
-        Ok(Self { of_bags, indices, lengths, weights, of_rows: Array2::zeros((*rows, dim)), is_finite: true })
+        Ok(Self { of_bags, indices, lengths, weights, of_rows: Array2::zeros((*rows, dim)), largest: 0.0 })
     }
 
     fn add_up(&mut self) {
@@ -99,6 +99,6 @@ impl<'a> Sums<'a> {
                 }
             }
         }
-        self.is_finite = embank_rows::largest_magnitude(sums).is_finite();
+        self.largest = embank_rows::largest_magnitude(sums);
     }
 }

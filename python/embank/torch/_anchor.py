@@ -12,6 +12,7 @@ the rows, or raise. A parameter can be handled in four ways, and each is watched
 
 from __future__ import annotations
 
+import math
 import threading
 from collections.abc import Callable, Sequence
 from functools import cache
@@ -41,6 +42,8 @@ _FIRST_VALUE = 64.0
 _OTHER_VALUES = [-_FIRST_VALUE, 2.0**-10, -(2.0**-10), 0.0]
 WIDTH = 1 + len(_OTHER_VALUES)
 _HEIGHT = 2
+# Ranks may average their equal anchors, as in local SGD, and that rounds.
+_ROUNDING = 15 * 2.0**-23
 # The anchor's gradient is minus this: too small to matter, but unlike zero it shows a later `zero_()`.
 _GRADIENT = 2.0**-60
 
@@ -89,8 +92,9 @@ class AnchorValue:
     def is_changed(self, found: list[list[float]], dtype: torch.dtype) -> bool:
         if not self.is_checked or found.count([self.expected, *_OTHER_VALUES]) == len(found):
             return False
-        rounded = torch.tensor(self.expected, dtype=dtype, device="cpu").item()
-        return found.count([rounded, *_OTHER_VALUES]) < len(found)
+        expected = [torch.tensor(self.expected, dtype=dtype, device="cpu").item(), *_OTHER_VALUES]
+        tolerance = _ROUNDING if torch.distributed.is_initialized() else 0
+        return not np.allclose(found, expected, rtol=tolerance, atol=0)
 
 
 def put_back(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> None:
@@ -123,9 +127,10 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
         names = module._gradients.names
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
-            "initialiser, a decay, a constraint or a saved copy of model.parameters(). The rows are on the "
-            "cluster, and have not changed. Set their first values before convert, or with the table's "
-            f"`init`, and keep earlier ones with embank.torch.save. {LEAVE_IT_OUT}"
+            "initialiser, a decay, a constraint, or a copy of model.parameters() from earlier or from "
+            "another rank. The rows are on the cluster, and have not changed. Set their first values before "
+            "convert, or with the table's `init`, and keep earlier ones with embank.torch.save. "
+            f"{LEAVE_IT_OUT}"
         )
 
 
@@ -149,31 +154,54 @@ def own_hook(hook: Any) -> Any:
 
 
 def anchor_gradient(of_rows: Tensor, dtype: torch.dtype, height: int) -> Tensor:
-    """Next to nothing, or NaN after an overflow.
+    """Next to nothing, or NaN after an overflow. The last column tells how large the rows' gradient is.
 
     DDP averages it with the dense gradients, so every rank's ``GradScaler`` sees an overflow that only
     this rank's rows had. Otherwise the ranks' scales would part, and their dense weights with them.
     """
-    return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).expand(height, WIDTH).contiguous()
+    return _gradients_for(torch.stack(_largest_of([of_rows])), dtype, height)[0]
 
 
 def anchor_gradients(of_rows: list[Tensor], anchors: list[Tensor]) -> Sequence[Tensor]:
     """:func:`anchor_gradient` of each table, in a few kernels for all of them. They have one dtype."""
-    sums = torch.stack(torch._foreach_norm(of_rows, 1)).mul_(0).sub_(_next_to_nothing(anchors[0].dtype))
     heights = [it.shape[0] for it in anchors]
-    tallest = sums.view(-1, 1, 1).expand(-1, max(heights), WIDTH).contiguous().unbind()
+    tallest = _gradients_for(torch.stack(_largest_of(of_rows)), anchors[0].dtype, max(heights)).unbind()
     return [it if it.shape[0] == height else it[:height] for it, height in zip(tallest, heights, strict=True)]
 
 
-def finite_anchor_gradient(anchor: Tensor) -> Tensor:
+def finite_anchor_gradient(anchor: Tensor, largest: float) -> Tensor:
     """:func:`anchor_gradient` on the CPU, if there was no overflow."""
-    return torch.from_numpy(np.full(anchor.shape, -_next_to_nothing(anchor.dtype), np.float32))
+    gradient = np.full(anchor.shape, -_next_to_nothing(anchor.dtype), np.float32)
+    gradient[:, -1] = -_GRADIENT * largest
+    return torch.from_numpy(gradient)
+
+
+def size_column(gradient: Any) -> Tensor:
+    """The part of an anchor's ``gradient`` that is scaled along with the rows'. Writes go unseen."""
+    with torch._C.DisableTorchFunctionSubclass():
+        column: Tensor = (gradient._local_tensor if is_sharded(gradient) else gradient).data[:, -1:]
+    return column
+
+
+def size_in(value: float) -> float:
+    """From a value of :func:`size_column`: no number of the rows' gradient is larger."""
+    return abs(value) / _GRADIENT
 
 
 def is_foreign(gradient: list[list[float]], dtype: torch.dtype) -> bool:
     """Whether no number of lookups in this ``dtype`` add up to this gradient of an anchor."""
     least = -_largest_sum(dtype)
-    return any(value > 0 or value < least for row in gradient for value in row)
+    return any(value > 0 or value < least for row in gradient for value in row[:-1])
+
+
+def _largest_of(of_rows: list[Tensor]) -> list[Tensor]:
+    return list(torch._foreach_norm([it if it.numel() else it.new_zeros(1) for it in of_rows], math.inf))
+
+
+def _gradients_for(largest: Tensor, dtype: torch.dtype, height: int) -> Tensor:
+    gradients = (largest * 0).sub_(_next_to_nothing(dtype)).view(-1, 1, 1).repeat(1, height, WIDTH)
+    gradients[:, :, -1] = largest.mul_(-_GRADIENT).view(-1, 1)
+    return gradients
 
 
 @cache
@@ -184,7 +212,7 @@ def _first_row(dtype: torch.dtype, device: torch.device) -> Tensor:
 @cache
 def _spacing(dtype: torch.dtype) -> float:
     """From one value that an anchor of this ``dtype`` can have to the next."""
-    return _FIRST_VALUE * torch.finfo(dtype).eps
+    return _FIRST_VALUE * max(torch.finfo(dtype).eps, 4 * _ROUNDING)
 
 
 @cache
@@ -230,6 +258,8 @@ class Rows(Protocol):
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]: ...
 
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None: ...
+
+    def scale_size(self, gradient: Tensor | None, scale: Callable[[Tensor], object]) -> None: ...
 
 
 class AnchorGradient(Tensor):
@@ -315,6 +345,8 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if name in _SCALING or name in _CLAMPING:
         for tensor in rows.tensors(name, whole=name in _CLAMPING):
             function(tensor, *args[1:], **kwargs)
+        if name in _SCALING:
+            rows.scale_size(gradient, lambda it: function(it, *args[1:], **kwargs))
         return gradient
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
         parts = [it.flatten() for it in rows.tensors(name, whole=True)]
@@ -325,11 +357,12 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
 
 
 def _unscale(gradients: list[Tensor], found_inf: Tensor, inverse_scale: Tensor) -> None:
-    """``GradScaler``'s one operation. An anchor's own gradient is only checked, and keeps its value."""
+    """``GradScaler``'s one operation. An anchor's own gradient is checked, and only its size scaled."""
     watched = [it for it in gradients if isinstance(it, AnchorGradient)]
     for it in watched:
         if rows := it._rows():
             rows.unscale(found_inf, inverse_scale)
+            rows.scale_size(it, lambda size: size.mul_(inverse_scale))
     unscale = torch._amp_foreach_non_finite_check_and_unscale_
     unscale(list(watched), found_inf, torch.ones_like(inverse_scale))
     if plain := [it for it in gradients if not isinstance(it, AnchorGradient)]:

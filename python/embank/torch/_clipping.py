@@ -11,6 +11,7 @@ from torch.distributed.algorithms.join import Join
 
 from embank.torch._anchor import WeightError
 from embank.torch._dense import dense_parameters
+from embank.torch._fsdp import stepped_anchor
 from embank.torch._optimizer import Optimizer
 from embank.torch._sharded import gather, is_sharded
 from embank.torch._table_module import TableModule
@@ -63,4 +64,6 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     factor = (max_norm / (norm + 1e-6)).clamp(max=1.0)  # As PyTorch computes it.
     for gradient in (it for module in sparse._owners for it in module._gradients.values()):
         gradient.mul_(factor.to(gradient.device))
+    for module in sparse._owners:
+        module._gradients.scale_size(stepped_anchor(module).grad, lambda it: it.mul_(factor.to(it.device)))
     return norm

@@ -47,6 +47,7 @@ def unscale_as_asked(optimizer: torch.optim.Optimizer, modules: Sequence[TableMo
             device = module.anchor.device
             found_inf = torch.as_tensor(vars(optimizer)["found_inf"], dtype=torch.float32, device=device)
             module._gradients.unscale(found_inf.clone(), scale.to(device, torch.float32).reciprocal())
+            module._gradients.size *= 0  # It was read before.
 
 
 class Settings:

@@ -11,7 +11,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from embank.torch._anchor import WeightError, own_hook
+from embank.torch._anchor import WeightError, own_hook, size_column
 from embank.torch._gradients import BackwardPass, PendingGradients
 from embank.torch._sharded import is_sharded
 
@@ -43,7 +43,7 @@ def divisor_of(modules: Sequence[Any], default: float) -> float:
 
 
 def share_overflows(modules: Sequence[Any]) -> None:
-    """Only a few ranks have a part of a sharded anchor's gradient, but all must learn that it is NaN.
+    """Only a few ranks have a part of a sharded anchor's gradient, but all must learn its size, or its NaN.
 
     The hook runs whenever FSDP has reduced that gradient, and so on every rank alike.
     """
@@ -63,12 +63,13 @@ def _on_reduced(pending: ref[PendingGradients], anchor: Any) -> None:
 def _share(reduced: list[tuple[PendingGradients, Any]]) -> None:
     for mesh in dict.fromkeys(anchor.device_mesh for _, anchor in reduced):
         ours = [(pending, anchor) for pending, anchor in reduced if anchor.device_mesh == mesh]
-        parts: list[Tensor] = [anchor.grad._local_tensor.flatten().float() for _, anchor in ours]
+        parts: list[Tensor] = [size_column(anchor.grad).float().sum() / len(anchor) for _, anchor in ours]
         # Under CPU offloading the gradients are not where the collective runs.
-        total = torch.cat(parts).sum().to(mesh.device_type)
+        totals = torch.stack(parts).to(mesh.device_type)
         for dimension in range(mesh.ndim):
-            dist.all_reduce(total, group=mesh.get_group(dimension))
-        for pending, _ in ours:
+            dist.all_reduce(totals, group=mesh.get_group(dimension))
+        totals /= mesh.size() // mesh.size(mesh.ndim - 1)  # Under HSDP each replica has counted.
+        for (pending, _), total in zip(ours, totals.view(-1, 1, 1), strict=True):
             pending.sum_over_ranks = total
 
 

@@ -31,6 +31,8 @@ from embank.torch._anchor import (
     is_foreign,
     refuse_changes,
     refuse_hooks,
+    size_column,
+    size_in,
 )
 from embank.torch._job import Membership
 from embank.torch._sharded import is_sharded
@@ -160,8 +162,8 @@ class PendingGradients:
         """Whether that optimizer has stepped since the last backward pass."""
         self.found_inf: Tensor | None = None
         """Set by a ``GradScaler`` if any gradient of the optimizer that holds the anchor has overflowed."""
-        self.has_nan = False
-        """Whether the anchor's gradient was NaN at the last check, as it is if any rank's rows' is."""
+        self.size = 0.0
+        """From the anchor's gradient at the last check: the mean of the ranks' largest gradients, or more."""
         self.sum_over_ranks: Tensor | None = None
         """Tells the same of an anchor whose gradient FSDP has sharded."""
         self._is_unscaled = False
@@ -227,9 +229,17 @@ class PendingGradients:
             torch._amp_foreach_non_finite_check_and_unscale_(gradients, found_inf, inverse_scale)
             self._is_unscaled = bool(inverse_scale != 1)  # With 1, it was only looking for an overflow.
 
+    def scale_size(self, gradient: Tensor | None, scale: Callable[[Tensor], object]) -> None:
+        """Has the anchor's ``gradient`` follow what ``scale`` has done in place to the rows'."""
+        self.size *= 0  # It is out of date, unless it is NaN.
+        if self.membership and gradient is not None:
+            scale(size_column(gradient))
+            if self.sum_over_ranks is not None:
+                scale(self.sum_over_ranks)
+
     def refuse_foreign_gradient(self, anchor: Tensor, values: list[list[float]]) -> None:
         """Raises if the anchor's gradient, which has these ``values``, is not as the lookups left it."""
-        self.has_nan = math.isnan(values[0][0])
+        self.size = math.nan if math.isnan(values[0][0]) else size_in(values[0][-1])
         if is_foreign(values, self._dtype or anchor.dtype):
             raise WeightError(
                 f"the loss depends on the parameter that stands in for the rows of {self.names}, probably "
@@ -271,7 +281,8 @@ class PendingGradients:
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None
-        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = self.has_nan = False
+        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = False
+        self.size = 0.0
 
 
 class _AsLeft:
@@ -311,7 +322,7 @@ class _AsLeft:
 def check_anchors(modules: Sequence[Any]) -> None:
     """Before a step: drops the gradients that were cleared, and raises for what cannot reach the rows."""
     checked, numbers = list[tuple[Any, int, bool]](), list[Tensor]()
-    sums: dict[int, tuple[Tensor, list[PendingGradients]]] = {}
+    sums: dict[PendingGradients, Tensor] = {}
     with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
         for module in modules:
             pending, anchor = module._gradients, module.anchor
@@ -321,9 +332,9 @@ def check_anchors(modules: Sequence[Any]) -> None:
                 refuse_hooks(module)
             if not pending.is_due:
                 shared = pending.sum_over_ranks if gradient is not None else None
-                pending.has_nan = False
+                pending.size = 0.0
                 if shared is not None:
-                    sums.setdefault(id(shared), (shared, []))[1].append(pending)
+                    sums[pending] = shared
             if is_sharded(anchor):  # A few ranks have a row of it each.
                 anchor = anchor._local_tensor
                 gradient = None if gradient is None else gradient._local_tensor
@@ -338,9 +349,8 @@ def check_anchors(modules: Sequence[Any]) -> None:
             module._gradients.refuse_foreign_gradient(module.anchor, values)
         else:
             refuse_changes(module, values)
-    for total, pendings in sums.values():
-        for pending in pendings if total.isnan() else ():
-            pending.has_nan = True
+    for pending, total in zip(sums, _joined([*sums.values()]).tolist() if sums else (), strict=True):
+        pending.size = size_in(*total)
 
 
 def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:

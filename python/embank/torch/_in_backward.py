@@ -9,6 +9,7 @@ import torch
 from torch import nn
 
 from embank import Error
+from embank.torch._dense import dense_parameters
 from embank.torch._table_module import TableModule
 
 
@@ -19,8 +20,10 @@ class EarlyPush:
         self._push = WeakMethod(push)
         self._gradients = [module._gradients for module in modules]
         self._has_pushed = False
+        self.has_stepped_dense = False
+        """Whether the dense weights have taken a step that was then refused, and will be tried again."""
         self._error: Exception | None = None
-        self._weights, self._has_refused = list(model.parameters()), False
+        self._weights, self._has_refused = list(dense_parameters(model)), False
         anchors = list({id(module.anchor): module.anchor for module in modules}.values())
         # A frozen module may be trained later, and only a tensor that requires a gradient takes a hook.
         frozen = [anchor.requires_grad_() for anchor in anchors if not anchor.requires_grad]
@@ -51,9 +54,13 @@ class EarlyPush:
     def finds_nan(self) -> bool:
         """Whether DDP has brought another rank's NaN. It leaves the anchors out, so all weights tell."""
         was_refused, self._has_refused = self._has_refused, False
-        gradients = [it.grad for it in self._weights if type(it.grad) is torch.Tensor and not was_refused]
+        return not was_refused and not self.has_finite_gradients()
+
+    def has_finite_gradients(self) -> bool:
+        """Of the dense weights, so that under DDP all ranks agree."""
+        gradients = [it.grad for it in self._weights if type(it.grad) is torch.Tensor]
         sums = [it.sum(dtype=torch.float32).to(gradients[0].device) for it in gradients]
-        return bool(sums) and not torch.stack(sums).isfinite().all()
+        return not sums or bool(torch.stack(sums).isfinite().all())
 
     def refuse_step(self, has_pushed: bool) -> None:
         """The step will be tried again, and must not then count twice."""
@@ -67,7 +74,7 @@ class EarlyPush:
                 "under in_backward=True every backward pass is a step for the rows, but this is the second "
                 "since step(). Turn it off to accumulate gradients, or for reentrant checkpointing."
             )
-        self._has_pushed = True
+        self._has_pushed, self.has_stepped_dense = True, False
         try:
             push()
         except (

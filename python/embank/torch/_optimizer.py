@@ -31,6 +31,9 @@ from embank.torch._sharded import is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import TableModule, identity, table_modules
 
+# A little less than a table accepts, since DDP may reduce in half precision.
+_LARGEST_GRADIENT = 0.9e12
+
 
 class Optimizer(torch.optim.Optimizer, Joinable):
     """Pushes the gradients of every table in ``model``, and steps ``dense`` too if it is given one.
@@ -176,7 +179,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Raises:
             Unavailable: The previous step was not complete within the timeout. It names who is missing.
             JobEnded: Another rank of this host has closed its client, or has died.
-            ValueError: A gradient of the rows is not finite. Under DDP or FSDP2 every rank raises.
+            ValueError: A gradient of the rows is not finite, or is above 1e12. Under DDP or FSDP2 every rank
+                raises.
         """
         result = None
         if closure is not None:
@@ -185,21 +189,22 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
-        has_pushed = self._early is not None and self._early.end_step(is_scaled=found_inf is not None)
+        has_pushed = self._end_early_step(is_scaled=found_inf is not None)
         if found_inf or self._has_overflowed():
             self.zero_grad()
             self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
             self._advance_anchors()
             return result
         check_anchors(self._owners)
-        self._refuse_nan(has_pushed)
+        self._refuse_for_any_rank(has_pushed)
         self._check_settings(has_pushed)
         if not has_pushed:
             unscale_as_asked(self, self._owners)
             self._push(self._divisor())
         self._advance_anchors()
-        if self.dense is not None:
-            step_dense(self.dense, self._table_modules)
+        self._step_dense()
+        if self._early:
+            self._early.has_stepped_dense = False
         return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
@@ -277,16 +282,47 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _divisor(self) -> float:
         return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
 
-    def _refuse_nan(self, has_pushed: bool) -> None:
-        """The rank with the NaN would raise by itself. The others have it in their dense gradients too."""
+    def _end_early_step(self, is_scaled: bool) -> bool:
+        """Under ``in_backward``: says whether the gradients have been pushed, or raises why not."""
+        if not self._early:
+            return False
+        try:
+            return self._early.end_step(is_scaled)
+        except ValueError:
+            self._keep_up_with_other_ranks()
+            raise
+
+    def _keep_up_with_other_ranks(self) -> None:
+        """Under ``in_backward`` those that DDP has brought no NaN may not know of a refusal, and step."""
+        is_under_fsdp = any(_fsdp.is_managed(it) for it in self._owners)
+        if self._early and self._exchange and not is_under_fsdp and self._early.has_finite_gradients():
+            self._step_dense()
+            self._early.has_stepped_dense = True
+
+    def _step_dense(self) -> None:
+        if self.dense is not None and not (self._early and self._early.has_stepped_dense):
+            step_dense(self.dense, self._table_modules)
+
+    def _refuse_for_any_rank(self, has_pushed: bool) -> None:
+        """A rank whose gradient a table refuses would raise by itself, and the others would step."""
         if not self._exchange:
             return
-        if (self._early and self._early.finds_nan()) or any(it._gradients.has_nan for it in self._owners):
+        sizes = [0.0] * len(self.tables)
+        for module, numbers in zip(self._owners, self._numbers, strict=True):
+            for number in numbers:
+                sizes[number] += module._gradients.size
+        limit = _LARGEST_GRADIENT * float(
+            1 if (scale := getattr(self, "grad_scale", None)) is None else scale
+        )
+        if not self._averages:
+            limit /= self._ranks.size
+        if (self._early and self._early.finds_nan()) or not all(it <= limit for it in sizes):
             if self._early:
                 self._early.refuse_step(has_pushed)
+                self._keep_up_with_other_ranks()
             raise ValueError(
-                "gradients must be finite, but this rank or another has a NaN or an infinity. To skip this "
-                "step, have every rank call zero_grad() and then step() again."
+                "gradients must be finite and well below 1e12, but this rank or another has one that is not. "
+                "To skip this step, have every rank call zero_grad() and then step() again."
             )
 
     def _rates(self) -> list[float]:

@@ -238,13 +238,13 @@ class _Sums(torch.autograd.Function):
         results: list[Tensor | None] = [None] * len(gradients)
         nodes, sums = ctx.next_functions, _native.sum_by_row(wanted, torch.get_num_threads())
         backward = BackwardPass.current()
-        for position, (array, is_finite) in zip(used, sums, strict=True):
+        for position, (array, largest) in zip(used, sums, strict=True):
             rows, of_rows = ctx.rows[position], torch.from_numpy(array)
             _hand_in(backward, rows, nodes[position][0], of_rows)
             anchor = rows.anchor
             results[position] = (
-                finite_anchor_gradient(anchor)
-                if is_finite
+                finite_anchor_gradient(anchor, largest)
+                if math.isfinite(largest)
                 else anchor_gradient(of_rows, anchor.dtype, len(anchor))
             )
         return None, *results

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import repeat
 from typing import Any, Generic, TypeVar
 
 from torch import nn
@@ -71,7 +72,8 @@ def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
         return Prefetching(loader, prefetcher)
 
     def iterate(self: Any) -> Iterator[T]:
-        yield from prefetcher.iterate(plain.__iter__(self))
+        # A loader may be its own iterator, and `iter` of that would lead back here.
+        yield from prefetcher.iterate(map(next, repeat(plain.__iter__(self))))
 
     def delete(self: Any) -> None:
         if vars(self) is not vars(loader) and hasattr(plain, "__del__"):  # The loader cleans up for itself.
@@ -81,7 +83,9 @@ def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
         return _wrap, (_view_as(plain, self), prefetcher)
 
     # The settings are on the class, because Lightning makes a loader of that class again with its sampler.
-    members = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
+    members: dict[str, Any] = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
+    if not hasattr(loader, "loader"):
+        members["loader"] = loader
     wrapped: Iterable[T] = _view_as(type(plain.__name__, (plain,), members), loader)
     return wrapped
 
@@ -168,10 +172,11 @@ class _Prefetcher(Generic[T]):
                 ahead.announced_for = wanted
 
     def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]]) -> Iterator[T]:
-        if not ahead.is_untouched:
+        sharing = [it for it in later if it.is_untouched.shares_a_part_with(ahead.is_untouched)]
+        if not all(it.is_untouched for it in (ahead, *sharing)):
             raise RuntimeError(
-                "the loader has overwritten a batch with a later one before it was used. To look "
-                "ahead, prefetch needs a loader that yields new tensors, or clones of its buffers."
+                "the loader, or other code, has overwritten a batch before it was used. To look ahead, "
+                "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
             )
         self._guesser.start_watching()
         try:
@@ -179,9 +184,8 @@ class _Prefetcher(Generic[T]):
         finally:
             self._guesser.stop_watching(ahead.batch, ahead.requests)
         # What the training loop has done to a part that later batches have too, it would do without us.
-        for it in later:
-            if it.is_untouched.shares_a_part_with(ahead.is_untouched):
-                it.is_untouched = Untouched(it.batch)
+        for it in sharing:
+            it.is_untouched = Untouched(it.batch)
 
 
 @dataclass
