@@ -91,7 +91,8 @@ def _lookup_backward(
         of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
             0, indices, gradient
         )
-        backward.accumulate(module, 0, lookup.batch, of_rows[:-1])
+        gradient = of_rows[:-1]
+        backward.accumulate(module, 0, lookup.batch, gradient)
     return anchor_gradient(gradient, dtype, height).to(dtype)
 
 
