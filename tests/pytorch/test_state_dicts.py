@@ -210,6 +210,23 @@ def test_an_optimizers_state_from_before_the_drain_goes_with_restored_tables(
     assert torch.equal(train(model, optimizer), expected)
 
 
+@known_issue(
+    "after restore_tables, a state dict of another moment is paired with the restored optimizer state"
+)
+def test_restored_tables_do_not_vouch_for_the_state_of_a_later_moment(client, tmp_path):
+    model, optimizer = start(client)
+    train(model, optimizer)
+    tables = embank.torch.save_tables(model, tmp_path)
+    train(model, optimizer)
+    later = kept(model, optimizer)
+    expected = train(model, optimizer)
+    embank.torch.restore_tables(model, tables)
+    with suppress(RowsMismatch):
+        for it, state in zip((model, optimizer), later, strict=True):
+            it.load_state_dict(state)
+        expect(torch.allclose(train(model, optimizer), expected), "training goes on as from the later moment")
+
+
 def test_an_optimizers_state_has_no_other_keys_than_in_earlier_checkpoints(client):
     """`torch.distributed.checkpoint` would refuse those."""
     optimizer = Optimizer(start(client)[0])
