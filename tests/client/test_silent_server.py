@@ -86,7 +86,7 @@ SLOW_LINK = """
     assert (table.read(ids[:2400])[0] == 2).all()
 """
 
-# Each shard's push is a frame of its own, so the connection is never silent. The last waits 8 s, twice its own timer.
+# Each push is a frame of its own, so replies keep coming. The last waits 8 s, twice its own timer.
 SLOW_LINK_TO_MANY_SHARDS = """
     shape = "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 400kbit burst 8k latency 100ms"
     subprocess.run(shape, shell=True, check=True)
