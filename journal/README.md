@@ -69,6 +69,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [scale](scale.md): a thousand processes, why frames bound version 0.1 there, why the first rounds were slower than what they replaced, and what a step waits for now.
 - [audit](audit.md): refuting the promises from outside, and what that found.
 - [simulating-jobs](simulating-jobs.md): whole jobs under a seeded scheduler, compared bit by bit with a calm run, and the bugs that this found.
+- [quality-after-the-fixes](quality-after-the-fixes.md): the lines of the quality gate and the digests that were repeated after the bugs below were fixed.
+- [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
 
 **The first design of a training step, which rounds and leases replaced**
@@ -84,3 +86,120 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
+
+**Bugs, each with how it showed, its cause, its fix and its test**
+
+- [A table's own rate in the dense optimizer was ignored](bug-a-tables-own-rate-is-ignored.md)
+- [`accept-loss` emptied a shard and then said "not lost"](bug-accept-loss-denied-what-it-did.md)
+- [A sound copy that turned up after `accept-loss` was deleted](bug-accepted-loss-deleted-the-copy-that-turned-up.md)
+- [Accumulated gradients of the rows were dropped](bug-accumulated-gradients-dropped.md)
+- [Adam under `step_all_rows` was not PyTorch's](bug-adam-over-all-rows.md)
+- [`step_all_rows` skipped a table whose gradient was zero](bug-all-rows-skip-a-zero-gradient.md)
+- [The rows ignored another divisor of the gradients](bug-another-divisor-of-the-gradients.md)
+- [`autograd.grad` left the rows out](bug-autograd-grad-leaves-rows-out.md)
+- [An average that was copied before `convert` got 4.0 in every value](bug-average-filled-with-the-stand-in.md)
+- [A call from another thread dropped the rows' gradient](bug-call-from-another-thread.md)
+- [Checkpoints and deltas were wrong after a data folder was put back from a copy](bug-checkpoint-after-a-folder-was-put-back.md)
+- [Activation checkpointing recomputed with an earlier step's rows](bug-checkpointing-recomputes-with-old-rows.md)
+- [A child of `multiprocessing` dropped its updates, or never freed its clients](bug-child-process-drops-its-updates.md)
+- [Clipping inside `Join` aborted a rank](bug-clipping-inside-join.md)
+- [Clipping left out the tables of another optimizer](bug-clipping-misses-another-optimizers-tables.md)
+- [Clipping on several ranks found too small a norm](bug-clipping-on-several-ranks.md)
+- [`close()` beside a training thread lost updates, or called applied ones refused](bug-close-beside-a-training-thread.md)
+- [Constraints and hinge penalties over `parameters()` missed the rows](bug-constraints-miss-the-rows.md)
+- [`convert` kept other rows without its warning](bug-convert-keeps-other-rows-silently.md)
+- [`convert` rounded `float64` weights in silence](bug-convert-rounds-float64.md)
+- [`convert` stripped a subclass's methods](bug-convert-strips-a-subclass.md)
+- [A coordinator that had lost etcd gave wrong answers](bug-coordinator-without-etcd-answered-wrongly.md)
+- [A damaged `dense.pt` loaded](bug-damaged-dense-file-loads.md)
+- [Any damaged manifest blocked the resume of a sound save](bug-damaged-manifest-blocks-resume.md)
+- [A dead attempt's gradients landed on rows that the restart had loaded](bug-dead-attempt-writes-over-loaded-rows.md)
+- [One absent free-running host tripled the others' steps](bug-dead-host-slows-free-running-hosts.md)
+- [A removed row's Adam moments came back](bug-deleted-row-kept-adam-moments.md)
+- [A disk error often ended in a panic](bug-disk-error-ended-in-a-panic.md)
+- [`set_state_dict` could not load a small converted table](bug-distributed-checkpoint-small-tables.md)
+- [`drain` said "may be stopped" while the server was still needed](bug-drain-returned-in-mid-move.md)
+- [A thread that evaluated got a false `WeightError`](bug-evaluating-thread-blamed-for-a-write.md)
+- [`export --follow` in a long outage deadlocked the surviving server](bug-export-in-an-outage-wedges-the-survivor.md)
+- [`torch.export` wrote a program with no rows](bug-exported-program-has-no-rows.md)
+- [One failed sync left a shard with one copy `lost`](bug-failed-sync-made-the-log-unreadable.md)
+- [After a brief disk error, the next power cut lost a shard](bug-failed-sync-trusted-after-restart.md)
+- [A first `max_rows` evicted the rows in use, and a first `ttl` ignored ages](bug-first-retention-ignores-ages.md)
+- [With `adaptive=False`, `max_rows` evicted rows that were used in every step](bug-fixed-leases-get-rows-evicted.md)
+- [A flush applied held gradients at the latest rate](bug-flush-applied-held-gradients-at-the-last-rate.md)
+- [A flush returned normally although the updates that it waited for were lost](bug-flush-returns-beside-a-loss.md)
+- [A power cut could take a new data folder, or bring back a pruned checkpoint](bug-folder-entries-were-not-synced.md)
+- [Forked children mixed their imports, and deleted each other's exports](bug-forked-children-draw-the-same-tokens.md)
+- [A server with a full disk hung while it opened a log](bug-full-disk-hung-a-starting-server.md)
+- [A full disk stayed full after a table was dropped or given a `max_rows`](bug-full-disk-stayed-full.md)
+- [With etcd full, the status called a dead server's shards healthy](bug-full-etcd-showed-all-healthy.md)
+- [Full memory stayed full after up to an eighth of the rows had gone](bug-full-memory-stayed-full.md)
+- [Hooks, `backward(inputs=...)` and late freezing missed the rows](bug-hooks-inputs-and-late-freezing.md)
+- [An import took another tensor if `weights` was float64](bug-import-takes-another-tensor.md)
+- [Rows from before a `ttl` was set grew young at a restore](bug-inherited-rows-grow-young.md)
+- [An interrupted `job.step()` was applied twice](bug-interrupted-step-is-applied-twice.md)
+- [`client.job` raised a `KeyboardInterrupt` that nobody had sent](bug-job-raises-keyboard-interrupt.md)
+- [A large prefetch ended a synchronous job](bug-large-prefetch-ends-a-job.md)
+- [Checkpoints failed on a healthy cluster under large steps](bug-large-steps-fail-checkpoints.md)
+- [A retried `delete` was applied again after it had returned](bug-late-delete-removes-later-updates.md)
+- [A request that came late gave a checkpoint that verified and never restored](bug-late-request-swaps-a-snapshot.md)
+- [Lifting `max_rows` did not stop an eviction](bug-lifted-limit-goes-on-evicting.md)
+- [`load_state_dict()` did not drain a declared job](bug-load-does-not-drain-declared-job.md)
+- [`load_state_dict()` hung ranks with different numbers of tables](bug-load-hangs-ranks-with-different-tables.md)
+- [A log that was cut in half after a clean stop opened in silence](bug-log-cut-after-a-clean-stop.md)
+- [A lookup served a row beyond the read bound after a late answer](bug-lookup-misses-the-read-bound-after-a-late-answer.md)
+- [`accept-loss` wiped a shard whose servers were still starting](bug-loss-accepted-while-holders-start.md)
+- [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](bug-lossy-wire-blew-up-adagrad.md)
+- [Lost updates left the exit status 0 after any restore or `accept-loss`](bug-lost-updates-exit-with-status-0.md)
+- [A checkpoint succeeded with a manifest that was too large to read](bug-manifest-too-large-to-read.md)
+- [500 hosts with 400 tables ended in step 0](bug-many-tables-end-a-large-job.md)
+- [A NaN raised on one rank only, and ruined the others](bug-nan-on-one-rank.md)
+- [A new job's first step of each mature row took the old job's rate](bug-new-job-stepped-at-the-old-jobs-rate.md)
+- [`dense=LBFGS`, compiled autograd and a copied optimizer failed obscurely](bug-obscure-errors-around-the-optimizer.md)
+- [A coordinator carried out old commands when it reached etcd](bug-old-calls-were-replayed.md)
+- [An earlier version's distributed checkpoint was refused](bug-old-distributed-checkpoint-refused.md)
+- [A pair that was cut off went on acknowledging after `accept-loss`](bug-old-pair-served-after-accept-loss.md)
+- [Tensors taken before `convert`, and parameters copied back under DDP, did nothing](bug-old-tensors-and-parameters-copied-back.md)
+- [One coordinator with a bad certificate shut out servers and trainers](bug-one-bad-coordinator-shut-out.md)
+- [Another job's roll-back failed this job's `save`](bug-other-jobs-roll-back-fails-a-save.md)
+- [An outage longer than `ttl` emptied shards](bug-outage-expires-rows.md)
+- [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
+- [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
+- [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
+- [`prefetch` trained on batches that the loader had overwritten](bug-prefetch-overwritten-batches.md)
+- [Under Lightning, `prefetch` made every rank train on all the data](bug-prefetch-under-lightning.md)
+- [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
+- [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
+- [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
+- [A slow restore aged the rows that it loaded](bug-restore-ages-rows.md)
+- [After `accept-loss`, restored rows outlived their `ttl`](bug-restored-rows-outlive-ttl.md)
+- [Updates were dropped just after `min_count` had been lifted](bug-retention-change-returned-too-soon.md)
+- [A server that was brought back to rescue a shard deleted the last copy](bug-returning-server-deleted-the-last-copy.md)
+- [A roll-back discarded the script's settings](bug-roll-back-discards-settings.md)
+- [After a roll-back and a power cut, `resume` refused the job's own rows](bug-roll-back-forgotten-in-power-cut.md)
+- [A roll-back inside a declared job left the table outside it](bug-roll-back-inside-declared-job.md)
+- [A job that rolled back got other leases, and so other bits](bug-rolled-back-job-gets-other-leases.md)
+- [A job that rolled back after a late `min_count` got other bits](bug-rolled-back-job-gets-other-rounding.md)
+- [A large round stopped its shard for every table](bug-round-too-large-to-send.md)
+- [One error from S3 made the exporter delete a delta that it had published](bug-s3-retry-deletes-a-published-delta.md)
+- [`save` did not drain a declared job](bug-save-does-not-drain-declared-job.md)
+- [`save` dropped modules' versions](bug-save-drops-module-versions.md)
+- [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
+- [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
+- [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
+- [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)
+- [A converted `nn.Embedding(sparse=True)` could not train under DDP](bug-sparse-embedding-under-ddp.md)
+- [A stalled checkpoint succeeded, and published a manifest without its files](bug-stalled-checkpoint-publishes-without-files.md)
+- [`state_dict()` and `revert` dropped ids beyond `num_embeddings`](bug-state-dict-drops-ids-beyond-the-size.md)
+- [A step beside another thread's flush was lost in silence when the agent died](bug-step-during-a-flush-is-lost-in-silence.md)
+- [A step raised while FSDP2 had the weights gathered](bug-step-while-fsdp-has-gathered.md)
+- [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
+- [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
+- [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
+- [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
+- [Two overlapping saves left nothing to resume](bug-two-saves-leave-nothing.md)
+- [A state dict kept without a copy mixed two models](bug-uncopied-state-dict-mixes-models.md)
+- [PyTorch's usual resume restarted the rows' optimizer state](bug-usual-resume-forgets-rows-state.md)
+- [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
+- [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
+- [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)

@@ -99,6 +99,21 @@ fn new_rows_of_different_hosts_add_up_against_the_memory() {
     assert_eq!(refusals(told), [Refusal::Full(Full::Memory(ServerId(0)))]);
 }
 
+/// The round decodes 4,000 gradients of 256 bytes, which fit, and admits no row.
+#[test]
+#[should_panic(
+    expected = "known issue: a round of many new ids under a min_count is refused as full too early"
+)]
+fn ids_that_will_not_be_admitted_need_no_room_for_rows() {
+    let mut cluster = with_little_room();
+    cluster.change_catalog(|catalog| catalog.tables[0].retention.min_count = Some(100));
+    let told = storm(&mut cluster, |host| 5000 + 40 * host..5040 + 40 * host);
+    assert!(
+        refusals(told).is_empty(),
+        "known issue: a round of many new ids under a min_count is refused as full too early"
+    );
+}
+
 #[test]
 fn a_plain_push_needs_no_room_for_the_rows_that_are_there() {
     let mut cluster = with_little_room();
