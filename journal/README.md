@@ -203,3 +203,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
+- [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
+- [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)
+- [A frame of many requests kept a server from answering anybody else](bug-long-frame-keeps-a-servers-thread.md)
+- [A worker could make a shard impossible to copy](bug-rates-make-a-shard-impossible-to-copy.md)
+- [Under `int8` a row with one dominant column erred by several percent](bug-int8-errs-on-a-dominant-column.md)
+- [`step_all_rows` ended a job of several hosts in its first step](bug-step-all-rows-ends-a-job.md)
+- [An oversized step of a free-running host brought no warning](bug-oversized-free-running-step-is-silent.md)

@@ -10,7 +10,8 @@ gradient of an id without a row still counts, because admission does decode them
 
 **What it cost.** Two more probes for each pushed row, in the rounds that used to be refused.
 
-**Still open.** Under a `min_count` each new id counts as a row and a sum, though few may be admitted. So 60 hosts with 10,000 new ids each were refused by servers that
-used 96 of 512 MiB. `ids_that_will_not_be_admitted_need_no_room_for_rows` shows it.
+**A corner, fixed later.** Under a `min_count` each new id counted as a row and a sum, though few may be admitted. So 60 hosts with 10,000 new ids each were refused by servers that
+used 96 of 512 MiB. Now an id counts as a row only if its occurrences, in the table of candidates, in the log and in the round, reach `min_count`. Otherwise it counts as a candidate and its decoded gradients.
+Other entries may raise those counts while the round is open, so it is counted again before it is logged.
 
-**The tests.** `a_row_that_every_host_pushes_counts_once_against_the_memory` and the two after it, in `crates/replica/tests/rounds/sizes.rs`.
+**The tests.** `a_row_that_every_host_pushes_counts_once_against_the_memory` and the five after it, in `crates/replica/tests/rounds/sizes.rs`.

@@ -45,7 +45,7 @@ asks again every 2 ms.
 **Pools must not let one worker delay another.** Frames and replies of up to 64 KiB never wait for a pool, and a
 connection gets no further reply while 4 MiB of its own are unsent. When a pool is full, a caller that has moved
 no byte for a second is disconnected. We rejected disconnecting the *oldest* holder: on a slow link every honest
-frame is old, and none would ever finish.
+frame is old, and none would ever finish. Slow callers have since been [kept to half of each pool](bug-slow-trainers-block-other-jobs.md).
 
 **A push is judged as if all its rows were new.** Looking each row up first would double the index's work. The
 price is that a very large push is refused a little before the budget is spent: when it could take more than its
@@ -60,7 +60,7 @@ noise: it shows only that the cost is not large.
 
 ## What is still not bounded by the budget
 
-- A caller with a token can keep a pool full by trickling bytes. That delays large frames, and takes no more memory.
+- A caller with a token can keep the slow half of a pool full by trickling bytes. That delays other slow frames, and takes no more memory.
 - A connection may hold about 256 KiB outside the pools, and even the smallest server takes 2,048 of them.
 - A backup that is still replaying its log is not waited for, so it can pass its budget by what it has yet to apply.
 - The log's index takes 16 bytes for each entry on disk, and an operator's transfer 4 MiB.

@@ -111,3 +111,14 @@ def test_hundreds_of_tables_stay_within_the_caches_bytes() -> None:
         grown, evictions = growth_and_evictions(MANY_TABLES, cluster.address, timeout=4 * PATIENCE_S)
     assert evictions > 50_000
     assert grown < 48 << 20
+
+
+@pytest.mark.parametrize(("wire", "dim"), [("int8", 64), ("int8", 2000), ("compact", 64), ("compact", 2000)])
+def test_a_lookup_is_within_about_a_hundredth_of_a_row_with_one_dominant_column(cluster, name, wire, dim):
+    ids, rows = np.arange(1000), np.full((1000, dim), 0.004, np.float32)
+    rows[:, 0] = 1
+    with embank.connect(cluster.address) as client:
+        client.table(name, dim, optimizer=embank.Sgd(1), init=embank.Zeros()).overwrite(ids, rows)
+    with embank.connect(cluster.address, cache=embank.CacheConfig(wire=wire)) as client:
+        errors = np.linalg.norm(client.table(name).lookup(ids) - rows, axis=1) / np.linalg.norm(rows[0])
+    assert errors.max() < 0.016

@@ -1,10 +1,14 @@
-"""Steps whose reads fill a whole answer."""
+"""Steps that fill a whole answer, a share of a round, or the memory that other jobs need."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
+import pytest
 
 import embank
+from harness import Cluster, wait_until
+from harness.process import PATIENCE_S
 
 ROWS, DIM, STEPS = 70_000, 64, 4
 
@@ -26,3 +30,55 @@ def test_a_synchronous_job_may_prefetch_more_rows_than_one_answer_holds():
         table = local.table("t", DIM, optimizer=embank.Adagrad(0.05))
         list(pool.map(train, range(2)))
         assert table.stats(shards=True).shards.updates == 2 * STEPS * ROWS
+
+
+def test_a_free_running_host_is_warned_of_a_step_beyond_its_share(connect, name):
+    rows = 20_000  # 1.3 MB for each shard, where one of 64 hosts has 512 KiB.
+    client = connect(wire="f32")
+    table = client.table(name, DIM, optimizer=embank.Sgd(1), init=embank.Zeros())
+    with (
+        pytest.warns(embank.StalenessWarning, match="than fit in a round"),
+        client.job(name, [table], host=0, hosts=64, synchronous=False) as job,
+    ):
+        job.step([(table, np.arange(rows), -np.ones((rows, DIM), np.float32))])
+        job.drain()
+    assert table.stats().oversized_rounds > 0
+    assert (table.read(np.arange(rows))[0] == 1).all()
+
+
+@pytest.mark.parametrize(
+    ("memory", "shards", "stalled_jobs"), [("700MiB", 4, 1), ("128MiB", 1, 3)], ids=["kept", "set aside"]
+)
+def test_a_job_steps_beside_large_rounds_that_stay_open(tmp_path, memory, shards, stalled_jobs):
+    rows = 55_000 * shards  # Within one host's share of a round.
+    flags = ["--memory", memory]
+    with Cluster(tmp_path, servers=1, shards=shards, server_flags=flags) as cluster, ExitStack() as stack:
+
+        def join(job, name, host):
+            client = stack.enter_context(embank.connect(cluster.address, timeout=PATIENCE_S))
+            staleness = embank.Staleness(slack=0, write_bound=2)
+            table = client.table(name, DIM, optimizer=embank.Sgd(1), init=embank.Zeros(), staleness=staleness)
+            client.job(job, [table], host=host, hosts=2)
+            return table
+
+        def add_one(table, rows):
+            table.job.step([(table, np.arange(rows), -np.ones((rows, DIM), np.float32))])
+
+        stalled = [join(f"stalled-{it}", "stalled", 0) for it in range(stalled_jobs)]
+        for table in stalled:
+            add_one(table, rows)
+        wait_until(
+            lambda: all(it.stats().bytes_sent > rows * DIM * 4 for it in stalled), "the steps are sent"
+        )
+        healthy = [join("healthy", "healthy", host) for host in range(2)]
+        for _ in range(5):
+            for table in healthy:
+                add_one(table, 8000)
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(lambda it: it.job.drain(), healthy))
+            for number, table in enumerate(stalled):
+                late = join(f"stalled-{number}", "stalled", 1)
+                late.job.step()
+                list(pool.map(lambda it: it.job.drain(), [table, late]))
+        assert (healthy[0].read(np.arange(8000))[0] == 10).all()
+        assert (stalled[0].read(np.arange(rows))[0] == stalled_jobs).all()

@@ -6,9 +6,7 @@ import resource
 import selectors
 import signal
 import socket
-import struct
 import subprocess
-import time
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +15,6 @@ import embank
 from harness import NO_CACHE, Cluster, embank_command, wait_until
 from harness.process import PATIENCE_S, is_running
 from known_issues import (
-    IDS,
     OWN_NETWORK,
     begin,
     counting_table,
@@ -25,39 +22,13 @@ from known_issues import (
     expect,
     in_own_process,
     known_issue,
-    memory_mib,
     ones,
     running,
     within,
 )
-from known_issues.wire import RawWorker, Variant
+from known_issues.wire import RawWorker
 
 ROOT = Path(__file__).parents[2]
-
-
-@known_issue("A few trainers on a slow link block other jobs' pushes")
-@in_own_process()
-def test_frames_that_arrive_slowly_do_not_hold_up_another_push(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=1, shards=1, server_flags=["--memory", "8GiB"]) as cluster:
-        table = counting_table(embank.connect(cluster.address, cache=NO_CACHE), dim=64)
-
-        def push() -> None:
-            table.update(IDS, ones(len(IDS), 64))
-            table.flush()
-
-        def push_15_mb_slowly() -> None:
-            while True:
-                with contextlib.suppress(OSError):
-                    worker = RawWorker(cluster.servers[0].address)
-                    worker.socket.sendall(worker.header(15_000_000))
-                    for _ in range(3000):
-                        worker.socket.sendall(bytes(5000))
-                        time.sleep(0.1)
-
-        push()
-        for _ in range(5):
-            begin(push_15_mb_slowly)
-        expect(not within(40, lambda: not ends_within(5, begin(push))), "a push of 256 kB waits")
 
 
 @known_issue("Workers' connections can use up a server's open files, and it then exits")
@@ -82,40 +53,6 @@ def test_a_server_keeps_descriptors_for_its_own_files(tmp_path: Path) -> None:
         wait_until(lambda: writing.done() or not server.running, "it has written or stopped")
         expect(server.running, f"it stopped beside {len(workers)} workers: {server.log.read_text()[-300:]}")
         writing.result()
-
-
-@known_issue("A worker can take a server to several times its `--memory`")
-def test_open_rounds_share_the_memory_budget(tmp_path: Path) -> None:
-    budget_mib, rows, jobs = 512, 40_000, 12
-    opened = 1  # The field of that reply.
-    with Cluster(tmp_path, servers=1, shards=1, server_flags=["--memory", f"{budget_mib}MiB"]) as cluster:
-        with embank.connect(cluster.address) as client:
-            counting_table(client, dim=1024).read([1])
-        status, (server,) = cluster.status(), cluster.servers
-        (table,), worker = status["tables"], RawWorker(server.address)
-
-        def ask(*requests: Variant) -> None:
-            worker.send([(0, status["cluster"], status["history"], it) for it in requests])
-
-        def open_writer(number: int) -> int:
-            ask(Variant(0, number))
-            while opened not in (reply := worker.receive()[1][2]):
-                pass
-            return reply[opened][2]
-
-        # On the compact wire, a header with no directions and then groups of four rows of zeros.
-        zeros = bytes(7) + struct.pack("<I", 4 << 26) * (rows // 4)
-        pushed = (2, 0.1, np.arange(rows, dtype=np.uint64).tobytes(), b"\x02" * rows, zeros, b"")
-        wanted = [(table["id"], table["revision"], (0, bytes(8)))]
-        with worker.socket:
-            writers = [open_writer(job) for job in range(1, jobs + 1)]
-            for job, writer in enumerate(writers, 1):
-                first_part = (job, 0, 0, 1, 0)
-                ask(Variant(1, (writer, 1, [first_part], [(table["id"], pushed)])))
-            peek = Variant(3, (0,))
-            ask(*[Variant(3, (1, [writer], 1, False, peek, wanted)) for writer in writers])
-            has_burst = within(60, lambda: memory_mib("VmHWM", server.pid) > budget_mib + 1024)
-    expect(not has_burst, "it is over its budget by more than 1 GiB")
 
 
 @known_issue("Another user of a host can hang a trainer whose agent has died, or show it a file")

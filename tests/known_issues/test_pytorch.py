@@ -90,32 +90,6 @@ def test_forward_takes_any_argument_beside_its_ids(client: embank.Client, argume
     torch.testing.assert_close(found, expected)
 
 
-def step_all_of_39_mib(table: embank.Table, rank: int) -> str:
-    model = nn.Sequential(nn.Embedding.from_pretrained(torch.ones(160_000, 64), freeze=False))
-    client = as_a_host(table, rank)
-    try:
-        embank.torch.convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
-        optimizer = embank.torch.Optimizer(model)
-    except ValueError:
-        return "refused"
-    try:
-        with client:
-            for _ in range(2):
-                optimizer.zero_grad()
-                model(torch.tensor([rank])).sum().backward()
-                optimizer.step()
-            optimizer.drain()
-    except (embank.JobEnded, embank.UpdatesLost) as error:
-        return repr(error)
-    return "trained"
-
-
-@known_issue("`step_all_rows` can end a job of several hosts in its first step")
-def test_step_all_rows_trains_or_is_refused_before_any_step(client: embank.Client, tmp_path: Path) -> None:
-    outcomes = on_ranks(2, step_all_of_39_mib, client.table("unused", 1), tmp_path)
-    expect(set(outcomes) in ({"trained"}, {"refused"}), outcomes)
-
-
 def two_trials(table: embank.Table, rank: int) -> list[torch.Tensor]:
     ends = []
     with as_a_host(table, rank) as client:

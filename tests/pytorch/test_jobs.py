@@ -272,3 +272,39 @@ def test_lightnings_own_launcher_shares_a_cache_and_resumes_at_its_step(tmp_path
         subprocess.run(command, cwd=tmp_path, check=True, timeout=4 * PATIENCE_S)
         table.reopen()
         assert weight_of(table)[0] == 12
+
+
+def step_all_rows_of(table, rank):
+    """Two hosts may each send two shards 16 MiB. A row takes 265 bytes."""
+    outcomes = []
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
+        for case, sizes in enumerate([[160_000], [65_000, 65_000], [125_000]]):
+            model = nn.ModuleList(
+                nn.Embedding.from_pretrained(torch.ones(it, 64), freeze=False) for it in sizes
+            )
+            convert(
+                model,
+                client,
+                optimizer=embank.Sgd(0.1, weight_decay=0.1),
+                step_all_rows=True,
+                prefix=f"{case}.",
+            )
+            try:
+                optimizer = Optimizer(model)
+            except ValueError as error:
+                assert "more shards" in str(error) and model[0].table.job is None
+                outcomes.append("refused")
+                continue
+            for _ in range(2):
+                optimizer.zero_grad()
+                sum(it(torch.tensor([rank])).sum() for it in model).backward()
+                optimizer.step()
+            optimizer.drain()
+            outcomes.append(round(float(model[0].table.read([1000])[0].mean()), 4))
+    return outcomes
+
+
+def test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job(tmp_path):
+    with embank.local(shards=2) as client:
+        outcomes = on_ranks(2, step_all_rows_of, client.table("unused", 1), tmp_path)
+    assert outcomes == [["refused", "refused", 0.9801]] * 2

@@ -33,4 +33,5 @@ pub use command::{Command, Event};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
 pub use group::Group;
 pub use partition::Partition;
+pub use shard::room::check_dense_step;
 pub use stats::{Count, Counter, Stats};

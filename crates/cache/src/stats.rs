@@ -130,7 +130,7 @@ counters! {
 
         /// How often a shard showed that someone else had written the table. A free-running job cannot tell.
         foreign_writes: u64,
-        /// How often a synchronous host had more gradients for one shard than its share of a round. The excess took
+        /// How often a host of a job had more gradients for one shard than its share of a round. The excess took
         /// an optimizer step of its own.
         oversized_rounds: u64,
         /// Events after which a synchronous job no longer gives the same bits on every run: someone else's write,

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use embank_cache::JobSpec;
+use embank_cache::{HostConfig, JobSpec, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
 use crate::caches::Caches;
 use crate::error::{Error, Result};
 use crate::session::{Answer, Operation, Session};
-use crate::table::Update;
+use crate::table::{Table, Update};
 
 /// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
 ///
@@ -52,6 +52,18 @@ impl Job {
     /// them as of unknown outcome because the agent was lost. The caller has to account only for the others'.
     pub fn handovers(&self) -> u64 {
         self.progress.lock().handovers
+    }
+
+    /// Fails if the job would be ended by a step with gradients for so many of the first rows of each of its `tables`.
+    pub fn check_dense_step(&self, tables: &[(&Table, u64)]) -> Result<()> {
+        let (shards, timeout) = (self.caches.routes().primaries.len() as u32, self.caches.timeout());
+        let (cache, job) = (self.caches.config, Some(self.spec.clone()));
+        let config =
+            HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
+        Ok(check_dense_step(
+            &config,
+            &Vec::from_iter(tables.iter().map(|(it, rows)| (&it.description, *rows))),
+        )?)
     }
 
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.

@@ -89,6 +89,11 @@ impl Receiver {
         self.bytes_received
     }
 
+    /// Bytes that have been read, and are of frames that have not been taken yet.
+    pub fn bytes_in_hand(&self) -> usize {
+        self.arrived.len()
+    }
+
     /// As [`Self::receive`], but a frame whose body has more than `limit` bytes is an error.
     pub async fn receive_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Error> {
         Ok(embank_wire::frame::read_message(&self.receive_body(limit).await?)?)

@@ -3,7 +3,7 @@
 use pyo3::prelude::*;
 
 use crate::errors::{Unforked, detached};
-use crate::table::{Gradients, hand_over};
+use crate::table::{Gradients, Table, hand_over};
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Job(pub Unforked<embank_client::Job>);
@@ -13,6 +13,12 @@ impl Job {
     fn step(&self, py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()> {
         let job = self.0.get()?;
         hand_over(py, &updates, |updates| job.step(updates))
+    }
+
+    fn check_dense_step(&self, py: Python<'_>, tables: Vec<(Py<Table>, u64)>) -> PyResult<()> {
+        let tables = tables.iter().map(|(table, rows)| Ok((table.get().0.get()?, *rows)));
+        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
+        detached(py, || job.check_dense_step(&tables))
     }
 
     fn next_step(&self) -> PyResult<u64> {

@@ -17,6 +17,8 @@ pub struct ReplicaConfig {
     pub uncommitted_bytes: usize,
     /// Requests that cannot be handled yet are refused as busy beyond this.
     pub held_bytes: usize,
+    /// A round gives way if the older open ones have more parts than this, however much memory is spare.
+    pub open_rounds_bytes: usize,
     /// The most log sent to one follower and not yet on its disk.
     pub window_bytes: usize,
     /// The most log kept in memory. Whoever needs older entries reads the disk.
@@ -44,6 +46,7 @@ impl Default for ReplicaConfig {
         Self {
             uncommitted_bytes: 32 << 20,
             held_bytes: 64 << 20,
+            open_rounds_bytes: 1 << 30,
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
             batch_bytes: 1 << 20,

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_shard::{Growth, LogEntry, Preview, Round, Shard};
+use embank_shard::{Admission, Growth, LogEntry, Preview, Round, Shard};
 use embank_wire::{
-    History, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId,
+    History, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId,
 };
 
 use crate::caller::Caller;
@@ -36,13 +36,34 @@ pub(crate) struct OpenRound {
     rates: BTreeMap<TableId, (f32, u32)>,
     pub bytes: usize,
     /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
-    growth_bytes: u64,
-    /// The same by looking at each row, and how many parts that has looked at.
-    counted_growth: Option<(Growth, usize)>,
+    pub max_growth_bytes: u64,
+    counted_growth: Option<CountedGrowth>,
     /// The sum of its parts'.
     step_time: Duration,
     /// What readers have been shown, and how many parts there were by then.
     preview: Option<(Preview, usize)>,
+    /// Its parts have been emptied to make room for other jobs. It only keeps track of who has come, and is never
+    /// logged or peeked at.
+    is_set_aside: bool,
+    /// A host has asked to peek at it since then.
+    pub is_wanted: bool,
+}
+
+/// The memory that a round can come to, by looking at each row.
+struct CountedGrowth {
+    growth: Growth,
+    parts_seen: usize,
+    /// Where the log ended when the counting began.
+    tip: LogIndex,
+}
+
+/// What a round's memory is judged by.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget<'a> {
+    pub shard: &'a Shard,
+    pub admission: &'a Admission,
+    pub tip: LogIndex,
+    pub spare_bytes: u64,
 }
 
 /// A part that has passed its checks.
@@ -83,10 +104,12 @@ impl OpenRound {
             members,
             rates,
             bytes: 0,
-            growth_bytes: 0,
+            max_growth_bytes: 0,
             counted_growth: None,
             step_time: Duration::ZERO,
             preview: None,
+            is_set_aside: false,
+            is_wanted: false,
         }
     }
 
@@ -149,7 +172,11 @@ impl OpenRound {
         self.bytes + push.max_bytes() <= MAX_ROUND_ENTRY_BYTES
     }
 
-    pub fn add(&mut self, part: StagedPart) {
+    pub fn add(&mut self, mut part: StagedPart) {
+        if self.is_set_aside {
+            let tag = part.push.tag.as_mut().expect("a part has a tag");
+            (part.push.tables, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
+        }
         let (StagedPart { push, connection, growth_bytes, step_time }, tag) = (&part, tag_of(&part.push));
         let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
         let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
@@ -158,29 +185,58 @@ impl OpenRound {
             self.rates.entry(table).or_insert((rate, tag.host));
         }
         self.bytes += push.max_bytes();
-        self.growth_bytes += growth_bytes;
+        self.max_growth_bytes += growth_bytes;
         self.step_time += *step_time;
         self.parts.push(part);
     }
 
-    /// The most memory that it can come to. Rows are looked at only if it might otherwise exceed `spare_bytes`.
-    pub fn growth_bytes(&mut self, shard: &Shard, spare_bytes: u64) -> u64 {
-        if self.growth_bytes <= spare_bytes {
-            return self.growth_bytes;
-        }
-        let (growth, seen) = self.counted_growth.get_or_insert_with(|| (Growth::new(shard), 0));
-        while let Some(part) = self.parts.get(*seen).filter(|_| growth.bytes() <= spare_bytes) {
-            growth.add(shard, &part.push);
-            *seen += 1;
+    /// The most memory that it can come to, counted no further than is needed to exceed the spare memory.
+    pub fn count_growth_bytes(&mut self, Budget { shard, admission, tip, spare_bytes }: Budget<'_>) -> u64 {
+        let CountedGrowth { growth, parts_seen, .. } = self
+            .counted_growth
+            .get_or_insert_with(|| CountedGrowth { growth: Growth::new(shard), parts_seen: 0, tip });
+        while let Some(part) = self.parts.get(*parts_seen).filter(|_| growth.bytes() <= spare_bytes) {
+            growth.add(shard, admission, &part.push);
+            *parts_seen += 1;
         }
         growth.bytes()
     }
 
+    /// The most memory that logging it now can take. Rows are looked at only if it might otherwise not fit.
+    pub fn final_growth_bytes(&mut self, budget: Budget<'_>) -> u64 {
+        if self.max_growth_bytes <= budget.spare_bytes {
+            return self.max_growth_bytes;
+        }
+        // Later entries may have removed its rows, or brought its candidates nearer to admission.
+        self.counted_growth.take_if(|it| it.tip != budget.tip);
+        self.count_growth_bytes(budget)
+    }
+
+    /// The memory that its parts take, and the rows that were stepped for readers.
+    pub fn held_bytes(&self) -> u64 {
+        (self.bytes + self.preview.as_ref().map_or(0, |(preview, _)| preview.stepped_bytes())) as u64
+    }
+
+    pub fn is_set_aside(&self) -> bool {
+        self.is_set_aside
+    }
+
+    /// Frees its memory. Its hosts go on waiting, and have to send their parts again once it can go on.
+    pub fn set_aside(&mut self) {
+        self.is_set_aside = true;
+        self.rebuild(|_| true);
+    }
+
     /// Removes a host's parts.
     pub fn remove(&mut self, host: u32) {
+        self.rebuild(|other| other != host);
+    }
+
+    fn rebuild(&mut self, keeps_host: impl Fn(u32) -> bool) {
         let old = std::mem::replace(self, Self::empty(self.step, self.hosts, self.history, self.opened_at));
-        self.stopwatch = old.stopwatch;
-        for part in old.parts.into_iter().filter(|part| tag_of(&part.push).host != host) {
+        (self.stopwatch, self.is_set_aside, self.is_wanted) =
+            (old.stopwatch, old.is_set_aside, old.is_wanted);
+        for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
             self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
         }
     }
@@ -231,6 +287,7 @@ impl OpenRound {
 
     /// What readers may see of it: all first parts of a synchronous round, or what a free-running one has so far.
     pub fn preview(&mut self, shard: &Shard) -> &mut Preview {
+        assert!(!self.is_set_aside, "it has no rows to show");
         let (preview, seen) = self.preview.get_or_insert_with(|| (Preview::new(self.step, self.hosts), 0));
         let mut new: Vec<_> = self.parts[*seen..].iter().map(|part| &part.push).collect();
         *seen = self.parts.len();
@@ -254,6 +311,7 @@ impl OpenRound {
 
     /// Its entry in the log.
     pub fn close(self) -> LogEntry {
+        assert!(!self.is_set_aside, "it has no rows to log");
         let mut pushes: Vec<_> = self.parts.into_iter().map(|part| part.push).collect();
         planted!(Bug::RoundInArrivalOrder, return LogEntry::Round(Round::new(self.step, self.hosts, pushes)));
         pushes.sort_by_key(|push| (tag_of(push).host, push.sequence));

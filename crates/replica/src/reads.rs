@@ -26,7 +26,9 @@ pub(crate) struct Reads {
     /// In order of arrival.
     held: VecDeque<HeldRead>,
     /// For each kind of [`Awaited`].
-    held_bytes: [usize; 3],
+    held_bytes: [usize; 4],
+    /// The [`Rounds::stalls`] that the kinds are up to date with.
+    stalls: u64,
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
     last_pass: Option<Pass>,
@@ -63,6 +65,8 @@ enum Awaited {
     NoPush,
     FirstParts,
     Commit,
+    /// A slow or dead host. Other jobs' reads must not find their room taken by these.
+    StalledRound,
 }
 
 enum Readiness<'a> {
@@ -82,6 +86,7 @@ impl Reads {
         };
         let awaited = match read.kind {
             _ if applied >= read.after => Awaited::NoPush,
+            _ if is_stalled(&read, rounds) => Awaited::StalledRound,
             ReadKind::Peek { .. } => Awaited::FirstParts,
             _ => Awaited::Commit,
         };
@@ -166,6 +171,26 @@ impl Reads {
         });
     }
 
+    /// Moves the reads whose round has stalled to the room for such, and refuses those that do not fit there.
+    pub fn note_stalls(&mut self, rounds: &Rounds, core: &mut Core) {
+        if std::mem::replace(&mut self.stalls, rounds.stalls) == rounds.stalls {
+            return;
+        }
+        let (stalled, limit) = (Awaited::StalledRound, core.queue_limit(core.config.held_bytes));
+        self.held.retain_mut(|HeldRead { caller, read, bytes, awaited, .. }| {
+            if matches!(awaited, Awaited::FirstParts | Awaited::Commit) && is_stalled(read, rounds) {
+                self.held_bytes[*awaited as usize] -= *bytes;
+                if self.held_bytes[stalled as usize] > limit {
+                    caller.refuse(Refusal::Busy, &mut core.out);
+                    return false;
+                }
+                self.held_bytes[stalled as usize] += *bytes;
+                *awaited = stalled;
+            }
+            true
+        });
+    }
+
     /// Refuses the reads that have been held for too long, except those that wait for a round: that is no failure.
     pub fn give_up_overdue(&mut self, writes: &Writes, core: &mut Core) {
         if core.now < self.next_deadline {
@@ -212,11 +237,16 @@ impl Reads {
         self.held_bytes.iter().sum()
     }
 
-    fn count_bytes(&self) -> [usize; 3] {
-        let mut bytes = [0; 3];
+    fn count_bytes(&self) -> [usize; 4] {
+        let mut bytes = [0; 4];
         self.held.iter().for_each(|read| bytes[read.awaited as usize] += read.bytes);
         bytes
     }
+}
+
+fn is_stalled(read: &Read, rounds: &Rounds) -> bool {
+    let is_peek = matches!(read.kind, ReadKind::Peek { .. });
+    read.writer.is_some_and(|writer| rounds.is_stalled(writer, read.after, is_peek))
 }
 
 fn readiness<'a>(

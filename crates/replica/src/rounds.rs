@@ -3,21 +3,26 @@
 //! A part is *staged* here: checked and kept in memory, but neither logged nor acknowledged. So nothing here is
 //! replicated, and any part may be dropped, since its host sends it again. Parts stay out of the queue of writes,
 //! where one that waits for another host would hold up everybody. No timer ends a synchronous round.
+//!
+//! All open rounds share the shard's spare memory, the oldest first. But one that keeps waiting for a host is *set aside*
+//! when another needs its room: its rows are dropped, and asked for again only when it can go on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embank_shard::Shard;
 use embank_wire::{JobId, LogIndex, Part, Push, Refusal, ReplyBody, Sequence, Time, WriterId};
 
 use crate::Core;
 use crate::caller::Caller;
 use crate::interface::{ConnectionId, Outbox};
-use crate::open_round::{LONGEST_TIMER, Member, OpenRound, StagedPart, tag_of};
+use crate::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, tag_of};
 use crate::primary::Primary;
 
 /// How often the hosts of an open round are told whom it waits for.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// A round may be set aside once it has been open for this long. That doubles each time, so that hosts which are slow
+/// to send their parts again still get them in together.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// A free-running host's usual step is a moving average over about so many.
 const STEPS_AVERAGED: u32 = 4;
 
@@ -30,6 +35,10 @@ pub(crate) struct Rounds {
     noticed_at: BTreeMap<JobId, Time>,
     /// The open writers that have sent free-running parts.
     free_hosts: BTreeMap<WriterId, FreeHost>,
+    /// How often each writer has been asked again for the parts of its present step.
+    times_recalled: BTreeMap<WriterId, u32>,
+    /// Rises whenever a round turns out to be slow.
+    pub stalls: u64,
     /// The latest free-running round in the log.
     pub last_free_round: LogIndex,
     /// Rises whenever a read that waits for parts may have got them.
@@ -89,8 +98,7 @@ impl Rounds {
                 }
                 None => {}
             },
-            // An open round is never refused a part for lack of memory, since only its closing frees any.
-            None if self.bytes() > core.queue_limit(core.config.held_bytes) => return Err(Refusal::Busy),
+            // A full server still takes the parts of an open round, since only its closing frees their memory.
             None => primary.check_headroom(core)?,
         }
         let step_time =
@@ -116,14 +124,75 @@ impl Rounds {
         self.open.range(previous.unwrap_or_default()..).map(|(&job, _)| job).find(|&job| Some(job) > previous)
     }
 
-    /// The most memory that a job's open round can come to.
-    pub fn growth_bytes(&mut self, job: JobId, shard: &Shard, spare_bytes: u64) -> u64 {
-        self.open.get_mut(&job).expect("the job has an open round").growth_bytes(shard, spare_bytes)
+    /// Sees to it that the open rounds fit in the spare memory together, with at most about `max_bytes` of parts.
+    /// Takes away those that do not, and those that were set aside and could now go on, each with the refusal for its
+    /// hosts. That is `full` if it would not fit even alone.
+    pub fn make_room(
+        &mut self,
+        budget: Budget<'_>,
+        max_bytes: usize,
+        full: &Refusal,
+        now: Time,
+    ) -> Vec<(OpenRound, Refusal)> {
+        let mut refused = Vec::new();
+        let can_go_on = |round: &OpenRound| round.is_set_aside() && (round.is_complete() || round.is_wanted);
+        for job in Vec::from_iter(self.open.iter().filter(|(_, it)| can_go_on(it)).map(|(&job, _)| job)) {
+            let round = self.take(job, now);
+            round.members().values().for_each(|it| *self.times_recalled.entry(it.writer).or_default() += 1);
+            refused.push((round, Refusal::Busy));
+        }
+        let most_bytes: u64 = self.open.values().map(|it| it.max_growth_bytes + it.held_bytes()).sum();
+        let is_tight = most_bytes > budget.spare_bytes;
+        if !is_tight && self.bytes() <= max_bytes {
+            return refused;
+        }
+        let rounds = self.open.iter().filter(|(_, round)| !round.is_set_aside());
+        let mut by_age = Vec::from_iter(rounds.map(|(&job, round)| (round.opened_at, job)));
+        by_age.sort();
+        // What the older rounds claim, in memory and in parts, and which of them would give way.
+        let (mut claimed, mut parts, mut yielding) = (0, 0, BTreeSet::new());
+        for (_, job) in by_age {
+            let has_outstayed = self.has_outstayed(job, now);
+            let round = self.open.get_mut(&job).expect("it was just listed");
+            let growth = if is_tight { round.count_growth_bytes(budget) } else { round.max_growth_bytes };
+            let growth = growth.min(round.max_growth_bytes);
+            if growth > budget.spare_bytes {
+                refused.push((self.take(job, now), full.clone()));
+                continue;
+            }
+            let (claim, bytes) = (growth + round.held_bytes(), round.bytes);
+            let fits = |claimed, parts| {
+                claimed == 0 || (claimed + claim <= budget.spare_bytes && parts <= max_bytes)
+            };
+            while !fits(claimed, parts)
+                && let Some((freed, freed_parts, largest)) = yielding.pop_last()
+            {
+                self.open.entry(largest).and_modify(OpenRound::set_aside);
+                (claimed, parts) = (claimed - freed, parts - freed_parts);
+            }
+            if fits(claimed, parts) {
+                (claimed, parts) = (claimed + claim, parts + bytes);
+                yielding.extend(has_outstayed.then_some((claim, bytes, job)));
+            } else if has_outstayed {
+                self.open.entry(job).and_modify(OpenRound::set_aside);
+            } else {
+                refused.push((self.take(job, now), Refusal::Busy));
+            }
+        }
+        refused
+    }
+
+    /// The most memory that logging a job's open round now can take.
+    pub fn growth_bytes(&mut self, job: JobId, budget: Budget<'_>) -> u64 {
+        self.open.get_mut(&job).expect("the job has an open round").final_growth_bytes(budget)
     }
 
     /// Whether a job's open round should be logged now.
     pub fn is_due(&self, job: JobId, core: &mut Core) -> bool {
         let round = &self.open[&job];
+        if round.is_set_aside() {
+            return false;
+        }
         let deadline = round.deadline();
         deadline.filter(|&deadline| core.now < deadline).inspect(|&deadline| core.wake_by(deadline));
         round.is_complete() || deadline.is_some_and(|deadline| core.now >= deadline)
@@ -143,6 +212,13 @@ impl Rounds {
         round
     }
 
+    /// Takes a job's round away to be logged.
+    pub fn take_to_log(&mut self, job: JobId, now: Time) -> OpenRound {
+        let round = self.take(job, now);
+        round.members().values().for_each(|it| _ = self.times_recalled.remove(&it.writer));
+        round
+    }
+
     /// Drops a writer's staged parts.
     pub fn unstage(&mut self, writer: WriterId) {
         let Some((job, host)) = self.staged.remove(&writer) else { return };
@@ -158,6 +234,7 @@ impl Rounds {
     pub fn forget(&mut self, writer: WriterId) {
         self.unstage(writer);
         self.free_hosts.remove(&writer);
+        self.times_recalled.remove(&writer);
     }
 
     /// Drops the parts that came on a `connection` that has ended.
@@ -177,6 +254,7 @@ impl Rounds {
             }
             if self.noticed_at.insert(job, core.now).is_none() {
                 round.release_frames();
+                self.stalls += 1;
             }
             let missing = round.missing_hosts();
             // A host that never comes must show too.
@@ -196,7 +274,17 @@ impl Rounds {
     /// The synchronous round that holds the writer's push `after`, once that has every host's first part.
     pub fn peek(&mut self, writer: WriterId, after: Sequence) -> Option<&mut OpenRound> {
         self.staged(writer).filter(|&staged| staged >= after)?;
-        self.open.get_mut(&self.staged[&writer].0).filter(|round| round.has_all_first_parts())
+        let round = self.open.get_mut(&self.staged[&writer].0).filter(|round| round.has_all_first_parts())?;
+        round.is_wanted |= round.is_set_aside();
+        (!round.is_set_aside()).then_some(round)
+    }
+
+    /// Whether a read that waits for the writer's push `after` has to wait for a slow host, perhaps for ever.
+    pub fn is_stalled(&self, writer: WriterId, after: Sequence, is_peek: bool) -> bool {
+        self.staged(writer) >= Some(after)
+            && self.staged.get(&writer).is_some_and(|(job, _)| {
+                self.noticed_at.contains_key(job) && !(is_peek && self.open[job].has_all_first_parts())
+            })
     }
 
     /// Whether a free-running writer's pushes up to `after` are all either `applied` or staged.
@@ -224,6 +312,14 @@ impl Rounds {
             round.members().iter().map(move |(&host, member)| (member.writer, (job, host)))
         });
         assert_eq!(self.staged, members.collect(), "a writer is one host of one open round");
+    }
+
+    /// Whether a synchronous round has waited for its hosts for so long that it has to give way.
+    fn has_outstayed(&self, job: JobId, now: Time) -> bool {
+        let round = &self.open[&job];
+        let times = round.members().values().filter_map(|it| self.times_recalled.get(&it.writer)).max();
+        let patience = FIRST_PATIENCE * (1 << times.map_or(0, |&times| times.min(16)));
+        round.step.is_some() && !round.is_complete() && now >= round.opened_at + patience
     }
 
     fn member(&self, writer: WriterId) -> Option<&Member> {

@@ -115,6 +115,7 @@ impl WorkerService {
         }
         self.writes.give_up_if_stuck(core);
         self.writes.held.release_frames();
+        self.reads.note_stalls(&self.writes.rounds, core);
         self.reads.give_up_overdue(&self.writes, core);
     }
 

@@ -13,17 +13,18 @@ use embank_planted::planted;
 use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Subject, Time, WriterId};
 
-use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::growth::PendingGrowth;
 use crate::holders::Holders;
 use crate::interface::{ConnectionId, Outbox, Output};
+use crate::open_round::Budget;
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
 use crate::service_time::ServiceTime;
 use crate::sweeper::Sweeper;
 use crate::timing::CommitTimer;
+use crate::{Core, MIN_QUEUE_BYTES};
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile.
@@ -170,25 +171,32 @@ impl Writes {
     }
 
     fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
+        let Some(shard) = core.state.shard() else { return };
+        let (spare_bytes, fullest) = primary.least_spare_memory(core);
+        let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
+        let full = Refusal::Full(Full::Memory(fullest));
+        // A part may keep more of its frame in memory than it counts for.
+        let max_bytes = (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes);
+        // All hosts of a round are refused, so none is left waiting for the others.
+        for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now) {
+            round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
+        }
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            let Some(shard) = core.state.shard() else { return };
-            let (spare_bytes, fullest) = primary.least_spare_memory(core);
-            let growth = self.rounds.growth_bytes(job, shard, spare_bytes);
+            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) {
+                continue;
+            }
+            let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
+            let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
+            let growth = self.rounds.growth_bytes(job, budget);
             if growth > spare_bytes {
-                // All of its hosts are refused, so none is left waiting for the others.
-                let full = Refusal::Full(Full::Memory(fullest));
                 self.rounds
                     .take(job, core.now)
                     .callers()
                     .for_each(|it| it.refuse(full.clone(), &mut core.out));
-            } else if self.rounds.is_due(job, core)
-                && self.may_log(primary, core)
-                && !core.state.shard().is_some_and(Shard::is_throttled)
-                && !self.growth.delays(growth, spare_bytes)
-            {
-                let (round, index) = (self.rounds.take(job, core.now), core.log.tip().next());
+            } else if !self.growth.delays(growth, spare_bytes) {
+                let (round, index) = (self.rounds.take_to_log(job, core.now), core.log.tip().next());
                 // One acknowledgement covers all of a host's parts.
                 let share = round.bytes.div_ceil(round.members().len());
                 round.members().values().for_each(|it| self.wait(round.caller(it, it.staged), share, index));
@@ -226,7 +234,7 @@ impl Writes {
             self.stuck_since = None;
             let growth = match (&write.entry, core.state.shard()) {
                 (LogEntry::Push(push), Some(shard)) if growth > spare_bytes => {
-                    Growth::new(shard).add(shard, push)
+                    Growth::new(shard).add(shard, &self.admission, push)
                 }
                 _ => growth,
             };

@@ -3,7 +3,7 @@
 use zerocopy::IntoBytes;
 
 use crate::compact::{self, Basis, Precision};
-use crate::format::{Format, decode_int8, encode_int8};
+use crate::format::{Format, correct_int8, decode_int8, encode_int8, is_int8_correction};
 
 /// Writes a block.
 #[derive(Debug)]
@@ -47,6 +47,15 @@ impl BlockBuilder {
         }
     }
 
+    /// Follows the row of `floats` that was just added with a correction, if it would err by much more than 1% of
+    /// its length. That counts as a row of the block: see [`Block::is_correction`]. Only `int8` ever needs one.
+    #[inline]
+    pub fn correct(&mut self, floats: &[f32], noise: u64) {
+        if self.format == Format::Int8 {
+            correct_int8(floats, noise, &mut self.bytes);
+        }
+    }
+
     /// The size so far. The last few compact rows are not encoded yet, and count as the most that they can take.
     #[inline]
     pub fn bytes(&self) -> usize {
@@ -79,6 +88,13 @@ impl<'a> Block<'a> {
     /// Whether it is so many `rows` of `dim` floats, and nothing else.
     pub fn is_whole(self, rows: usize, dim: usize) -> bool {
         self.count_rows(dim) == (rows, true)
+    }
+
+    /// Whether there is a row with this `number`, which is to be added to the one before it.
+    #[inline]
+    pub fn is_correction(self, number: usize, dim: usize) -> bool {
+        self.format.at_width(dim) == Format::Int8
+            && self.bytes.get(number * Format::Int8.row_bytes(dim)..).is_some_and(is_int8_correction)
     }
 
     /// Decodes its rows of `dim` floats.

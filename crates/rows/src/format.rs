@@ -7,8 +7,14 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::compact;
+use crate::ids::mix;
 use crate::invalid::Invalid;
 use crate::simd::{ROUNDER, largest_of, random_bits, unit, vectorised, vectorised_row};
+
+/// Rounding errs by 0.4 steps on average, as a root mean square. That is about 1% of floats that take so many steps.
+const MIN_INT8_STEPS: usize = 36;
+/// Of a scale, in its second byte.
+const SIGN: u8 = 0x80;
 
 /// The encoding of a row of floats. Shards always keep `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +38,12 @@ impl Format {
             Self::Int8 => 2 + dim,
             Self::Compact => compact::max_row_bytes(dim),
         }
+    }
+
+    /// The same for a row's values, which may be followed by a [correction](crate::BlockBuilder::correct).
+    #[inline]
+    pub fn corrected_row_bytes(self, dim: usize) -> usize {
+        self.row_bytes(dim) * if self.at_width(dim) == Self::Int8 { 2 } else { 1 }
     }
 
     /// The format that rows of `dim` floats really get.
@@ -113,6 +125,32 @@ pub fn encode_int8(floats: &[f32], noise: u64, out: &mut Vec<u8>) {
     });
 }
 
+/// Appends a second row to `out`, which ends with these `floats` as [`Format::Int8`], if they were rounded too coarsely
+/// for their length, as when one column dwarfs the others. That *correction* has a negative scale, and is to be added.
+///
+/// The choice does not depend on how the rounding fell, so the sum stays unbiased.
+#[inline]
+pub fn correct_int8(floats: &[f32], noise: u64, out: &mut Vec<u8>) {
+    let start = out.len();
+    let row = &out[start - Format::Int8.row_bytes(floats.len())..];
+    let per_step = scale_of(row).recip();
+    let squares: u32 = vectorised!({ floats.iter().map(|x| ((x * per_step) as i32).pow(2) as u32).sum() });
+    if squares == 0 || squares as usize >= floats.len() * MIN_INT8_STEPS.pow(2) {
+        return;
+    }
+    let mut excess = vec![0.0; floats.len()];
+    decode_int8(row, &mut excess);
+    excess.iter_mut().zip(floats).for_each(|(rounded, x)| *rounded -= x);
+    encode_int8(&excess, mix(noise), out);
+    out[start + 1] |= SIGN;
+}
+
+/// Whether a `row` of [`Format::Int8`] was made by [`correct_int8`].
+#[inline]
+pub(crate) fn is_int8_correction(row: &[u8]) -> bool {
+    row.get(1).is_some_and(|byte| byte & SIGN != 0)
+}
+
 /// As arguments, the slices are known not to overlap, without which the loop would not be vectorised.
 #[inline(always)]
 fn narrow_floats(bytes: &mut [u8], floats: &[f32], inverse_scale: f32, noise: u64) {
@@ -174,7 +212,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Basis, Block, BlockBuilder, Precision, mix};
+    use crate::{Basis, Block, BlockBuilder, Precision};
 
     fn round_trip(format: Format, floats: &[f32], noise: u64) -> Vec<f32> {
         let mut builder = BlockBuilder::new(format, floats.len(), 1, &Basis::default());

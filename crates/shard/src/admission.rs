@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_rows::{Init, KeptGradient, Optimizer, RowId, TableId, TableSpec};
-use embank_wire::{LogIndex, PushedRows, RemovalCause, RetentionCounts, TablePush, Verdict};
+use embank_wire::{LogIndex, PushedRow, PushedRows, RemovalCause, RetentionCounts, TablePush, Verdict};
 
 use crate::entry::LogEntry;
 use crate::lease::RowUsage;
@@ -23,6 +23,9 @@ pub(crate) const CANDIDATES: TableSpec =
 
 /// The count of an id that is admitted.
 const ADMITTED: u32 = u32::MAX;
+
+/// About what a candidate takes: its row, and its places in [`Admission`] and in the verdicts until it is applied.
+pub(crate) const CANDIDATE_BYTES: usize = 192;
 
 /// A primary's part in admission. It knows the counts in the entries that are logged and not yet applied.
 #[derive(Default)]
@@ -80,6 +83,16 @@ impl Admission {
         counts.fold(RetentionCounts::default(), RetentionCounts::plus)
     }
 
+    /// The count that an id without a row has once the log is applied.
+    pub(crate) fn count(&self, shard: &Shard, table: TableId, id: RowId) -> u32 {
+        let applied = || {
+            let candidates = &shard.tables.get(&table.candidates())?.rows;
+            let slot = candidates.find(&candidates.probe(std::iter::once(id)), 0, id)?;
+            Some(RowUsage::of(candidates.row(slot).header).occurrences() as u32)
+        };
+        self.pending.get(&(table, id)).map(|(it, _)| it.count).or_else(applied).unwrap_or(0)
+    }
+
     /// All of an entry's mentions of one id count together, and share their fate.
     fn decide_table(
         &mut self,
@@ -130,6 +143,16 @@ impl Admission {
     }
 }
 
+/// How many occurrences one of these `rows` adds to a candidate's count. Whoever sets a row's values wants them kept.
+pub(crate) fn counts_as(rows: &PushedRows, row: PushedRow) -> u32 {
+    if rows.is_overwrite() { ADMITTED } else { row.occurrences.max(1) }
+}
+
+/// The memory that deciding takes for each mention of an id that has no row.
+pub(crate) fn sighting_bytes(spec: &TableSpec) -> usize {
+    size_of::<Sighting>() + if spec.optimizer.is_linear() { 0 } else { spec.dim * size_of::<f32>() }
+}
+
 /// What a candidate keeps once it has had these `gradients` too.
 fn keep<'a>(
     mut kept: KeptGradient,
@@ -157,8 +180,7 @@ fn find_unstored(
         let has_gradients = !rows.is_overwrite() && !table.spec.optimizer.is_linear();
         for (place, (row, at)) in rows.iter(&table.spec).enumerate() {
             if table.rows.find(&probe, place, row.id).is_none() || is_removed(row.id) {
-                // Whoever sets a row's values wants them kept.
-                let occurrences = if rows.is_overwrite() { ADMITTED } else { row.occurrences.max(1) };
+                let occurrences = counts_as(rows, row);
                 let gradient = (has_gradients && at.is_gradient()).then_some(decoded.len());
                 if let Some(start) = gradient {
                     decoded.resize(start + dim, 0.0);

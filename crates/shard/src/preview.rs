@@ -55,6 +55,11 @@ impl Preview {
         }
     }
 
+    /// The memory of the rows that were stepped for readers.
+    pub fn stepped_bytes(&self) -> usize {
+        self.tables.values().map(|it| size_of_val(&it.stepped.floats[..])).sum()
+    }
+
     /// Whether the round has rows or a rate for `table`.
     pub fn trains(&self, table: TableId) -> bool {
         self.tables.contains_key(&table)

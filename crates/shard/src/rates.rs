@@ -8,6 +8,14 @@ use embank_rows::{Invalid, check_lr, require};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Staleness, Step};
 
+/// All tables together remember so many rates at most, since those travel in one frame when a shard is copied or saved.
+const MAX_RATES: usize = 1 << 19;
+
+/// How many rates each of so many `tables` may remember, if that is fewer than the longest lease could leave.
+pub(crate) fn most_kept(tables: usize) -> Option<usize> {
+    Some((MAX_RATES / tables.max(1)).max(1)).filter(|&most| most <= Staleness::MAX_LEASE_STEPS as usize)
+}
+
 /// Notes a round at `step` of a job of so many `hosts`. With no `rate`, the last one holds. Rates are remembered
 /// for so many `steps_kept`.
 pub(crate) fn record(history: &mut RoundHistory, step: Step, hosts: u32, rate: Option<f32>, steps_kept: u32) {

@@ -36,6 +36,7 @@ pub struct Round {
     pub overlaps: JobOverlaps,
     /// The rules by which it is applied, so that an earlier release's log is replayed to the bits that it gave.
     /// Under 0 it counts as one of a table's rounds even with no rate for it, and a `max_rows` shortens no lease.
+    /// Nor are the rates bounded that all tables remember together, since its rows step at those.
     pub rules: u32,
 }
 
@@ -90,6 +91,9 @@ impl Shard {
                 table.take_round(at, terms, &self.sums, |slot, row| guard.before_change(slot, row))
             });
             self.sums.clear();
+        }
+        if let Some(most) = rates::most_kept(self.catalog.tables.len()).filter(|_| round.rules > 0) {
+            self.tables.keep_latest_rates(most);
         }
     }
 }

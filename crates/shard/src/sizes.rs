@@ -9,6 +9,7 @@ use embank_wire::{MAX_ROWS_BYTES, Push, Read, ReadKind, TablePush, TableRead, Wa
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
+use crate::admission::{Admission, CANDIDATE_BYTES, counts_as, sighting_bytes};
 use crate::entry::LogEntry;
 use crate::shard::Shard;
 
@@ -62,15 +63,15 @@ impl Shard {
 /// [`Shard::max_push_growth_bytes`], which is too high by the number of hosts when all of them push the same rows.
 pub struct Growth {
     hash_seed: u64,
-    /// The rows that have a sum in the round so far.
-    summed: HashTable<(TableId, RowId)>,
+    /// The ids so far, each with its count if it is a candidate that they do not admit.
+    seen: HashTable<(TableId, RowId, Option<u32>)>,
     bytes: u64,
 }
 
 impl Growth {
     /// That of no pushes.
     pub fn new(shard: &Shard) -> Self {
-        Self { hash_seed: shard.config.hash_seed, summed: HashTable::new(), bytes: 0 }
+        Self { hash_seed: shard.config.hash_seed, seen: HashTable::new(), bytes: 0 }
     }
 
     /// That of all pushes so far.
@@ -79,26 +80,38 @@ impl Growth {
     }
 
     /// Counts one more push, and returns [`Self::bytes`].
-    pub fn add(&mut self, shard: &Shard, push: &Push) -> u64 {
-        let hash = |&(table, id): &(TableId, RowId)| mix(id.0 ^ mix(self.hash_seed ^ u64::from(table.0)));
-        for TablePush { table: table_id, rows } in &push.tables {
-            let Some(table) = shard.tables.get(table_id) else { continue };
-            let bytes_of = |floats| (RowStore::row_bytes(floats) + ROW_OVERHEAD_BYTES) as u64;
-            let (row_bytes, gradient_bytes) = (bytes_of(table.spec.row_floats()), bytes_of(table.spec.dim));
+    pub fn add(&mut self, shard: &Shard, admission: &Admission, push: &Push) -> u64 {
+        let hash = |table: TableId, id: RowId| mix(id.0 ^ mix(self.hash_seed ^ u64::from(table.0)));
+        for &TablePush { table: table_id, ref rows } in &push.tables {
+            let Some(table) = shard.tables.get(&table_id) else { continue };
+            let bytes_of = |floats| RowStore::row_bytes(floats) + ROW_OVERHEAD_BYTES;
+            let (row_bytes, sighting_bytes) =
+                (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
+            let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };
             let probe = table.rows.probe(rows.ids());
-            for (place, id) in rows.ids().enumerate() {
-                let is_new = table.rows.find(&probe, place, id).is_none();
-                // Admission decodes every host's gradient of an id that has no row.
-                self.bytes += gradient_bytes * u64::from(is_new && table.retention.has_admission());
-                if push.tag.is_some() {
-                    let key = (*table_id, id);
-                    let Entry::Vacant(entry) = self.summed.entry(hash(&key), |it| *it == key, hash) else {
-                        continue;
+            for (place, (row, _)) in rows.iter(&table.spec).enumerate() {
+                let is_new = table.rows.find(&probe, place, row.id).is_none();
+                let is_candidate = is_new && table.retention.has_admission();
+                let mut bytes = if is_candidate { sighting_bytes } else { 0 };
+                let is_same = |it: &(_, _, _)| (it.0, it.1) == (table_id, row.id);
+                let (.., count) =
+                    match self.seen.entry(hash(table_id, row.id), is_same, |it| hash(it.0, it.1)) {
+                        Entry::Occupied(entry) => entry.into_mut(),
+                        Entry::Vacant(entry) => {
+                            bytes += match is_candidate {
+                                // Its sum is made only for peeks, and is gone before it is sighted.
+                                true => CANDIDATE_BYTES + sum_bytes.saturating_sub(sighting_bytes),
+                                false => sum_bytes + row_bytes * usize::from(is_new),
+                            };
+                            let count = is_candidate.then(|| admission.count(shard, table_id, row.id));
+                            entry.insert((table_id, row.id, count)).into_mut()
+                        }
                     };
-                    entry.insert(key);
-                    self.bytes += gradient_bytes;
+                *count = count.map(|count| count.saturating_add(counts_as(rows, row)));
+                if count.take_if(|count| Some(*count) >= table.retention.min_count).is_some() {
+                    bytes += row_bytes + sum_bytes.min(sighting_bytes);
                 }
-                self.bytes += row_bytes * u64::from(is_new);
+                self.bytes += bytes as u64;
             }
         }
         self.bytes

@@ -86,6 +86,14 @@ impl Tables {
         drop_in_background(dropped, bytes);
     }
 
+    /// Has each table forget all but so many of its learning rates.
+    pub fn keep_latest_rates(&mut self, most: usize) {
+        for table in self.tables.values_mut() {
+            let rates = &mut table.push_stats.history.rates;
+            rates.drain(..rates.len().saturating_sub(most));
+        }
+    }
+
     /// Notes that a table has lost rows.
     pub fn note_removal(&mut self, id: TableId) {
         self.sparse.insert(id);

@@ -3,7 +3,7 @@
 //! The compact format predicts them in two ways. A young row is sent as its change since its first values, which the
 //! worker can compute. And the first rows of a large answer wait until the directions of all have been fitted to them.
 
-use embank_rows::{Basis, BlockBuilder, BlockReader, Format, Init, Precision, RowId, TableSpec};
+use embank_rows::{Basis, BlockBuilder, BlockReader, Format, Init, Precision, RowId, TableSpec, accumulate};
 
 /// No directions pay in a smaller answer.
 const MIN_ROWS_FOR_BASIS: usize = 100;
@@ -14,6 +14,8 @@ const SAMPLE_ROWS: usize = Basis::SAMPLE_ROWS / 2;
 pub struct FoundValues {
     pub(crate) row: usize,
     pub(crate) is_change: bool,
+    /// Whether the next row is to be added.
+    pub(crate) is_corrected: bool,
 }
 
 /// Decodes an answer's values in their order. Rows may be left out.
@@ -28,6 +30,11 @@ impl ValuesReader<'_> {
     #[inline]
     pub fn decode(&mut self, found: FoundValues, id: RowId, values: &mut [f32]) {
         self.block.decode(found.row, values);
+        if found.is_corrected {
+            let mut correction = vec![0.0; values.len()];
+            self.block.decode(found.row + 1, &mut correction);
+            accumulate(values, &correction, 1.0);
+        }
         if found.is_change {
             self.init.add_to(id, values);
         }
@@ -84,7 +91,7 @@ impl ValuesBuilder {
         let (floats, precision) =
             size.map_or((values, precision), |size| (&self.change, precision.as_for(size)));
         match &mut self.stage {
-            Stage::Encoding(block) => block.add(floats, precision, noise),
+            Stage::Encoding(block) => add_corrected(block, floats, precision, noise),
             Stage::Sampling(sample) => {
                 sample.floats.extend_from_slice(floats);
                 sample.rounding.push((precision, noise));
@@ -114,14 +121,20 @@ impl Sample {
         let mut block = BlockBuilder::new(Format::Compact, self.dim, rows, &basis);
         sample
             .zip(&self.rounding)
-            .for_each(|(floats, &(precision, noise))| block.add(floats, precision, noise));
+            .for_each(|(floats, &(precision, noise))| add_corrected(&mut block, floats, precision, noise));
         block
     }
 }
 
+#[inline]
+fn add_corrected(block: &mut BlockBuilder, floats: &[f32], precision: Precision, noise: u64) {
+    block.add(floats, precision, noise);
+    block.correct(floats, noise);
+}
+
 #[cfg(test)]
 mod tests {
-    use embank_rows::{Block, Optimizer, accumulate, mean_square, mix};
+    use embank_rows::{Block, Optimizer, mean_square, mix};
 
     use super::*;
 
@@ -148,7 +161,7 @@ mod tests {
         let mut reader = ValuesReader { block: block.reader(64), init: INIT };
         for (row, (id, values, is_change)) in sent.into_iter().enumerate() {
             let mut error = vec![0.0; 64];
-            reader.decode(FoundValues { row, is_change }, id, &mut error);
+            reader.decode(FoundValues { row, is_change, is_corrected: false }, id, &mut error);
             accumulate(&mut error, &values, -1.0);
             assert!(mean_square(&error) < 0.04 * mean_square(&values));
         }

@@ -63,7 +63,7 @@ impl WantedRows {
     /// The most bytes that one row takes, in a read or in its answer.
     pub fn max_row_bytes(format: Format, spec: &TableSpec) -> usize {
         // A question has an id, flags and a version. An answer has flags, a version and a lease.
-        8 + 1 + 10 + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats())
+        8 + 1 + 10 + format.corrected_row_bytes(spec.dim) + format.state_bytes(spec.state_floats())
     }
 
     /// The most rows whose answer is sure to fit in one message.
@@ -234,6 +234,7 @@ impl FoundRows {
         let (block, state_bytes) =
             (Block { format, bytes: &self.values }, format.state_bytes(spec.state_floats()));
         let (mut counts, mut rows) = (&self.counts[..], 0..block.rows(spec.dim));
+        let dim = spec.dim;
         std::iter::from_fn(move || {
             let &flags = counts.split_off_first()?;
             let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
@@ -249,7 +250,11 @@ impl FoundRows {
                 _ => Found::Row {
                     version: take_version(&mut counts, flags)?,
                     lease,
-                    values: FoundValues { row: rows.next()?, is_change: flags & IS_CHANGE != 0 },
+                    values: {
+                        let row = rows.next()?;
+                        let is_corrected = block.is_correction(row + 1, dim) && rows.next().is_some();
+                        FoundValues { row, is_change: flags & IS_CHANGE != 0, is_corrected }
+                    },
                     state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
                 },
             })
@@ -339,7 +344,7 @@ impl FoundRowsBuilder {
 
 #[cfg(test)]
 mod tests {
-    use embank_rows::{Init, Optimizer};
+    use embank_rows::{Init, Optimizer, accumulate, mean_square, mix};
 
     use super::*;
 
@@ -370,6 +375,65 @@ mod tests {
         assert_eq!((rows.bytes(), rows.iter().collect::<Vec<_>>()), (16, wanted.to_vec()));
     }
 
+    /// Sends `rows` in one answer, and returns them as they arrive, with the answer's size.
+    fn answer(format: Format, rows: &[Vec<f32>]) -> (Vec<Vec<f32>>, usize) {
+        let spec = TableSpec { dim: rows[0].len(), optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let mut builder = FoundRowsBuilder::new(format, &spec, rows.len());
+        for (id, row) in (0..).zip(rows) {
+            builder.row((RowId(id), Version(1)), RowLease::default(), row, &[], Precision::FINEST, mix(id));
+        }
+        let found = builder.finish(Version(0), Retention::default());
+        assert!(found.bytes() <= rows.len() * WantedRows::max_row_bytes(format, &spec));
+        let mut reader = found.reader(format, &spec);
+        let decode = |(id, found)| {
+            let (Found::Row { values, .. }, mut row) = (found, vec![0.0; spec.dim]) else { unreachable!() };
+            reader.decode(values, RowId(id), &mut row);
+            row
+        };
+        ((0..).zip(found.iter(format, &spec)).map(decode).collect(), found.bytes())
+    }
+
+    fn normal_row(id: u64, dim: usize, std: f32) -> Vec<f32> {
+        let mut row = vec![0.0; dim];
+        Init::Normal { mean: 0.0, std, seed: 0 }.fill(RowId(id), &mut row);
+        row
+    }
+
+    #[test]
+    fn a_row_arrives_within_about_a_hundredth_of_its_length_however_far_one_column_stands_out() {
+        for format in [Format::Int8, Format::Compact] {
+            for dim in [16, 64, 1000, 4096] {
+                let row = |id: u64| {
+                    let size = [1e-9, 1.0, 1e9][id as usize % 3];
+                    let mut row = normal_row(id, dim, size * 0.95f32.powi(id as i32));
+                    row[id as usize % dim] = size;
+                    row
+                };
+                let sent = Vec::from_iter((0..200).map(row));
+                let (arrived, _) = answer(format, &sent);
+                assert_eq!(arrived.len(), sent.len());
+                for (mut error, sent) in arrived.into_iter().zip(sent) {
+                    accumulate(&mut error, &sent, -1.0);
+                    let share = (mean_square(&error) / mean_square(&sent)).sqrt();
+                    assert!(share < 0.016, "{format} errs by {share} with {dim} floats");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn corrections_have_no_bias_and_ordinary_rows_need_few() {
+        let mut row = vec![0.003; 64];
+        row[0] = 1.0;
+        let (arrived, _) = answer(Format::Int8, &vec![row.clone(); 10_000]);
+        for (column, &sent) in row.iter().enumerate() {
+            let mean = arrived.iter().map(|it| f64::from(it[column])).sum::<f64>() / 1e4;
+            assert!((mean - f64::from(sent)).abs() < 2e-6, "{mean} for {sent}");
+        }
+        let ordinary = Vec::from_iter((0..1000).map(|id| normal_row(id, 64, 1.0)));
+        assert!(answer(Format::Int8, &ordinary).1 < 1000 * (2 + 66 + 3));
+    }
+
     #[test]
     fn only_the_floats_that_are_sent_take_room() {
         let optimizer =
@@ -386,7 +450,7 @@ mod tests {
         builder.unchanged(lease);
         let found = builder.finish(Version(0), Retention::default());
         assert_eq!(found.values, [1f32, 3.0].map(f32::to_le_bytes).concat());
-        let values = |row| FoundValues { row, is_change: false };
+        let values = |row| FoundValues { row, is_change: false, is_corrected: false };
         assert_eq!(
             found.iter(Format::F32, &spec).collect::<Vec<_>>(),
             [

@@ -85,7 +85,8 @@ def convert(
         step_all_rows: Gives every row up to ``num_embeddings`` an optimizer step whenever its table has a
             gradient, as PyTorch does unless the module has ``sparse=True``. Weight decay and Adam then
             compute what PyTorch's do. A step costs as much as a batch of all the rows, so every table must
-            be small. ``staleness`` is then ``Staleness(slack=0)`` by default.
+            be small. ``staleness`` is then ``Staleness(slack=0)`` by default. On several hosts,
+            :class:`Optimizer` refuses such tables if they exceed about shards x 32 MiB / hosts together.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:

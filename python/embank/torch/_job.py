@@ -52,6 +52,25 @@ class Membership:
                 stacklevel=4,
             )
 
+    def check_all_rows(self, rows: Sequence[int]) -> None:
+        """Ends the job and raises, on every rank, if it cannot step so many rows of each table at once."""
+
+        def check() -> None:
+            tables = [(table._open(), count) for table, count in zip(self._tables, rows, strict=True)]
+            try:
+                self.job._native.check_dense_step(tables)
+            except ValueError as error:
+                raise ValueError(
+                    f"the tables are too large for step_all_rows in this job: {error}. Convert fewer of them "
+                    "with step_all_rows, or use a cluster with more shards."
+                ) from None
+
+        try:
+            self.ranks.on_all(check)
+        except BaseException:
+            self.job.close()
+            raise
+
     def open_job(self) -> Job:
         if self.job.closed and not self._tables[0].client.closed:
             raise RuntimeError(

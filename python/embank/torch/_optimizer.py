@@ -139,6 +139,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+            self._membership.check_all_rows(
+                [len(it.all_rows[0]) if it.all_rows else 0 for it in self._by_table]
+            )
         else:
             end_earlier_jobs(self.tables, self._ranks)
         for module in self._owners:

@@ -146,6 +146,7 @@ impl Plan {
                 mark_seed: 0,
                 uncommitted_bytes: 4096,
                 held_bytes: 8192,
+                open_rounds_bytes: 8192,
                 window_bytes: 2048,
                 recent_bytes: 4096,
                 batch_bytes: 256,
@@ -185,6 +186,7 @@ impl Plan {
         plan.cache.bytes = pick(rng, &[0, 4 << 10, 64 << 10]);
         plan.replica.uncommitted_bytes = pick(rng, &[1, 1024, 1 << 16]);
         plan.replica.held_bytes = pick(rng, &[1024, 1 << 16]);
+        plan.replica.open_rounds_bytes = plan.replica.held_bytes;
         plan.replica.window_bytes = pick(rng, &[1024, 4096, 1 << 16]);
         plan.replica.recent_bytes = pick(rng, &[0, 2048, 1 << 16]);
         plan.replica.batch_bytes = pick(rng, &[256, 512, 4096]);

@@ -18,7 +18,7 @@ mod plan;
 mod planted_bugs;
 mod reading;
 mod reports;
-mod room;
+pub(crate) mod room;
 mod state;
 mod writing;
 

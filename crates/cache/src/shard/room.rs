@@ -1,8 +1,48 @@
 //! How much a push may take, counted as its shard will count it.
 
-use embank_wire::{MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES, MAX_ROWS_BYTES, Push};
+use embank_rows::{BlockBuilder, Format, Invalid, RowId, require};
+use embank_wire::{
+    History, MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES, MAX_ROWS_BYTES, Push, PushedRowsBuilder, TableInfo,
+};
 
+use crate::config::{Handle, HostConfig, Mode, Table};
 use crate::stream::Block;
+
+/// What a pushed row usually takes at most besides its gradient: an id, and a count of occurrences.
+const USUAL_HEADER_BYTES: usize = 10;
+
+/// Refuses a job that a step would end in which a host has gradients for so many of the first rows of each of these
+/// `tables`. They are all of the job's.
+pub fn check_dense_step(config: &HostConfig, tables: &[(&TableInfo, u64)]) -> Result<(), Invalid> {
+    let open =
+        |&(info, rows): &(&TableInfo, u64)| (Table::new(Handle(0), info.clone(), History(0), config), rows);
+    let tables = Vec::from_iter(tables.iter().map(open));
+    let is_exact = config.mode() == Mode::Synchronous && tables.iter().any(|(it, _)| it.longest_lease == 0);
+    let Some(job) = config.job.as_ref().filter(|_| is_exact) else { return Ok(()) };
+    let (mut loads, mut slack) = (vec![(0, 0); config.shards as usize], 0);
+    for (Table { info, format, .. }, rows) in &tables {
+        // Most of these gradients are zeros, which take next to nothing on the compact wire.
+        let floats = if *format == Format::Compact { 0 } else { format.row_bytes(info.spec.dim) };
+        let salt = info.shard_salt();
+        for id in (0..*rows).map(RowId) {
+            let (count, bytes) = &mut loads[id.shard(salt, config.shards).0 as usize];
+            (*count, *bytes) = (*count + 1, *bytes + USUAL_HEADER_BYTES + floats);
+        }
+        slack =
+            slack.max(PushedRowsBuilder::max_row_bytes(*format, &info.spec) + BlockBuilder::MAX_HEADER_BYTES);
+    }
+    let room = Room::share_of_round(job.hosts, 2, tables.len());
+    for (rows, bytes) in loads.into_iter().filter(|&(rows, _)| rows > 0) {
+        require!(
+            room.holds(rows, bytes + slack),
+            "each step would send one shard {} KiB, but one of {} hosts may send it only {} KiB",
+            (bytes + slack).div_ceil(1024),
+            job.hosts,
+            room.row_bytes / 1024
+        );
+    }
+    Ok(())
+}
 
 /// What is left for rows.
 #[derive(Clone, Copy)]

@@ -33,7 +33,12 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
     let mut rows = &plan.last[..];
     match state.mode {
         Mode::Solo => {}
-        Mode::FreeRunning => push_part(plan, &mut rows, Part::Free, share_of_round(plan, state), state),
+        Mode::FreeRunning => {
+            push_part(plan, &mut rows, Part::Free, share_of_round(plan, state), state);
+            if let Some(left_over) = rows.first() {
+                state.reports.counts(left_over.table).oversized_rounds += 1;
+            }
+        }
         Mode::Synchronous => {
             push_part(plan, &mut rows, Part::Last, room_in_round(plan, state), state);
             if let Some(left_over) = rows.first() {

@@ -29,13 +29,18 @@ pub struct Cluster {
 impl Cluster {
     /// Each server's `--memory` is given in MiB.
     pub fn start(budgets: [u64; 2]) -> Self {
+        Self::with_threads(budgets, 2)
+    }
+
+    pub fn with_threads(budgets: [u64; 2], threads: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let mut cluster =
             Self { address: String::new(), processes: Vec::new(), server_addresses: Vec::new(), folder };
         // A slow machine must not turn these tests into tests of failover.
         cluster.address = cluster.spawn("coordinator --servers 2 --shards 1 --failure-timeout 10");
         for budget in budgets {
-            let args = format!("server --coordinator {} --threads 2 --memory {budget}MiB", cluster.address);
+            let args =
+                format!("server --coordinator {} --threads {threads} --memory {budget}MiB", cluster.address);
             let address = cluster.spawn(&args);
             cluster.server_addresses.push(address);
         }

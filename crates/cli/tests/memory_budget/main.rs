@@ -1,6 +1,7 @@
 //! Callers with a worker's token try to take a server past its memory budget, as the kernel measures it.
 
 mod cluster;
+mod slow_callers;
 mod synchronous;
 
 use std::time::Duration;
@@ -167,13 +168,15 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
     assert_unharmed(&cluster, &table, writer).await;
 
     let [first, mut second] = links;
-    let mut is_kept =
-        async || matches!(exchange(&mut second, &parts[79]).await[0], ReplyBody::Waiting { .. });
+    // The first job's host comes again under a new writer, which its round refuses for as long as it has the old one.
+    let RequestBody::Push(push) = &mut parts[0][0].body else { unreachable!() };
+    push.writer = table.open_writer(&mut second).await;
+    let mut is_kept = async || matches!(exchange(&mut second, &parts[0]).await[0], ReplyBody::Waiting { .. });
     assert!(!is_kept().await);
     drop(first);
     timeout(Duration::from_secs(120), async { while !is_kept().await {} })
         .await
-        .expect("there is room again");
+        .expect("the rounds are gone");
 }
 
 #[tokio::test]

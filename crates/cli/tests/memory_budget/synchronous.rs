@@ -71,6 +71,30 @@ async fn the_marks_that_a_tiny_read_gets_are_counted_in_its_reply() {
 }
 
 #[tokio::test]
+async fn the_sums_of_all_rounds_that_are_peeked_at_share_one_bound() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, _, writer) = wide_table(&cluster).await;
+    let mut links = Vec::new();
+    for job in (0..12).map(JobId) {
+        let mut link = connect(table.primary()).await;
+        let host = table.open_writer(&mut link).await;
+        let [Request { body: RequestBody::Push(empty), .. }, _] = parts(&table, host, job, 1) else {
+            unreachable!()
+        };
+        // Each byte of a part becomes four in its sums.
+        let (mut part, mut peek) = (table.push(host, 1, Format::Int8, 0..120), table.read(1, host, 1));
+        let (RequestBody::Push(push), RequestBody::Read(read)) = (&mut part.body, &mut peek.body) else {
+            unreachable!()
+        };
+        (push.tag, read.kind) = (empty.tag, ReadKind::Peek { step: Step(1) });
+        link.sender.send(&[part, peek][..]).await.unwrap();
+        link.receiver.receive::<Vec<Reply>>().await.unwrap();
+        links.push(link);
+    }
+    assert_unharmed(&cluster, &table, writer).await;
+}
+
+#[tokio::test]
 async fn short_names_that_nothing_will_expand_are_not_kept_uncounted() {
     let cluster = Cluster::start([BUDGET_MIB; 2]);
     let (table, mut link, writer) = wide_table(&cluster).await;

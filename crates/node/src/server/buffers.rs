@@ -4,18 +4,21 @@
 //! while the pool for replies has room. Small ones never wait, so each connection may hold a little by itself,
 //! and the number of connections is bounded too. A caller that stalls while a pool is full is disconnected,
 //! which costs it only a retry.
+//!
+//! Callers on slow links may hold room for minutes, so they get only half of each pool: its *slow lane*. A slow request
+//! that does not fit there steps aside, with the bytes that have come so far, until it does.
 
-use std::sync::atomic::AtomicUsize;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use ::bytes::Bytes;
 use embank_link::{Error, Receiver, Sender};
-use embank_wire::MAX_ROWS_BYTES;
-use embank_wire::RingSize;
 use embank_wire::frame::MAX_BODY_BYTES;
+use embank_wire::{MAX_ROWS_BYTES, RingSize};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Each pool has this fraction of the memory budget, and at least enough for the largest frame.
 const POOL_SHARE: u64 = 128;
@@ -29,6 +32,10 @@ const CONNECTION_BYTES: u64 = 256 << 10;
 const MIN_CONNECTIONS: usize = 2048;
 /// How long a caller may move no bytes at all while a pool is full.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a large frame's speed is judged. It is slow if its rest would take longer than [`STALL_TIMEOUT`].
+const SPEED_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The sender of a frame that has stepped aside may only have paused. So it is tried again, ever more rarely.
+const RETRY_GROWTH: u32 = 4;
 /// A connection is slow when it has spent this much more time within frames than between them.
 const SLOW_AFTER: Duration = Duration::from_secs(10);
 
@@ -37,13 +44,21 @@ pub(super) struct Buffers {
     pub max_connections: usize,
     /// One permit for each byte.
     requests: Semaphore,
+    /// Whoever holds these holds as many of `requests`, or is about to.
+    slow_requests: Semaphore,
+    /// For the beginnings of frames that have stepped aside. They hold nothing of `requests`.
+    requests_aside: Semaphore,
     reply_bytes: AtomicUsize,
+    slow_replies: Semaphore,
+    /// A reply has found no room since a caller was last disconnected to make some.
+    is_reply_waiting: AtomicBool,
 }
 
 /// A frame's body, which takes up room in the pool until this is dropped.
 pub(super) struct Frame<'a> {
     pub body: Bytes,
-    _room: Option<SemaphorePermit<'a>>,
+    room: Option<SemaphorePermit<'a>>,
+    lane: Option<SemaphorePermit<'a>>,
 }
 
 /// Tells a connection whose link is full. Its requests may be in one long frame, or behind many short ones.
@@ -73,7 +88,16 @@ impl Buffers {
         let pool_bytes = ((memory_budget_bytes / POOL_SHARE) as usize).max(MAX_BODY_BYTES);
         let max_connections =
             ((memory_budget_bytes / CONNECTIONS_SHARE / CONNECTION_BYTES) as usize).max(MIN_CONNECTIONS);
-        Self { pool_bytes, max_connections, requests: Semaphore::new(pool_bytes), reply_bytes: 0.into() }
+        Self {
+            pool_bytes,
+            max_connections,
+            requests: Semaphore::new(pool_bytes),
+            slow_requests: Semaphore::new(pool_bytes / 2),
+            requests_aside: Semaphore::new(pool_bytes / 2),
+            reply_bytes: 0.into(),
+            slow_replies: Semaphore::new(pool_bytes / 2),
+            is_reply_waiting: false.into(),
+        }
     }
 
     /// Reads the next frame, of at most `limit` bytes. Large frames take turns, in order of arrival.
@@ -96,30 +120,79 @@ impl Buffers {
         if bytes <= SMALL_BYTES {
             let body = receiver.receive_body(limit).await?;
             note_progress();
-            return Ok(Frame { body, _room: None });
+            return Ok(Frame { body, room: None, lane: None });
         }
-        let room = self.requests.acquire_many(bytes as u32).await.expect("the pool is never closed");
+        let mut room = take(&self.requests, bytes).await;
+        let (mut lane, mut retry_after) = (None, SPEED_CHECK_INTERVAL);
+        // It keeps its place in the line between tries.
+        let mut turn_in_lane = pin!(take(&self.slow_requests, bytes.min(self.pool_bytes / 2)));
+        let (mut began, mut last_moved) = (Instant::now(), Instant::now());
         loop {
             let before = receiver.bytes_received();
-            match timeout(STALL_TIMEOUT, receiver.receive_body(limit)).await {
-                Ok(body) => {
-                    note_progress();
-                    receiver.release_buffer();
-                    return Ok(Frame { body: body?, _room: Some(room) });
-                }
-                Err(_) if receiver.bytes_received() == before => self.check_stall(true)?,
-                Err(_) => _ = note_progress(),
+            if let Ok(body) = timeout(SPEED_CHECK_INTERVAL, receiver.receive_body(limit)).await {
+                note_progress();
+                receiver.release_buffer();
+                return Ok(Frame { body: body?, room: Some(room), lane });
             }
+            let (moved, arrived) = (receiver.bytes_received() - before, receiver.bytes_in_hand().min(bytes));
+            if moved > 0 {
+                last_moved = Instant::now();
+                note_progress();
+            } else if last_moved.elapsed() >= STALL_TIMEOUT {
+                let is_lane_full = lane.is_some() && self.slow_requests.available_permits() == 0;
+                check_stall(is_lane_full || self.is_either_pool_full())?;
+            }
+            let checks_allowed = STALL_TIMEOUT.div_duration_f64(SPEED_CHECK_INTERVAL);
+            if lane.is_some() || moved as f64 * checks_allowed > (bytes - arrived) as f64 {
+                continue;
+            }
+            lane = timeout(Duration::ZERO, &mut turn_in_lane).await.ok();
+            if lane.is_some() {
+                continue;
+            }
+            let Ok(_aside) = self.requests_aside.try_acquire_many(arrived as u32) else {
+                check_stall(began.elapsed() >= STALL_TIMEOUT && self.are_requests_waiting())?;
+                continue;
+            };
+            drop(room);
+            receiver.release_buffer();
+            retry_after = retry_after.saturating_mul(RETRY_GROWTH);
+            let mut retry = pin!(sleep(retry_after));
+            lane = loop {
+                tokio::select! {
+                    lane = &mut turn_in_lane => break Some(lane),
+                    () = &mut retry => break None,
+                    () = sleep(STALL_TIMEOUT) => note_progress().unwrap_or(()),
+                }
+            };
+            room = take(&self.requests, bytes).await;
+            (began, last_moved) = (Instant::now(), Instant::now());
         }
     }
 
-    /// Writes what is queued, unless the caller stops reading while a pool is full.
-    pub async fn flush(&self, sender: &mut Sender) -> Result<(), Error> {
+    /// Writes what is queued, unless the caller reads so slowly that it keeps others from a pool. It has so many
+    /// `unsent` bytes of replies, and `in_hand` is the frame that they are for, if that is still being handled.
+    pub async fn flush<'a>(
+        &'a self,
+        sender: &mut Sender,
+        unsent: impl Fn() -> usize,
+        mut in_hand: Option<&mut Frame<'a>>,
+    ) -> Result<(), Error> {
+        let mut lane = None;
         loop {
             let before = sender.queued_bytes();
-            match timeout(STALL_TIMEOUT, sender.flush()).await {
-                Ok(flushed) => return flushed,
-                Err(_) => self.check_stall(sender.queued_bytes() == before)?,
+            if let Ok(flushed) = timeout(STALL_TIMEOUT, sender.flush()).await {
+                return flushed;
+            }
+            check_stall(sender.queued_bytes() == before && self.is_either_pool_full())?;
+            if lane.is_none() && unsent() > SMALL_BYTES {
+                lane = self.slow_replies.try_acquire_many(unsent().min(self.pool_bytes / 2) as u32).ok();
+                let is_in_the_way = lane.is_none() && !self.has_room_for_replies();
+                check_stall(is_in_the_way && self.is_reply_waiting.swap(false, Relaxed))?;
+            }
+            if let Some(Frame { room: Some(room), lane: lane @ None, .. }) = &mut in_hand {
+                *lane = self.slow_requests.try_acquire_many(room.num_permits() as u32).ok();
+                check_stall(lane.is_none() && self.are_requests_waiting())?;
             }
         }
     }
@@ -136,6 +209,10 @@ impl Buffers {
         self.reply_bytes.load(Relaxed) < self.pool_bytes
     }
 
+    pub fn note_reply_waiting(&self) {
+        self.is_reply_waiting.store(true, Relaxed);
+    }
+
     pub fn add_replies(&self, bytes: usize) {
         self.reply_bytes.fetch_add(bytes, Relaxed);
     }
@@ -146,22 +223,37 @@ impl Buffers {
 
     /// What both pools hold.
     pub fn bytes(&self) -> usize {
-        self.pool_bytes - self.requests.available_permits() + self.reply_bytes.load(Relaxed)
+        let aside = self.pool_bytes / 2 - self.requests_aside.available_permits();
+        self.pool_bytes - self.requests.available_permits() + aside + self.reply_bytes.load(Relaxed)
     }
 
     /// What both pools could still take. The last reply overshoots its pool, and is copied once while it is made.
     pub fn unused_bytes(&self) -> usize {
-        (2 * self.pool_bytes + 2 * MAX_ROWS_BYTES).saturating_sub(self.bytes())
+        (2 * self.pool_bytes + self.pool_bytes / 2 + 2 * MAX_ROWS_BYTES).saturating_sub(self.bytes())
     }
 
-    fn check_stall(&self, has_stalled: bool) -> Result<(), Error> {
-        // A frame that waits for room takes all that is left meanwhile.
-        if has_stalled && (self.requests.available_permits() == 0 || !self.has_room_for_replies()) {
-            tracing::warn!("disconnected a caller that had stalled while the server's buffers were full");
-            return Err(Error::Closed);
-        }
-        Ok(())
+    /// A frame that waits for room takes all that is left meanwhile.
+    fn are_requests_waiting(&self) -> bool {
+        self.requests.available_permits() == 0
     }
+
+    fn is_either_pool_full(&self) -> bool {
+        self.are_requests_waiting() || !self.has_room_for_replies()
+    }
+}
+
+async fn take(pool: &Semaphore, bytes: usize) -> SemaphorePermit<'_> {
+    pool.acquire_many(bytes as u32).await.expect("a pool is never closed")
+}
+
+fn check_stall(is_in_the_way: bool) -> Result<(), Error> {
+    if is_in_the_way {
+        tracing::warn!(
+            "disconnected a caller that had stalled, or was slow, while the server's buffers were full"
+        );
+        return Err(Error::Closed);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -57,6 +57,9 @@ impl ReplyQueues {
         let unsent = queue.unsent_bytes.load(Relaxed);
         let has_room =
             unsent + bytes <= SMALL_BYTES || (unsent < FRAME_BYTES && self.buffers.has_room_for_replies());
+        if !has_room && unsent < FRAME_BYTES {
+            self.buffers.note_reply_waiting();
+        }
         has_room.then(|| {
             queue.count_unsent(bytes);
             Reservation(queue, bytes)
@@ -88,6 +91,10 @@ impl ReplyQueue {
     /// Whether the replies so far must be written before the connection's next request is taken.
     pub fn is_full(&self) -> bool {
         self.mailbox.bytes() >= if self.buffers.has_room_for_replies() { FRAME_BYTES } else { SMALL_BYTES }
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes.load(Relaxed)
     }
 
     pub fn count_sent(&self, bytes: usize) {

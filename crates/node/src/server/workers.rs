@@ -3,9 +3,8 @@
 //! No more requests are taken while replies cannot be sent. That bounds what a worker that has stopped
 //! reading can cost, and holds up nobody else.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
@@ -17,6 +16,9 @@ use super::buffers::{Frame, Pace};
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
 
+/// How long one frame may keep its thread, which also has other connections' handshakes and heartbeats to see to.
+const LONGEST_TURN: Duration = Duration::from_millis(5);
+
 pub(super) async fn serve_connection(
     server: &Server,
     Link { sender, receiver, .. }: Link,
@@ -25,7 +27,8 @@ pub(super) async fn serve_connection(
         server.metrics.count_refused_connection();
         return Err(Error::Closed);
     };
-    let ended = Connection { server, id, sender, replies, expander: None }.serve(receiver).await;
+    let ended =
+        Connection { server, id, sender, replies, sending_bytes: 0, expander: None }.serve(receiver).await;
     server.workers.close(id);
     for hosted in server.all_replicas() {
         hosted.drive(|replica, _| replica.handle_disconnect(id));
@@ -38,6 +41,8 @@ struct Connection<'a> {
     id: ConnectionId,
     sender: Sender,
     replies: Arc<ReplyQueue>,
+    /// What the replies in `sender` count for in their queue.
+    sending_bytes: usize,
     /// Made at the first compact request.
     expander: Option<IdExpander>,
 }
@@ -49,11 +54,11 @@ impl<'a> Connection<'a> {
             let frame = self.next_frame(&mut receiver, &mut pace).await?;
             self.server.metrics.workers.count_received((frame::HEADER_BYTES + frame.body.len()) as u64);
             self.handle_frame(frame).await?;
-            send_replies(self.server, &self.replies, &mut self.sender).await?;
+            self.send_replies(None).await?;
         }
     }
 
-    /// Waits for a frame, and sends replies meanwhile.
+    /// Waits for a frame, and sends replies meanwhile. Slow replies must not stop a frame that has room in the pool.
     async fn next_frame(&mut self, receiver: &mut Receiver, pace: &mut Pace) -> Result<Frame<'a>, Error> {
         let (server, id) = (self.server, self.id);
         let is_slow = || {
@@ -61,34 +66,57 @@ impl<'a> Connection<'a> {
                 hosted.drive(|replica, now| replica.handle_slow_frame(now, id));
             }
         };
-        let mut frame = pin!(async {
-            planted!(Bug::WaitsForSlowWorker, stall_all(receiver, self.id).await);
+        let frame = async {
+            planted!(Bug::WaitsForSlowWorker, stall_all(receiver, id).await);
             server.buffers.receive(receiver, MAX_REQUEST_FRAME_BYTES, pace, is_slow).await
-        });
-        loop {
-            tokio::select! {
-                biased;
-                frame = &mut frame => return frame,
-                () = self.replies.mailbox.filled() => {}
+        };
+        let sending = async {
+            loop {
+                self.replies.mailbox.filled().await;
+                self.send_replies(None).await?;
             }
-            send_replies(self.server, &self.replies, &mut self.sender).await?;
+        };
+        tokio::select! {
+            biased;
+            frame = frame => frame,
+            failed = sending => failed,
         }
     }
 
     /// Requests are decoded one at a time, since a tiny one takes twenty times as much in memory.
-    async fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), Error> {
-        let began = Instant::now();
-        for request in frame::read_messages::<Request>(&frame.body)? {
+    async fn handle_frame(&mut self, mut frame: Frame<'a>) -> Result<(), Error> {
+        let (began, body) = (Instant::now(), frame.body.clone());
+        let mut turn_began = began;
+        for request in frame::read_messages::<Request>(&body)? {
+            if turn_began.elapsed() >= LONGEST_TURN {
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
             let mut request = request?;
             self.expand_ids(&mut request)?;
             planted!(Bug::WaitsForSlowWorker, note_request(self.id, &request));
             self.handle(request);
             if self.replies.is_full() {
-                send_replies(self.server, &self.replies, &mut self.sender).await?;
+                self.send_replies(Some(&mut frame)).await?;
             }
         }
         self.server.metrics.frame_seconds.observe(began.elapsed().as_secs_f64());
         Ok(())
+    }
+
+    /// If it is cancelled, the next call carries on where it stopped.
+    async fn send_replies(&mut self, mut in_hand: Option<&mut Frame<'a>>) -> Result<(), Error> {
+        let Self { server, sender, replies, sending_bytes, .. } = self;
+        loop {
+            if *sending_bytes == 0 {
+                let Some((frame, bytes)) = replies.mailbox.take_frame() else { return Ok(()) };
+                sender.queue(&frame)?;
+                *sending_bytes = bytes;
+                server.metrics.workers.count_sent(sender.queued_bytes());
+            }
+            server.buffers.flush(sender, || replies.unsent_bytes(), in_hand.as_deref_mut()).await?;
+            replies.count_sent(std::mem::take(sending_bytes));
+        }
     }
 
     /// Puts a request's ids in place of their short names, which the worker uses once it has been told that it may.
@@ -124,15 +152,4 @@ impl<'a> Connection<'a> {
             self.replies.post(request.refuse(Refusal::NotPrimary));
         }
     }
-}
-
-async fn send_replies(server: &Server, replies: &ReplyQueue, sender: &mut Sender) -> Result<(), Error> {
-    while let Some((frame, bytes)) = replies.mailbox.take_frame() {
-        sender.queue(&frame)?;
-        drop(frame);
-        server.metrics.workers.count_sent(sender.queued_bytes());
-        server.buffers.flush(sender).await?;
-        replies.count_sent(bytes);
-    }
-    Ok(())
 }

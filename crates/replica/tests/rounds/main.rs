@@ -4,6 +4,7 @@ mod faults;
 mod free;
 mod retention;
 mod sizes;
+mod stalled;
 mod synchronous;
 
 use std::time::Duration;

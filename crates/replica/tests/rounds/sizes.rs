@@ -6,14 +6,15 @@ use std::time::Duration;
 use embank_replica::{MemoryShare, ReplicaConfig};
 use embank_rows::{Format, Optimizer, RowId, TableId, TableSpec};
 use embank_wire::{
-    Full, Part, Push, PushedRow, PushedRowsBuilder, Refusal, ReplyBody, ServerId, Staleness, TablePush,
+    Full, Part, Push, PushedRow, PushedRowsBuilder, Refusal, ReplyBody, RequestBody, ServerId, Staleness,
+    TablePush,
 };
 
 use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, refusals};
 
-const WIDE: TableSpec = TableSpec { dim: 64, ..SPEC };
+pub const WIDE: TableSpec = TableSpec { dim: 64, ..SPEC };
 
-fn with_rows(part: Push, dim: usize, ids: Range<u64>) -> Push {
+pub fn with_rows(part: Push, dim: usize, ids: Range<u64>) -> Push {
     let (mut rows, gradient) = (PushedRowsBuilder::new(Format::F32, dim, 1.0, 0), vec![1.0; dim]);
     ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &gradient, 0));
     Push { tables: vec![TablePush { table: TABLE, rows: rows.finish() }], ..part }
@@ -59,7 +60,7 @@ fn a_round_of_nothing_but_rates_reaches_the_backup() {
 }
 
 /// A shard with 5,000 rows, which take 1.5 MB, and room for a little less than that.
-fn with_little_room() -> Cluster {
+pub fn with_little_room() -> Cluster {
     let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
     let [host] = cluster.job(9);
     assert_eq!(cluster.push(host, with_rows(plain(host, 1), WIDE.dim, 0..5000)), [host.acknowledged(1)]);
@@ -99,19 +100,40 @@ fn new_rows_of_different_hosts_add_up_against_the_memory() {
     assert_eq!(refusals(told), [Refusal::Full(Full::Memory(ServerId(0)))]);
 }
 
-/// The round decodes 4,000 gradients of 256 bytes, which fit, and admits no row.
-#[test]
-#[should_panic(
-    expected = "known issue: a round of many new ids under a min_count is refused as full too early"
-)]
-fn ids_that_will_not_be_admitted_need_no_room_for_rows() {
+fn with_min_count(min_count: u32) -> Cluster {
     let mut cluster = with_little_room();
-    cluster.change_catalog(|catalog| catalog.tables[0].retention.min_count = Some(100));
-    let told = storm(&mut cluster, |host| 5000 + 40 * host..5040 + 40 * host);
-    assert!(
-        refusals(told).is_empty(),
-        "known issue: a round of many new ids under a min_count is refused as full too early"
-    );
+    cluster.change_catalog(|catalog| catalog.tables[0].retention.min_count = Some(min_count));
+    cluster
+}
+
+/// Each of 2,000 ids occurs twice. There is room for their counts and sums, but not for their rows too.
+fn twice(host: u64) -> Range<u64> {
+    5000 + 40 * host..5040 + 40 * host
+}
+
+#[test]
+fn ids_that_will_not_be_admitted_need_no_room_for_rows() {
+    assert_eq!(refusals(storm(&mut with_min_count(100), twice)), []);
+}
+
+#[test]
+fn ids_that_a_round_admits_need_room_for_rows() {
+    let full = Refusal::Full(Full::Memory(ServerId(0)));
+    assert_eq!(refusals(storm(&mut with_min_count(2), twice)).first(), Some(&full));
+}
+
+#[test]
+fn ids_that_are_counted_elsewhere_while_a_round_is_open_may_need_room_for_rows() {
+    let mut cluster = with_min_count(2);
+    let ([a, b], [other]) = (cluster.job(1), cluster.job(2));
+    let rows = |part| with_rows(part, WIDE.dim, 5000..7500);
+    assert_eq!(cluster.push(a, rows(a.part(1, 0, Part::First, 1.0))), []);
+    assert_eq!(cluster.push(other, rows(plain(other, 1))), [other.acknowledged(1)]);
+    for (host, sequence, part) in [(b, 1, Part::First), (b, 2, Part::Last), (a, 2, Part::Last)] {
+        let part = with_rows(host.part(sequence, 0, part, 1.0), WIDE.dim, 0..0);
+        cluster.deliver(host.connection, RequestBody::Push(part));
+    }
+    assert_eq!(refusals(cluster.told(a)).first(), Some(&Refusal::Full(Full::Memory(ServerId(0)))));
 }
 
 #[test]

@@ -347,7 +347,7 @@ fn large(part: Push, bytes: usize) -> Push {
 
 #[test]
 fn a_full_server_opens_no_round_but_takes_every_part_of_an_open_one() {
-    let config = ReplicaConfig { held_bytes: 1 << 20, ..ReplicaConfig::default() };
+    let config = ReplicaConfig { open_rounds_bytes: 1 << 20, ..ReplicaConfig::default() };
     let mut cluster = Cluster::with(WIDE, Staleness::default(), config);
     let ([a, b], [c, _]) = (cluster.job(1), cluster.job(2));
     cluster.push(a, large(first(a), 4 << 20));

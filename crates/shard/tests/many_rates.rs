@@ -1,4 +1,4 @@
-//! Open bugs of the README's known issues. Each test asserts the right behaviour, and so panics.
+//! What a worker can make a shard remember must not keep it from being copied.
 
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig};
@@ -6,7 +6,6 @@ use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{Catalog, Staleness, Step, TableInfo, frame};
 
 #[test]
-#[should_panic(expected = "known issue: A worker can make a shard impossible to copy")]
 fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
     let ids = || (1..=4096).map(TableId);
     let table = |id| TableInfo {
@@ -34,11 +33,9 @@ fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
     for entry in [catalog(1, true), LogEntry::Resume(resumed.collect()), catalog(2, false), round] {
         shard.apply(shard.applied().next(), &entry);
     }
+    assert_eq!(shard.round_history(TableId(1)).unwrap().rates.last(), Some(&(next_step, 1.0)));
     let mut scan = shard.scan();
     while let Some(block) = shard.next_block(&mut scan, 1 << 20) {
-        assert!(
-            block.len() < frame::MAX_BODY_BYTES,
-            "known issue: A worker can make a shard impossible to copy"
-        );
+        assert!(block.len() < frame::MAX_BODY_BYTES, "a block has {} bytes", block.len());
     }
 }

@@ -1,0 +1,118 @@
+//! A caller that is slow, or sends much, keeps neither a pool nor a thread from the others.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use embank_rows::Format;
+use embank_wire::{Hello, Reply, ReplyBody, Request, RequestBody, Role, frame};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, connect, exchange};
+use crate::{A_WHILE, BUDGET_MIB, MOST_WIDE_ROWS, wide_table};
+
+/// More than the pool has room for, with frames of the largest size.
+const CALLERS: usize = 5;
+const PAUSE: Duration = Duration::from_millis(50);
+/// The slow callers below need several times as long.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn hello_and(request: Request) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(&Hello { role: Role::Worker, token: Default::default() }, &mut bytes).unwrap();
+    frame::encode(&vec![request], &mut bytes).unwrap();
+    bytes
+}
+
+#[tokio::test]
+async fn frames_that_arrive_slowly_hold_up_no_other_and_arrive_in_the_end() {
+    let cluster = Cluster::start([2 * BUDGET_MIB; 2]);
+    let (table, mut link, writer) = wide_table(&cluster).await;
+    let largest = |writer, sequence| table.push(writer, sequence, Format::F32, 0..MOST_WIDE_ROWS as u64);
+    let (is_slow, mut callers, mut writers) = (Arc::new(AtomicBool::new(true)), JoinSet::new(), Vec::new());
+    for _ in 0..CALLERS {
+        writers.push(table.open_writer(&mut link).await);
+    }
+    for bytes in Vec::from_iter(writers.iter().map(|&it| hello_and(largest(it, 1)))) {
+        let (address, is_slow) = (table.primary().to_owned(), is_slow.clone());
+        let send = async move || {
+            let mut socket = TcpStream::connect(&address).await?;
+            for piece in bytes.chunks(2000) {
+                socket.write_all(piece).await?;
+                if is_slow.load(Relaxed) {
+                    sleep(PAUSE).await;
+                }
+            }
+            // Only a server that hangs up ends this, as it may if this process stalls.
+            socket.read_to_end(&mut Vec::new()).await
+        };
+        callers.spawn(async move {
+            loop {
+                let _ = send().await;
+            }
+        });
+    }
+    let frame = [largest(writer, 2)];
+    sleep(A_WHILE).await;
+    let pushed = timeout(PATIENCE, exchange(&mut link, &frame)).await.expect("a quick frame gets through");
+    assert!(matches!(pushed[0], ReplyBody::Acknowledged { .. }));
+
+    is_slow.store(false, Relaxed);
+    for writer in writers {
+        let read = [table.read(1, writer, 1)];
+        let applied = async { while !matches!(exchange(&mut link, &read).await[0], ReplyBody::Rows(_)) {} };
+        timeout(4 * PATIENCE, applied).await.expect("a slow frame gets its turn");
+    }
+}
+
+#[tokio::test]
+async fn replies_that_are_taken_slowly_hold_up_no_other() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, _, writer) = wide_table(&cluster).await;
+    let taken: [Arc<AtomicUsize>; CALLERS] = Default::default();
+    let mut callers = JoinSet::new();
+    for taken in taken.clone() {
+        let mut socket = TcpStream::connect(table.primary()).await.unwrap();
+        socket.write_all(&hello_and(table.read(MOST_WIDE_ROWS, writer, 0))).await.unwrap();
+        callers.spawn(async move {
+            // Quickly enough for the server to see it move, through the kernel's buffers.
+            let mut piece = vec![0; 100_000];
+            while socket.read_exact(&mut piece).await.is_ok() {
+                taken.fetch_add(piece.len(), Relaxed);
+                sleep(PAUSE).await;
+            }
+        });
+    }
+    let taken = || taken.iter().map(|it| it.load(Relaxed));
+    while taken().filter(|&bytes| bytes > 0).count() < 5 {
+        sleep(PAUSE).await;
+    }
+    // A reply's first bytes are proof enough, and take no time to receive.
+    let mut quick = TcpStream::connect(table.primary()).await.unwrap();
+    quick.write_all(&hello_and(table.read(MOST_WIDE_ROWS, writer, 0))).await.unwrap();
+    timeout(4 * PATIENCE, quick.read_exact(&mut [0; 10_000])).await.expect("it is answered").unwrap();
+    assert!(taken().all(|bytes| bytes < 10 << 20), "it waited for a slow reply to end");
+}
+
+/// The commit needs the server's only thread, to talk to the backup.
+#[tokio::test]
+async fn a_write_is_committed_while_a_frame_of_many_requests_is_handled() {
+    let cluster = Cluster::with_threads([BUDGET_MIB; 2], 1);
+    let (table, mut link, writer) = wide_table(&cluster).await;
+    // A slow disk may lose this race now and then. A server that keeps its thread loses it every time.
+    for _ in 0..20 {
+        let close = table.request(RequestBody::Close(table.open_writer(&mut link).await));
+        let (mut frame, read) = (vec![&close; 400_000], table.read(1, writer, 0));
+        frame.push(&read);
+        let mut flood = connect(table.primary()).await;
+        flood.sender.send(&frame).await.unwrap();
+        if matches!(flood.receiver.receive::<Vec<Reply>>().await.unwrap()[0].body, ReplyBody::Closed { .. }) {
+            return;
+        }
+    }
+    panic!("the frame's last request was always answered first");
+}

@@ -1,0 +1,10 @@
+# `step_all_rows` ended a job of several hosts in its first step
+
+**How it showed.** On two hosts and two shards, a table of 39 MiB was converted with `step_all_rows=True`. The first step was inexact, and raised `JobEnded`.
+
+**The cause.** Every host then pushes every row, and may send a shard only 32 MiB / hosts in a step. Nothing compared the two.
+
+**The fix.** Once it has declared its job, `Optimizer` counts what each shard would get (`check_dense_step`). If that would end the job, it closes it and raises `ValueError` on every rank, before any step.
+A job whose tables all have slack is not refused, since it only gets a warning. Other tables' batches cannot be known then, and can still take a step past its share.
+
+**The test.** `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job` in `tests/pytorch/test_jobs.py`.
