@@ -8,7 +8,7 @@ use embank_wire::{
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Table, connect};
-use crate::{A_WHILE, BUDGET_MIB, assert_unharmed, wide_table};
+use crate::{A_WHILE, BUDGET_MIB, SGD, assert_unharmed, wide_table};
 
 /// A host's first and last part, which have no rows. The last says that it will push a million.
 fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2] {
@@ -73,16 +73,16 @@ async fn the_marks_that_a_tiny_read_gets_are_counted_in_its_reply() {
 #[tokio::test]
 async fn the_sums_of_all_rounds_that_are_peeked_at_share_one_bound() {
     let cluster = Cluster::start([BUDGET_MIB; 2]);
-    let (table, _, writer) = wide_table(&cluster).await;
-    let mut links = Vec::new();
+    let (wide, _, writer) = wide_table(&cluster).await;
+    let (table, mut links) = (cluster.table("compact", 1024, SGD).await, Vec::new());
     for job in (0..12).map(JobId) {
         let mut link = connect(table.primary()).await;
         let host = table.open_writer(&mut link).await;
         let [Request { body: RequestBody::Push(empty), .. }, _] = parts(&table, host, job, 1) else {
             unreachable!()
         };
-        // Each byte of a part becomes four in its sums.
-        let (mut part, mut peek) = (table.push(host, 1, Format::Int8, 0..120), table.read(1, host, 1));
+        // Equal rows take a few bytes each in a part, and 4 KiB in its sums.
+        let (mut part, mut peek) = (table.push(host, 1, Format::Compact, 0..10_000), table.read(1, host, 1));
         let (RequestBody::Push(push), RequestBody::Read(read)) = (&mut part.body, &mut peek.body) else {
             unreachable!()
         };
@@ -91,7 +91,7 @@ async fn the_sums_of_all_rounds_that_are_peeked_at_share_one_bound() {
         link.receiver.receive::<Vec<Reply>>().await.unwrap();
         links.push(link);
     }
-    assert_unharmed(&cluster, &table, writer).await;
+    assert_unharmed(&cluster, &wide, writer).await;
 }
 
 #[tokio::test]
