@@ -145,8 +145,8 @@ pub struct PendingCall {
 pub(crate) enum Progress {
     #[default]
     NotBegun,
-    /// The gradients' batches are split, and wait to be accepted.
-    Split(Vec<Arc<SplitBatch>>),
+    /// The gradients' batches are split, and wait for their turn to be accepted.
+    Split(Ticket, Vec<Arc<SplitBatch>>),
     /// Each batch's rows are being fetched.
     Fetching(Vec<(Ticket, Arc<SplitBatch>)>),
     /// Every shard has to say that it is done.

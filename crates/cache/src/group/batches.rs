@@ -12,8 +12,10 @@ use crate::batch::{BatchId, SplitBatch};
 use crate::command::{JointStep, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
 
-/// A trainer has at most so many batches of one table at a time. Beyond that the oldest is released.
-const MAX_BATCHES: usize = 32;
+/// A trainer may always have so many batches of one table at a time. Older ones are released, unless there is room for them.
+const SURE_BATCHES: usize = 32;
+/// However small they are, a trainer has room for no more older ones than this, since each lookup searches them.
+const MAX_OLDER_BATCHES: u64 = 4096;
 
 pub(super) struct Batches {
     /// Oldest first.
@@ -25,6 +27,12 @@ pub(super) struct Batches {
     last_id: BatchId,
     released: Vec<BatchId>,
     discarded: Vec<Ticket>,
+    /// What each trainer's older batches take, and may take. Only a synchronous job has room for any: which rows it reads
+    /// again after an early release depends on what the host's other trainers have pinned just then.
+    older_bytes: Vec<u64>,
+    room_bytes: u64,
+    /// The table of each batch that a synchronous job has had to release before its step.
+    crowded: Vec<Handle>,
 }
 
 struct Known {
@@ -39,10 +47,14 @@ struct Known {
     /// It is released as soon as no lookup needs it.
     is_over: bool,
     lookups: u32,
+    /// Its share of its trainer's `older_bytes`.
+    bytes: u64,
 }
 
 impl Batches {
     pub fn new(config: &HostConfig) -> Self {
+        // Rows that only pass through may take half of a cache.
+        let room_bytes = config.cache.row_budget() / 2 / u64::from(config.trainers());
         Self {
             known: BTreeMap::new(),
             has_job: config.job.is_some(),
@@ -51,6 +63,9 @@ impl Batches {
             last_id: BatchId::default(),
             released: Vec::new(),
             discarded: Vec::new(),
+            older_bytes: vec![0; config.trainers() as usize],
+            room_bytes: if config.mode() == Mode::Synchronous { room_bytes } else { 0 },
+            crowded: Vec::new(),
         }
     }
 
@@ -205,6 +220,16 @@ impl Batches {
         std::mem::take(&mut self.discarded)
     }
 
+    /// The tables whose runs may no longer repeat, once for each batch that there was no room for.
+    pub fn take_crowded(&mut self) -> Vec<Handle> {
+        std::mem::take(&mut self.crowded)
+    }
+
+    /// Whether a batch has not been released.
+    pub fn has(&mut self, rank: Rank, batch: &SplitBatch) -> bool {
+        self.find(rank, batch).is_some()
+    }
+
     fn add(
         &mut self,
         rank: Rank,
@@ -214,17 +239,39 @@ impl Batches {
         announce_in: Option<u64>,
     ) -> &mut Known {
         let (key, batch) = ((table.handle, rank), self.split(table, batch));
-        self.known
-            .entry(key)
-            .or_default()
-            .iter_mut()
-            .rev()
-            .skip(MAX_BATCHES - 1)
-            .for_each(|it| it.is_over = true);
-        self.sweep(key);
-        let new =
-            Known { batch, step, announce_in, early: None, is_looked_up: false, is_over: false, lookups: 0 };
+        self.make_room(rank, table);
+        let new = Known {
+            batch,
+            step,
+            announce_in,
+            early: None,
+            is_looked_up: false,
+            is_over: false,
+            lookups: 0,
+            bytes: 0,
+        };
         self.known.entry(key).or_default().push_mut(new)
+    }
+
+    /// Releases as many of a trainer's oldest batches of a table as it takes for another.
+    fn make_room(&mut self, rank: Rank, table: &Table) {
+        let (key, taken) = ((table.handle, rank), &mut self.older_bytes[rank.0 as usize]);
+        let known = self.known.entry(key).or_default();
+        let older = known.len().saturating_sub(SURE_BATCHES - 1);
+        for it in known[..older].iter_mut().filter(|it| it.bytes == 0 && !it.is_over) {
+            let bytes = it.batch.rows() as u64 * u64::from(table.row_bytes);
+            it.bytes = bytes.max(self.room_bytes / MAX_OLDER_BATCHES + 1);
+            *taken += it.bytes;
+        }
+        for it in known[..older].iter_mut().filter(|it| !it.is_over) {
+            if *taken <= self.room_bytes {
+                break;
+            }
+            *taken -= std::mem::take(&mut it.bytes);
+            it.is_over = true;
+            self.crowded.extend((self.mode == Mode::Synchronous).then_some(table.handle));
+        }
+        self.sweep(key);
     }
 
     fn find(&mut self, rank: Rank, batch: &SplitBatch) -> Option<&mut Known> {
@@ -234,6 +281,7 @@ impl Batches {
     fn sweep(&mut self, key: (Handle, Rank)) {
         let known = self.known.get_mut(&key).into_iter();
         for it in known.flat_map(|known| known.extract_if(.., |it| it.is_over && it.lookups == 0)) {
+            self.older_bytes[key.1.0 as usize] -= it.bytes;
             self.released.push(it.batch.id);
             self.discarded.extend(it.early);
         }

@@ -12,7 +12,7 @@ use crate::arena::{Arena, BatchRows};
 use crate::batch::{Piece, SplitBatch};
 use crate::call::FetchedRows;
 use crate::command::{Order, Ticket};
-use crate::config::Rank;
+use crate::config::{Rank, Table};
 
 #[derive(Default)]
 pub(super) struct Fetches {
@@ -25,6 +25,8 @@ struct Fetch {
     missing: usize,
     /// The oldest news that any of the rows was checked against.
     as_of: Time,
+    /// For a read, the revision of the table's bounds that it names.
+    revision: Option<u64>,
 }
 
 impl Fetches {
@@ -35,11 +37,16 @@ impl Fetches {
         horizon: Time,
         out: &mut Orders,
     ) -> Ticket {
-        self.begin(rank, batch, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
+        self.begin(rank, batch, None, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
     }
 
-    pub fn read(&mut self, rank: Rank, batch: &Arc<SplitBatch>, out: &mut Orders) -> Ticket {
-        self.begin(rank, batch, out, |ticket, rows| Order::Read { ticket, rows })
+    pub fn read(&mut self, rank: Rank, table: &Table, batch: &Arc<SplitBatch>, out: &mut Orders) -> Ticket {
+        self.begin(rank, batch, Some(table.info.revision), out, |ticket, rows| Order::Read { ticket, rows })
+    }
+
+    /// Whether a read may never be complete, because shards give no rows to one that names earlier bounds.
+    pub fn is_superseded(&self, ticket: Ticket, table: &Table) -> bool {
+        self.all[&ticket].missing > 0 && self.all[&ticket].revision != Some(table.info.revision)
     }
 
     /// Returns whether that completes the fetch.
@@ -82,6 +89,7 @@ impl Fetches {
         &mut self,
         rank: Rank,
         batch: &Arc<SplitBatch>,
+        revision: Option<u64>,
         out: &mut Orders,
         order: impl FnOnce(Ticket, Weak<BatchRows>) -> Order,
     ) -> Ticket {
@@ -89,7 +97,7 @@ impl Fetches {
         let ticket = out.ticket();
         out.send(order(ticket, Arc::downgrade(&rows)));
         let rows = FetchedRows { rows, pieces: Vec::new() };
-        self.all.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX) });
+        self.all.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX), revision });
         ticket
     }
 }

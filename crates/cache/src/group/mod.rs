@@ -8,6 +8,7 @@ mod fetches;
 mod planted_bugs;
 mod steps;
 mod tables;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::batches::Batches;
 use self::fetches::Fetches;
 use self::steps::{Handover, Steps};
 use self::tables::Tables;
+use self::turns::Turns;
 use crate::arena::Arena;
 use crate::batch::SplitBatch;
 use crate::call::{Call, Gradients, Outcome, PendingCall, Progress};
@@ -33,6 +35,7 @@ pub struct Group {
     config: HostConfig,
     tables: Tables,
     steps: Steps,
+    turns: Turns,
     batches: Batches,
     fetches: Fetches,
     /// For each flush under way, the shards that are not done with it.
@@ -65,6 +68,7 @@ impl Group {
         Self {
             tables: Tables::default(),
             steps: Steps::new(&config),
+            turns: Turns::new(config.shards),
             batches: Batches::new(&config),
             fetches: Fetches::default(),
             unfinished: BTreeMap::new(),
@@ -79,7 +83,8 @@ impl Group {
         self.fetches.arenas.insert(rank, arena);
     }
 
-    /// Gets on with a call. If it is still pending, poll it again whenever there is [news](Self::take_news).
+    /// Gets on with a call. If it is still pending, poll it again whenever there is [news](Self::take_news). A step
+    /// that is made beside another without a job must also be polled now and then, since its turn may come with time.
     pub fn poll(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
         let polled = self.advance(now, pending);
         if polled.is_ready() {
@@ -92,7 +97,11 @@ impl Group {
     pub fn cancel(&mut self, mut pending: PendingCall) -> Outage {
         let shards: BTreeSet<_> = match &pending.progress {
             Progress::NotBegun => BTreeSet::new(),
-            Progress::Split(batches) => self.steps.unready_shards(batches).collect(),
+            Progress::Split(ticket, batches) => match BTreeSet::from_iter(self.steps.unready_shards(batches))
+            {
+                own if own.is_empty() => self.turns.awaited_by_rivals(*ticket).collect(),
+                own => own,
+            },
             Progress::Fetching(all) => all.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect(),
             Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
         };
@@ -138,7 +147,10 @@ impl Group {
     /// Takes what a partition has reported.
     pub fn handle_event(&mut self, now: Time, Event(shard, report): Event) {
         match report {
-            Report::Ready => self.has_news |= self.steps.handle_ready(shard),
+            Report::Ready => {
+                self.turns.handle_ready(now, shard);
+                self.has_news |= self.steps.handle_ready(shard);
+            }
             Report::Rows { ticket, piece, as_of } => self.has_news |= self.fetches.add(ticket, piece, as_of),
             Report::Done(ticket) => {
                 let shards = self.unfinished.get_mut(&ticket);
@@ -219,6 +231,7 @@ impl Group {
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
                 if let Some(table) = opened {
                     self.out.send(Order::Open(table));
+                    self.has_news = true;
                 }
                 self.discard_early_rows(handle);
                 return Poll::Ready(Ok(Outcome::Opened(handle)));
@@ -284,9 +297,11 @@ impl Group {
             .iter()
             .zip(batches)
             .filter_map(|(table, (_, batch))| self.batches.announce(rank, table, batch, step, steps_ahead));
-        let announced = Vec::from_iter(announced);
+        let mut announced = Vec::from_iter(announced);
         self.release_batches();
         if self.config.job.is_none() {
+            // Later ones may have taken a batch's place, and nothing would unpin its rows again.
+            announced.retain(|batch| self.batches.has(rank, batch));
             self.out.send(Order::Prefetch(announced));
         }
         Ok(())
@@ -346,13 +361,19 @@ impl Group {
             if self.steps.is_waiting(rank) {
                 return Poll::Pending;
             }
-            let split =
-                tables.iter().zip(batches).map(|(table, (_, batch))| self.batches.split(table, batch));
-            *progress = Progress::Fetching(
-                split.map(|it| (self.fetches.read(rank, &it, &mut self.out), it)).collect(),
-            );
+            let begun = tables.iter().zip(batches).map(|(table, (_, batch))| {
+                let batch = self.batches.split(table, batch);
+                (self.fetches.read(rank, table, &batch, &mut self.out), batch)
+            });
+            *progress = Progress::Fetching(begun.collect());
         }
         let Progress::Fetching(fetches) = progress else { unreachable!("a read only fetches") };
+        for (table, (ticket, batch)) in tables.iter().zip(fetches.iter_mut()) {
+            if self.fetches.is_superseded(*ticket, table) {
+                self.fetches.cancel(*ticket, &mut self.out);
+                *ticket = self.fetches.read(rank, table, batch, &mut self.out);
+            }
+        }
         self.fetches.take_all(fetches).map(|rows| Ok(Outcome::Rows(rows)))
     }
 
@@ -376,12 +397,22 @@ impl Group {
             let step = self.steps.current(rank);
             let split =
                 |(table, it): (&Arc<_>, &Gradients)| self.batches.for_gradients(rank, table, &it.batch, step);
-            *progress = Progress::Split(tables.iter().zip(&*gradients).map(split).collect());
+            let (batches, ticket) =
+                (Vec::from_iter(tables.iter().zip(&*gradients).map(split)), self.out.ticket());
+            if self.config.job.is_none() {
+                let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.positions(shard).is_empty());
+                self.turns.begin(
+                    now,
+                    ticket,
+                    (0..self.config.shards).map(ShardId).filter(is_needed).collect(),
+                );
+            }
+            *progress = Progress::Split(ticket, batches);
         }
-        let Progress::Split(batches) = progress else { unreachable!("a step only splits") };
+        let Progress::Split(ticket, batches) = progress else { unreachable!("a step only splits") };
         let is_ready = self.steps.unready_shards(batches).next().is_none();
         planted!(Bug::JointStepIgnoresBound, let is_ready = is_ready || self.config.job.is_some());
-        if self.steps.is_waiting(rank) || !is_ready {
+        if self.steps.is_waiting(rank) || !is_ready || self.turns.must_give_way(now, *ticket) {
             return Poll::Pending;
         }
         self.steps.check_rates(rank, &tables, gradients)?;
@@ -392,6 +423,7 @@ impl Group {
         let parts = parts.map(|((table, batch), it)| Handover { table, batch, values: it.values, lr: it.lr });
         let parts = Vec::from_iter(parts);
         parts.iter().for_each(|part| self.tables.count_accepted(part.table.handle, part.batch.rows()));
+        self.turns.take(now, *ticket);
         self.steps.hand_over(rank, parts);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
@@ -498,6 +530,7 @@ impl Group {
     }
 
     fn release_batches(&mut self) {
+        self.batches.take_crowded().into_iter().for_each(|table| self.tables.count_unrepeatable(table));
         self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));
         let released = self.batches.take_released();
         if !released.is_empty() {
@@ -526,7 +559,8 @@ impl Group {
     /// Lets go of all that a call holds.
     fn end(&mut self, pending: &mut PendingCall) {
         match std::mem::take(&mut pending.progress) {
-            Progress::NotBegun | Progress::Split(_) => {}
+            Progress::NotBegun => {}
+            Progress::Split(ticket, _) => self.has_news |= self.turns.end(ticket),
             Progress::Fetching(fetches) => {
                 for (ticket, batch) in fetches {
                     self.fetches.cancel(ticket, &mut self.out);

@@ -282,6 +282,17 @@ impl Arrived {
         }
     }
 
+    /// Where its rows' floats lie.
+    pub fn buffers(&mut self) -> impl Iterator<Item = &mut Buffer> {
+        self.rows
+            .iter_mut()
+            .filter_map(|row| if let Answer::Row(.., buffer) = row { Some(buffer) } else { None })
+    }
+
+    pub fn count_buffers(&self) -> usize {
+        self.rows.iter().filter(|row| matches!(row, Answer::Row(..))).count()
+    }
+
     /// Puts the rows in their entries, and adds to `deferred` those that must be peeked at.
     pub fn install(self, deferred: Option<&mut Wanted>, state: &mut State) {
         let is_valid = state.tables.get(&self.table.handle).is_some_and(|known| known.void_reads < self.read);

@@ -1,7 +1,7 @@
 //! Where rows' floats lie: a pool for each width, in pages of its own.
 //!
 //! With a buffer from the allocator for each row, that took a third of a partition's time, and small pages much of
-//! the rest. A pool keeps the size that it has had until its last buffer is given back.
+//! the rest. A pool keeps the size that it has had, until other widths need the memory and all are [packed](Buffers::pack).
 
 use embank_rows::prefetch;
 
@@ -11,6 +11,8 @@ use super::pages::Pages;
 const MAX_PREFETCH_FLOATS: usize = 128;
 /// How many takes ahead a free buffer is asked for.
 const AHEAD: usize = 8;
+/// The pools together may outgrow what their buffers need by one part in so many.
+const WASTE_SHARE: usize = 8;
 
 /// Names a buffer. The default is none, which has no floats.
 #[derive(Clone, Copy, Default)]
@@ -32,6 +34,9 @@ pub(super) struct Buffers<T> {
     /// The first has the one buffer of no floats.
     pools: Vec<Pool<T>>,
     expected_floats: usize,
+    /// How many floats are in use, and the most that ever were.
+    used_floats: usize,
+    most_used_floats: usize,
 }
 
 struct Pool<T> {
@@ -45,7 +50,8 @@ impl<T: Copy + Default> Buffers<T> {
     /// For a cache of so many `bytes`.
     pub fn new(bytes: u64) -> Self {
         let none = Pool { notes: vec![T::default()], ..Pool::new(0, 0) };
-        Self { pools: vec![none], expected_floats: (bytes.min(1 << 36) / 4) as usize }
+        let expected_floats = (bytes.min(1 << 36) / 4) as usize;
+        Self { pools: vec![none], expected_floats, used_floats: 0, most_used_floats: 0 }
     }
 
     #[inline]
@@ -54,6 +60,8 @@ impl<T: Copy + Default> Buffers<T> {
             self.pools.push(Pool::new(width, self.expected_floats));
             self.pools.len() - 1
         });
+        self.used_floats += width;
+        self.most_used_floats = self.most_used_floats.max(self.used_floats);
         let Pool { floats, notes, free, .. } = &mut self.pools[pool];
         if let Some(later) = free.len().checked_sub(AHEAD) {
             prefetch(&floats[free[later] as usize * width..][..width.min(MAX_PREFETCH_FLOATS)]);
@@ -70,7 +78,36 @@ impl<T: Copy + Default> Buffers<T> {
     #[inline]
     pub fn give_back(&mut self, buffer: Buffer) {
         if buffer.exists() {
-            self.pools[usize::from(buffer.pool)].free.push(buffer.index);
+            let pool = &mut self.pools[usize::from(buffer.pool)];
+            pool.free.push(buffer.index);
+            self.used_floats -= pool.width;
+        }
+    }
+
+    /// Whether the pools hold much more than was ever in use at once, which one width alone never does.
+    pub fn is_wasteful(&self) -> bool {
+        // A copy, what it holds back and their push each have a third of a cache's bytes.
+        let needed = self.most_used_floats.max(self.expected_floats / 3);
+        self.pools.iter().map(|pool| pool.floats.len()).sum::<usize>() > needed + needed / WASTE_SHARE
+    }
+
+    /// Moves the buffers to the front of their pools, and frees the rest. `in_use` must have the name of every one.
+    pub fn pack<'a>(&mut self, in_use: impl Iterator<Item = &'a mut Buffer>) {
+        let counts = Vec::from_iter(self.pools.iter().map(|pool| pool.notes.len() - pool.free.len()));
+        for (pool, &count) in self.pools.iter_mut().zip(&counts) {
+            pool.free.retain(|&index| (index as usize) < count);
+        }
+        for buffer in in_use.filter(|it| it.exists() && it.index as usize >= counts[usize::from(it.pool)]) {
+            let Pool { width, floats, notes, free } = &mut self.pools[usize::from(buffer.pool)];
+            let (from, to) = (buffer.index as usize, free.pop().expect("there is a gap for each") as usize);
+            floats.copy_within(from * *width..(from + 1) * *width, to * *width);
+            (notes[to], buffer.index) = (notes[from], to as u32);
+        }
+        for (pool, count) in self.pools.iter_mut().zip(counts).skip(1) {
+            assert!(std::mem::take(&mut pool.free).is_empty(), "every buffer in use was named");
+            pool.floats.truncate(count * pool.width);
+            pool.notes.truncate(count);
+            pool.notes.shrink_to_fit();
         }
     }
 
@@ -126,5 +163,38 @@ impl<T: Copy + Default> Buffers<T> {
 impl<T> Pool<T> {
     fn new(width: usize, expected_floats: usize) -> Self {
         Self { width, floats: Pages::new(expected_floats), notes: Vec::new(), free: Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn widths_that_take_turns_share_the_memory_and_keep_their_floats() {
+        let (mut buffers, mut kept) = (Buffers::<u32>::new(0), Vec::new());
+        for width in 100..120 {
+            let taken = Vec::from_iter((0..1000).map(|_| buffers.take(width)));
+            for (number, buffer) in (0..).zip(taken) {
+                let (floats, note) = buffers.get_mut(buffer);
+                floats.fill(number as f32);
+                *note = number;
+                if number % 97 == 5 { kept.push((buffer, width, number)) } else { buffers.give_back(buffer) }
+            }
+            assert_eq!(buffers.is_wasteful(), width % 2 == 1, "with width {width}");
+            if buffers.is_wasteful() {
+                buffers.pack(kept.iter_mut().map(|it| &mut it.0));
+                assert_eq!(
+                    buffers.pools.iter().map(|it| it.floats.len()).sum::<usize>(),
+                    buffers.used_floats
+                );
+            }
+            for &(buffer, width, number) in &kept {
+                assert_eq!(
+                    (buffers.floats(buffer), *buffers.note(buffer)),
+                    (&*vec![number as f32; width], number)
+                );
+            }
+        }
     }
 }

@@ -278,6 +278,17 @@ impl Copies {
         }
     }
 
+    /// Frees the memory that rows of one width have left and those of another cannot use. The copies that are in no
+    /// entry yet must be among the `others`.
+    pub fn pack_if_wasteful<'a>(&'a mut self, others: impl Iterator<Item = &'a mut Buffer>) {
+        if self.held.is_wasteful() {
+            self.held.pack(self.entries.iter_mut().map(|entry| &mut entry.held));
+        }
+        if self.values.is_wasteful() {
+            self.values.pack(self.entries.iter_mut().map(|entry| &mut entry.copy).chain(others));
+        }
+    }
+
     /// The slots of all entries that are in use and pass the test.
     pub fn select(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<Slot> {
         (0..)
@@ -305,8 +316,8 @@ impl Copies {
         ahead(items, i, AHEAD).map(move |item| &self[slot_of(item)])
     }
 
-    /// `pinned` has each slot once for each thing that pins it.
-    pub fn check_invariants(&self, pinned: impl Iterator<Item = Slot>) {
+    /// `pinned` has each slot once for each thing that pins it. So many `other_copies` are in no entry yet.
+    pub fn check_invariants(&self, pinned: impl Iterator<Item = Slot>, other_copies: usize) {
         let mut pins = vec![0; self.entries.len()];
         pinned.for_each(|slot| pins[slot as usize] += 1);
         for ((slot, entry), pins) in (0..).zip(self.entries.iter()).zip(pins) {
@@ -320,6 +331,8 @@ impl Copies {
         assert_eq!(in_use.len() + self.free.len(), self.entries.len(), "just the rows in use have entries");
         assert_eq!(self.bytes, in_use.iter().map(|&slot| self.cost(slot)).sum::<u64>());
         assert_eq!(self.held.count(), self.select(|entry| entry.held.exists()).len(), "no buffer is lost");
+        let copies = self.select(|entry| entry.copy.exists()).len();
+        assert_eq!(self.values.count(), copies + other_copies, "no copy is lost");
     }
 
     #[inline]

@@ -251,9 +251,10 @@ impl ShardCache {
             stream.pushes.pending().flat_map(|it| &it.blocks).flat_map(|it| &it.entries).map(|it| &it.0);
         let planned = self.plan.iter().flat_map(|plan| &plan.pinned).flatten().chain(&self.expected.slots);
         let planned = planned.chain(self.calendar.values().flatten());
-        self.state
-            .copies
-            .check_invariants(asked.chain(pushed).chain(planned).copied().chain(self.reader.pinned()));
+        self.state.copies.check_invariants(
+            asked.chain(pushed).chain(planned).copied().chain(self.reader.pinned()),
+            self.reader.parked_copies(),
+        );
         for (&table, known) in &self.state.tables {
             let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.exists());
             assert_eq!(dirty.len(), known.dirty_rows, "a table's dirty rows are counted");

@@ -15,9 +15,11 @@
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
 const SMALL_PAGE_BYTES: usize = 4 << 10;
+/// As on some ARM systems. Advice that began in the middle of a page would take the whole page.
+const LARGEST_SMALL_PAGE_BYTES: usize = 64 << 10;
 
 /// Address space costs nothing, so even a small array gets this much.
 const FIRST_BYTES: usize = 256 << 10;
@@ -65,6 +67,16 @@ impl<T: Copy> Pages<T> {
             unsafe { self.start.add(i).write(filler) };
         }
         self.len = self.len.max(len);
+    }
+
+    /// Makes it at most `len` long, and gives the pages beyond that back.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+        let kept = (self.len * size_of::<T>()).next_multiple_of(LARGEST_SMALL_PAGE_BYTES);
+        if let Some(map) = self.map.as_ref().filter(|map| kept < map.len()) {
+            // SAFETY: those pages hold no item, and `grow` writes each new one. If it fails they merely stay.
+            let _ = unsafe { map.unchecked_advise_range(UncheckedAdvice::DontNeed, kept, map.len() - kept) };
+        }
     }
 
     #[inline]

@@ -146,6 +146,7 @@ impl Reader {
             push_held(&evicted, state);
             state.copies.unpin_all(&evicted);
         }
+        state.copies.pack_if_wasteful(self.parked.iter_mut().flat_map(Arrived::buffers));
     }
 
     /// Takes the answer to a read, which holds `as_of` some time. With no answer, it lets go of what the read pinned.
@@ -197,6 +198,11 @@ impl Reader {
                 arrived.install(None, state);
             }
         }
+    }
+
+    /// How many copies wait for the next step.
+    pub fn parked_copies(&self) -> usize {
+        self.parked.iter().map(Arrived::count_buffers).sum()
     }
 
     /// Every slot that it pins, once for each pin.

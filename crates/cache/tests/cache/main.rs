@@ -12,3 +12,4 @@ mod outages;
 mod rig;
 mod rounds;
 mod shares;
+mod threads;

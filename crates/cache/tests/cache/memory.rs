@@ -103,3 +103,15 @@ fn settings_that_could_not_be_kept_are_refused_with_the_reason() {
     let flush_interval = std::time::Duration::from_micros(1);
     assert!(reason(CacheConfig { flush_interval, ..CacheConfig::default() }).contains("flush_interval"));
 }
+
+#[test]
+fn a_synchronous_job_that_looks_up_and_never_steps_lets_go_of_its_batches() {
+    let mut rig =
+        Rig::in_job_of(2, true, fixed(1000, 64), CacheConfig { bytes: BYTES, ..CacheConfig::default() });
+    let released_after = (0..).position(|number| {
+        rig.lookup(0, &batch(number * BATCH..(number + 1) * BATCH));
+        assert!(number < 100, "so many rows are over the cache's bytes");
+        rig.workers[0].stats().unrepeatable_events > 0
+    });
+    assert!(released_after > Some(32), "{released_after:?}");
+}
