@@ -98,6 +98,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [The rows ignored another divisor of the gradients](bug-another-divisor-of-the-gradients.md)
 - [`autograd.grad` left the rows out](bug-autograd-grad-leaves-rows-out.md)
 - [An average that was copied before `convert` got 4.0 in every value](bug-average-filled-with-the-stand-in.md)
+- [A cache took half of its `bytes` again for each row width](bug-cache-takes-its-bytes-for-each-width.md)
 - [A call from another thread dropped the rows' gradient](bug-call-from-another-thread.md)
 - [Checkpoints and deltas were wrong after a data folder was put back from a copy](bug-checkpoint-after-a-folder-was-put-back.md)
 - [Activation checkpointing recomputed with an earlier step's rows](bug-checkpointing-recomputes-with-old-rows.md)
@@ -106,6 +107,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Clipping left out the tables of another optimizer](bug-clipping-misses-another-optimizers-tables.md)
 - [Clipping on several ranks found too small a norm](bug-clipping-on-several-ranks.md)
 - [`close()` beside a training thread lost updates, or called applied ones refused](bug-close-beside-a-training-thread.md)
+- [In an outage `close` waited for `timeout` once for each job](bug-close-waits-for-each-job.md)
 - [Constraints and hinge penalties over `parameters()` missed the rows](bug-constraints-miss-the-rows.md)
 - [`convert` kept other rows without its warning](bug-convert-keeps-other-rows-silently.md)
 - [`convert` rounded `float64` weights in silence](bug-convert-rounds-float64.md)
@@ -119,6 +121,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A disk error often ended in a panic](bug-disk-error-ended-in-a-panic.md)
 - [`set_state_dict` could not load a small converted table](bug-distributed-checkpoint-small-tables.md)
 - [`drain` said "may be stopped" while the server was still needed](bug-drain-returned-in-mid-move.md)
+- [`lookup_many` failed on two empty slices of one `out` buffer](bug-empty-output-slices.md)
 - [A thread that evaluated got a false `WeightError`](bug-evaluating-thread-blamed-for-a-write.md)
 - [`export --follow` in a long outage deadlocked the surviving server](bug-export-in-an-outage-wedges-the-survivor.md)
 - [`torch.export` wrote a program with no rows](bug-exported-program-has-no-rows.md)
@@ -152,6 +155,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](bug-lossy-wire-blew-up-adagrad.md)
 - [Lost updates left the exit status 0 after any restore or `accept-loss`](bug-lost-updates-exit-with-status-0.md)
 - [A checkpoint succeeded with a manifest that was too large to read](bug-manifest-too-large-to-read.md)
+- [With over 32 batches of a table in hand, a job did not repeat and a client leaked](bug-many-batches-in-hand.md)
 - [500 hosts with 400 tables ended in step 0](bug-many-tables-end-a-large-job.md)
 - [A NaN raised on one rank only, and ruined the others](bug-nan-on-one-rank.md)
 - [A new job's first step of each mature row took the old job's rate](bug-new-job-stepped-at-the-old-jobs-rate.md)
@@ -166,10 +170,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
+- [Trainers in different PID namespaces could not share a cache](bug-pid-namespaces-cannot-share.md)
+- [A FIFO or link in place of the agent's note hung a trainer, or showed it a file](bug-planted-agent-note.md)
 - [`prefetch` trained on batches that the loader had overwritten](bug-prefetch-overwritten-batches.md)
 - [Under Lightning, `prefetch` made every rank train on all the data](bug-prefetch-under-lightning.md)
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
+- [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
+- [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
 - [A slow restore aged the rows that it loaded](bug-restore-ages-rows.md)
 - [After `accept-loss`, restored rows outlived their `ttl`](bug-restored-rows-outlive-ttl.md)
@@ -189,6 +197,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)
 - [A converted `nn.Embedding(sparse=True)` could not train under DDP](bug-sparse-embedding-under-ddp.md)
+- [A trainer that stale DNS sent to the wrong server stayed there](bug-stale-dns-keeps-trainer-at-wrong-server.md)
 - [A stalled checkpoint succeeded, and published a manifest without its files](bug-stalled-checkpoint-publishes-without-files.md)
 - [`state_dict()` and `revert` dropped ids beyond `num_embeddings`](bug-state-dict-drops-ids-beyond-the-size.md)
 - [A step beside another thread's flush was lost in silence when the agent died](bug-step-during-a-flush-is-lost-in-silence.md)
@@ -201,5 +210,6 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A state dict kept without a copy mixed two models](bug-uncopied-state-dict-mixes-models.md)
 - [PyTorch's usual resume restarted the rows' optimizer state](bug-usual-resume-forgets-rows-state.md)
 - [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
+- [Many threads' small updates starved a wide one](bug-wide-update-starves.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)

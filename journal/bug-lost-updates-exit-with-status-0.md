@@ -18,3 +18,8 @@ took it apart, and a loss left the status at 0, often without a word. Now every 
 
 The same held for a client that one of a `multiprocessing` child's last finalizers makes: its updates were dropped in silence. The very last finalizer now
 closes it. `test_a_client_that_a_childs_finalizer_makes_is_flushed` shows it.
+
+**A sibling: exit handlers that are run or cleared early.** After `atexit._run_exitfuncs()` or `atexit._clear()` Python has forgotten ours, so a later loss left the status at 0. A forked
+child of such a program did not even flush, since `multiprocessing` took its finalizers for done. Now a hook of `threading`, which runs just before the handlers and cannot be cleared, puts ours back,
+and has such a child's connections closed after its last thread. A program that ends with `os._exit` still has the status that it gives.
+`test_a_program_that_runs_or_clears_its_exit_handlers_early_still_flushes` shows it.

@@ -217,6 +217,8 @@ class Client:
         makes this call, which does not wait for the others. Until the job is closed, all calls on its tables
         use the host's cache, and their gradients count only once `Job.step` has handed them over.
 
+        If this raises, as after a timeout or Ctrl-C, the trainer has not joined, and may make the call again.
+
         Args:
             name: The same for all trainers, and new for each attempt, restarts included.
             tables: The tables to train. Each can be in only one of this client's open jobs.
@@ -243,8 +245,14 @@ class Client:
             first_step=first_step,
         )
         by_table = {table.name: job for table in job.tables}
-        job._connection.open_steps += [job._step]
-        self._jobs |= by_table
+        try:
+            job._declare(first_step)
+            job._connection.open_steps += [job._step]
+            self._jobs |= by_table
+            job._native.is_confirmed = True  # No signal handler runs between this and the return.
+        except BaseException as error:
+            job._withdraw(error)
+            raise
         return job
 
     def tables(self) -> list[TableInfo]:

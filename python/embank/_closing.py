@@ -111,11 +111,7 @@ class Connection:
         if multiprocessing.util.is_exiting() and threading.current_thread() is not threading.main_thread():
             # It is too late for a finalizer, but the child still waits for its threads.
             _late_connections.add(self)
-            if not any(thread.name == _LAST_THREAD for thread in threading.enumerate()):
-                with suppress(RuntimeError):  # The interpreter is shutting down.
-                    threading.Thread(
-                        target=_close_after_other_threads, name=_LAST_THREAD, daemon=False
-                    ).start()
+            _start_last_thread()
         else:
             self._child_finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
 
@@ -139,13 +135,36 @@ class _AfterExitHandlers:
     arguments, of which this is one.
     """
 
+    is_registered = False
+
+    def __init__(self) -> None:
+        self._has_run = False
+        _AfterExitHandlers.is_registered = True
+        atexit.register(_AfterExitHandlers._run, self)
+
+    def _run(self) -> None:
+        self._has_run = True
+        _set_exit_status()
+
     def __del__(self) -> None:
-        if sys._getframe().f_back is None:  # Any caller is only forgetting the handlers, as after a fork.
+        type(self).is_registered = False
+        # A caller that has not run the handlers is only forgetting them, as after a fork.
+        if self._has_run or sys._getframe().f_back is None:
             _close_all(list(_open_connections))
             _set_exit_status()
 
 
-def _set_exit_status(_: object = None) -> None:
+def _before_exit_handlers() -> None:
+    """Make up for a program that has run or cleared the handlers early, after which Python has none."""
+    if not _AfterExitHandlers.is_registered:
+        _AfterExitHandlers()
+    if multiprocessing.parent_process() and multiprocessing.util.is_exiting():  # One ran the finalizers.
+        _late_connections.update(it for it in list(_open_connections) if not it.is_closed)
+        if _late_connections or os.getpid() in _failed_pids:
+            _start_last_thread()
+
+
+def _set_exit_status() -> None:
     # Exceptions are ignored this late, and `os._exit` would skip other libraries' clean-up and leave open
     # files unwritten. But Python documents that a standard stream's failed last flush sets the status.
     if os.getpid() in _failed_pids and not isinstance(sys.stderr, _FailsItsLastFlush):
@@ -153,7 +172,9 @@ def _set_exit_status(_: object = None) -> None:
 
 
 # Registered before any connection's function, so it runs after them all.
-atexit.register(_set_exit_status, _AfterExitHandlers())
+_AfterExitHandlers()
+with suppress(RuntimeError):  # The interpreter is shutting down.
+    threading._register_atexit(_before_exit_handlers)  # type: ignore[attr-defined]
 
 
 class _FailsItsLastFlush:
@@ -180,6 +201,12 @@ def _end_child() -> None:
 
 
 multiprocessing.util.register_after_fork(_set_childs_exit_status, _set_childs_exit_status)
+
+
+def _start_last_thread() -> None:
+    if not any(thread.name == _LAST_THREAD for thread in threading.enumerate()):
+        with suppress(RuntimeError):  # The interpreter is shutting down.
+            threading.Thread(target=_close_after_other_threads, name=_LAST_THREAD, daemon=False).start()
 
 
 def _close_after_other_threads() -> None:

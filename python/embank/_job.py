@@ -64,8 +64,6 @@ class Job:
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
         self._drained_at = first_step
-        self._native = self._connection.native.job(self, [table._open() for table in self.tables], first_step)
-        self._step = OpenStep(name, self._native)
 
     @property
     def next_step(self) -> int:
@@ -155,6 +153,17 @@ class Job:
             f"Job({self.name!r}, host={self.host}, hosts={self.hosts}, trainer={self.trainer}, "
             f"trainers={self.trainers}, synchronous={self.synchronous})"
         )
+
+    def _declare(self, first_step: int) -> None:
+        self._native = self._connection.native.job(self, [table._open() for table in self.tables], first_step)
+        self._step = OpenStep(self.name, self._native)
+
+    def _withdraw(self, cause: BaseException) -> None:
+        """Undo as much of the declaration as was made. It is not confirmed, so it can be made again."""
+        if hasattr(self, "_step"):
+            self._close(cause)
+        elif hasattr(self, "_native"):
+            self._native.close()
 
     def _add(self, updates: Updates, lr: Sequence[float | None] | None) -> None:
         self._step.add(self._prepare(updates, lr))

@@ -290,7 +290,9 @@ class Output:
         self.versions = np.empty(shape[:-1], np.uint64)
 
     def for_native(self) -> tuple[_native.Table, _native.Batch, Values, Versions, bool]:
-        flat = self.values.reshape(-1), self.versions.reshape(-1)
+        # An empty slice of a buffer would count as overlapping its neighbours, and could not be borrowed.
+        values = self.values.reshape(-1) if self.values.size else np.empty(0, np.float32)
+        flat = values, self.versions.reshape(-1)
         return self._table._open(), self._batch._native, *flat, self._per_id
 
 

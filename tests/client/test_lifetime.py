@@ -423,3 +423,40 @@ def test_a_client_that_a_childs_finalizer_makes_is_flushed(client, new_table, na
         sys.exit(child.exitcode)
     """)
     assert table.read([1])[1] == [5]
+
+
+@pytest.mark.parametrize("loses", [False, True])
+@pytest.mark.parametrize(
+    "program",
+    [
+        "atexit._run_exitfuncs(); train()",
+        "train(); atexit._clear()",
+        "atexit.register(train); atexit._run_exitfuncs()",
+        "atexit._run_exitfuncs(); in_child(train)",
+        "in_child(lambda: [atexit._run_exitfuncs(), train()])",
+    ],
+)
+def test_a_program_that_runs_or_clears_its_exit_handlers_early_still_flushes(
+    client, new_table, name, program, loses
+):
+    table = new_table(staleness=BOUNDS_ONLY)
+    done = start_python(f"""
+        import atexit, multiprocessing
+        def train():
+            global table
+            table = embank.connect({client.address!r}).table({name!r})
+            for _ in range(5):
+                table.update([1], table.lookup([1]))
+            if {loses}:
+                table.client.job("never steps", [table])
+                table.update([1], [[1, 1]])
+        def in_child(work):
+            child = multiprocessing.get_context("fork").Process(target=work)
+            child.start()
+            child.join()
+            sys.exit(child.exitcode)
+        {program}
+    """)
+    _, errors = done.communicate(timeout=PATIENCE_S)
+    assert table.read([1])[1] == [5]
+    assert (done.returncode, "UpdatesLost" in errors) == (120 * loses, loses), errors

@@ -275,3 +275,13 @@ def test_a_worker_whose_bounds_were_changed_stops_reading_until_it_reopens(clien
 def test_the_docstrings_examples_print_what_they_say(module):
     failed, attempted = doctest.testmod(module)
     assert attempted and not failed
+
+
+@pytest.mark.parametrize("sizes", [(2, 0, 0), (0, 0, 2), (1, 0, 0, 1), (0, 0)])
+def test_tables_without_ids_may_have_empty_slices_for_outputs(client, name, sizes):
+    init = embank.Uniform(1.0, 2.0)
+    wanted = [(client.table(f"{name}-{it}", 4, init=init), range(size)) for it, size in enumerate(sizes)]
+    for fill in client.lookup_many, client.read_many:
+        buffer = np.zeros((sum(sizes), 4), np.float32)
+        fill(wanted, out=np.split(buffer, np.cumsum(sizes)[:-1]))
+        assert (buffer >= 1).all()

@@ -3,13 +3,14 @@
 import itertools
 import signal
 import threading
+import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import numpy as np
 import pytest
-from trainers import IDS, ONES, declare_job, open_table, step
+from trainers import IDS, ONES, Trainer, declare_job, open_table, step
 
 import embank
 from harness import Cluster, wait_until
@@ -264,3 +265,33 @@ def test_a_signal_handler_that_closes_in_the_middle_of_a_close_waits_for_the_flu
             for it in tables:
                 it.client.close()
         assert seen == [0] and table.stats().updates_acknowledged == trainers * len(IDS)
+
+
+def test_close_waits_for_one_timeout_in_all_and_counts_every_caches_loss(tmp_path):
+    timeout, jobs = 4, 4
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        client = embank.connect(cluster.address, timeout=timeout)
+        tables = [declare_job(client, f"t{it}") for it in range(jobs)]
+        own = client.table("own", 2)
+        client.lookup_many([(own, [1])])
+        cluster.servers[0].pause()
+        own.update([1], ONE)
+        for table in tables:
+            table.job.step([(table, [1], ONE)])
+        began = time.monotonic()
+        assert sum(losses_of(client.close)) == jobs + 1
+        assert time.monotonic() - began < 2 * timeout
+
+
+def test_a_signal_ends_the_wait_of_every_cache_that_is_closing(tmp_path):
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        Trainer(cluster.address, "t", timeout=1e9) as trainer,
+    ):
+        trainer.run("globals().update(own=open_table(client, 'own'))")
+        cluster.servers[0].pause()
+        trainer.run("own.update(IDS, ONES) or job.step([(table, IDS, ONES)])")
+        trainer.run("signal.signal(signal.SIGALRM, signal.default_int_handler) and None")
+        with pytest.raises(embank.UpdatesLost) as lost:
+            trainer.run("[signal.alarm(2), client.close()]")
+        assert lost.value.refused + lost.value.unknown == 2 * len(IDS)

@@ -173,3 +173,22 @@ def test_trainers_whose_agent_cannot_reach_the_cluster_time_out_and_can_try_agai
         assert isinstance(hasty, embank.Unavailable)
         declare(1)
         step(*tables)
+
+
+@pytest.mark.parametrize("planted", ["fifo", "link", "hard link", "old note"])
+def test_a_trainer_reads_nothing_in_place_of_its_dead_agents_note(start, tmp_path, monkeypatch, planted):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    trainer, secret = start(trainers=2), tmp_path / "token"
+    secret.write_text("hunter2")
+    agent = trainer.run("agent_of(table)")
+    note = tmp_path / f"embank-agent-{agent}.log"
+    {
+        "fifo": lambda: os.mkfifo(note),
+        "link": lambda: note.symlink_to(secret),
+        "hard link": lambda: note.hardlink_to(secret),
+        "old note": lambda: secret.rename(note),
+    }[planted]()
+    kill(agent)
+    with pytest.raises(embank.UpdatesLost, match="has died") as lost:
+        trainer.run("table.lookup([1])")
+    assert "hunter2" not in str(lost.value)

@@ -6,8 +6,6 @@ import os
 import select
 import shutil
 import signal
-import subprocess
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -26,32 +24,15 @@ from known_issues import (
     begin,
     counting_table,
     ends_within,
-    exits_within,
     expect,
     in_own_process,
     known_issue,
     many_tables,
     ones,
     patiently,
-    running,
     tried_thrice,
     within,
 )
-
-STALE_RESOLVER = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdlib.h>
-#include <string.h>
-#include <unistd.h>
-
-/* Gives one wrong answer, and removes the flag to say so. */
-int getaddrinfo(const char *name, const char *service, const void *hints, void **found) {
-    int (*real)(const char *, const char *, const void *, void **) = dlsym(RTLD_NEXT, "getaddrinfo");
-    int is_stale = name && !strcmp(name, "localhost") && !unlink(getenv("STALE_FLAG"));
-    return real(is_stale ? "127.0.0.2" : name, service, hints, found);
-}
-"""
 
 
 def states(cluster: Cluster) -> set[str]:
@@ -147,31 +128,6 @@ def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Pat
         new.spawn()
         expect(within(6, lambda: states(cluster) == {"healthy"}), states(cluster))
         assert counts(cluster) == {1}
-
-
-@known_issue("A trainer that stale DNS sends to the wrong server stays there")
-def test_a_trainer_looks_a_name_up_again_if_another_server_answers(tmp_path: Path) -> None:
-    cluster, port = Cluster(tmp_path, servers=2, shards=2, coordinator_flags=STEADY), free_port()
-    named, other = cluster.servers
-    named.args += ["--listen", f"127.0.0.1:{port}", "--advertise", "localhost"]
-    other.args += ["--listen", f"127.0.0.2:{port}"]
-    resolver, stale = tmp_path / "resolver.so", tmp_path / "stale"
-    compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", resolver]
-    subprocess.run(compiler, input=STALE_RESOLVER, text=True, check=True)
-    env = os.environ | {"LD_PRELOAD": str(resolver), "STALE_FLAG": str(stale)}
-    source = "import embank, sys; embank.connect(sys.argv[1]).table('counts').read(range(1000))"
-    with cluster:
-        add_one(cluster.address)
-
-        def trains() -> bool:
-            wait_until(lambda: (cluster.describe(named) or {}).get("primaries"), "both servers lead")
-            stale.touch()
-            with running(sys.executable, "-c", source, cluster.address, env=env) as trainer:
-                wait_until(lambda: not stale.exists() or trainer.poll() is not None, "it is misled")
-                return exits_within(8, trainer) and trainer.returncode == 0
-
-        # A failover would set the trainer free.
-        expect(all(trains() for _ in range(3)), "the read waits, long after the name was right again")
 
 
 @known_issue("`embank.local(path)` hangs on a damaged folder")

@@ -4,7 +4,6 @@ import contextlib
 import os
 import resource
 import selectors
-import signal
 import socket
 import struct
 import subprocess
@@ -15,7 +14,7 @@ import numpy as np
 
 import embank
 from harness import NO_CACHE, Cluster, embank_command, wait_until
-from harness.process import PATIENCE_S, is_running
+from harness.process import PATIENCE_S
 from known_issues import (
     IDS,
     OWN_NETWORK,
@@ -116,23 +115,6 @@ def test_open_rounds_share_the_memory_budget(tmp_path: Path) -> None:
             ask(*[Variant(3, (1, [writer], 1, False, peek, wanted)) for writer in writers])
             has_burst = within(60, lambda: memory_mib("VmHWM", server.pid) > budget_mib + 1024)
     expect(not has_burst, "it is over its budget by more than 1 GiB")
-
-
-@known_issue("Another user of a host can hang a trainer whose agent has died, or show it a file")
-@in_own_process()
-def test_a_fifo_in_place_of_the_agents_note_does_not_hang_its_trainer(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=1, shards=1) as cluster:
-        os.environ["TMPDIR"] = str(tmp_path)
-        client = embank.connect(cluster.address)
-        table = counting_table(client)
-        client.job("shared", [table], trainers=2)
-        agent = table.stats().agent.pid
-        os.mkfifo(tmp_path / f"embank-agent-{agent}.log")
-        os.kill(agent, signal.SIGKILL)
-        wait_until(lambda: not is_running(agent), "the agent is dead")
-        lookup = begin(lambda: table.lookup([1]))
-        expect(ends_within(4, lookup), "the lookup hangs")
-        assert isinstance(lookup.exception(), embank.Error)
 
 
 @known_issue("A stranger's idle connections can keep a restarted server out")

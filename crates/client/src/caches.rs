@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embank_cache::{CacheConfig, Count, Handle};
 use embank_rows::TableId;
@@ -13,9 +13,10 @@ use embank_wire::{Cause, History, Routes, TableInfo};
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
-use crate::error::{Error, Result, worse};
+use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
 use crate::session::{Answer, Counts, Operation, Session};
+use crate::side_by_side;
 
 /// A restore may keep a table's id, but never its history.
 pub(crate) type TableKey = (TableId, History);
@@ -176,7 +177,12 @@ impl Caches {
         let state = self.state.lock();
         let sessions = if state.is_closed { return Err(Error::Closed) } else { state.sessions() };
         drop(state);
-        sessions.iter().try_for_each(|it| it.call(&Operation::Flush(None), &mut [], self.timeout()).map(drop))
+        let (began, mut left) = (Instant::now(), self.timeout());
+        for session in sessions {
+            session.call(&Operation::Flush(None), &mut [], left)?;
+            left = self.timeout().saturating_sub(began.elapsed());
+        }
+        Ok(())
     }
 
     /// The traffic of all caches so far, and their counts for one table.
@@ -204,11 +210,13 @@ impl Caches {
     pub fn close(&self, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         state.is_closed = true;
-        let (own, jobs) = (state.own.clone(), state.jobs.clone());
+        let jobs = state.jobs.iter().map(|(name, session)| (Some(name.clone()), session.clone()));
+        let all = Vec::from_iter(jobs.chain(state.own.clone().map(|own| (None, own))));
         drop(state);
-        let jobs = jobs.iter().map(|(name, session)| self.end_job(name, session, timeout));
-        let own = own.into_iter().map(|own| own.call(&Operation::Close, &mut [], timeout).map(drop));
-        jobs.chain(own).filter_map(Result::err).reduce(worse).map_or(Ok(()), Err)
+        side_by_side::for_each(&all, self.control.options().interrupted, |(job, session)| match job {
+            Some(name) => self.end_job(name, session, timeout),
+            None => session.call(&Operation::Close, &mut [], timeout).map(drop),
+        })
     }
 
     fn open_in(&self, session: &dyn Session, info: &TableInfo, (_, history): TableKey) -> Result<Handle> {

@@ -63,8 +63,20 @@ impl Client {
     /// `tables` go to the job's cache, and their gradients to [`Job::step`].
     ///
     /// A host of several trainers shares its cache through an `agent`. If that cannot be had, the error is
-    /// [`embank_wire::Cause::CannotShare`], and the trainers may declare another job as a host each.
+    /// [`embank_wire::Cause::CannotShare`], and the trainers may declare another job as a host each. After any
+    /// error this trainer counts as one that has yet to come, so the call can be repeated.
     pub fn job(&self, spec: JobSpec, rank: Rank, tables: &[&Table], agent: &AgentCommand) -> Result<Job> {
+        self.unconfirmed_job(spec, rank, tables, agent).inspect(Job::confirm)
+    }
+
+    /// [`Self::job`], for a caller who may still fail, and calls [`Job::confirm`] once it no longer can.
+    pub fn unconfirmed_job(
+        &self,
+        spec: JobSpec,
+        rank: Rank,
+        tables: &[&Table],
+        agent: &AgentCommand,
+    ) -> Result<Job> {
         spec.check(rank)?;
         if !tables.iter().all(|table| Arc::ptr_eq(&table.caches, &self.caches)) {
             return Err(Error::Invalid("a job's tables must have been opened by its client".into()));

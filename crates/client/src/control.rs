@@ -324,7 +324,10 @@ impl ControlClient {
             None => self.connect(address, role).await?,
         };
         let answer = exchange(address, &mut link, call).await?;
-        self.idle.lock().entry(address.into()).or_default().push(link);
+        // A stale name may have led to another server, and only dialling looks it up again.
+        if !matches!(answer, ServerAnswer::Unavailable(_)) {
+            self.idle.lock().entry(address.into()).or_default().push(link);
+        }
         match answer {
             ServerAnswer::Refused(why) => Err(Error::Refused(why)),
             ServerAnswer::Unavailable(why) => Err(Error::unavailable(format!("shard {shard}: {why}"))),

@@ -38,6 +38,12 @@ impl Job {
         }
     }
 
+    /// Takes this trainer's place for good, as any step or lookup would. From now on its closing or its death ends the
+    /// job for its host. Until then it counts as one that has yet to come, and can be declared again.
+    pub fn confirm(&self) {
+        self.session.confirm();
+    }
+
     /// How it was declared.
     pub fn spec(&self) -> &JobSpec {
         &self.spec

@@ -29,6 +29,7 @@ mod host;
 mod job;
 mod options;
 pub mod session;
+mod side_by_side;
 mod table;
 
 pub use client::Client;

@@ -15,6 +15,9 @@ use crate::error::{Error, Result};
 pub trait Session: Send + Sync {
     /// Makes a call on some batches, and waits for `timeout` at most.
     fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer>;
+
+    /// See [`crate::Job::confirm`]. It does not wait.
+    fn confirm(&self) {}
 }
 
 /// One trainer's calls on a cache in this process.
@@ -68,6 +71,11 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Whether a trainer that asks for it has taken its place in the job, and is no longer only declaring it.
+    pub(crate) fn takes_part(&self) -> bool {
+        !matches!(self, Self::Open { .. } | Self::Counts(_))
+    }
+
     /// What the cache's group is asked, if the operation is for the group to carry out.
     pub fn to_call(&self, Given { batches, mut gradients }: Given) -> Result<Option<Call>> {
         Ok(Some(match self.clone() {

@@ -65,7 +65,7 @@ impl Client {
         };
         let (client, rank) = (self.0.get()?, Rank(field(job, "trainer")?));
         let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
-        Ok(Job(Unforked::new(detached(job.py(), || client.job(spec, rank, &tables, &self.1))?)))
+        Ok(Job(Unforked::new(detached(job.py(), || client.unconfirmed_job(spec, rank, &tables, &self.1))?)))
     }
 
     fn table(

@@ -15,6 +15,15 @@ impl Job {
         hand_over(py, &updates, |updates| job.step(updates))
     }
 
+    /// An attribute, since Python may run a signal handler after any call, but runs none after an assignment.
+    #[setter]
+    fn set_is_confirmed(&self, is_confirmed: bool) -> PyResult<()> {
+        if is_confirmed {
+            self.0.get()?.confirm();
+        }
+        Ok(())
+    }
+
     fn next_step(&self) -> PyResult<u64> {
         Ok(self.0.get()?.next_step().0)
     }

@@ -3,18 +3,18 @@
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
 };
-use rustix::process::{PidfdFlags, geteuid, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,24 +25,28 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 pub(super) struct Channel {
     socket: UnixStream,
     /// The other process, if it is being watched. Its forked children may keep its socket open after it has died.
-    process: Option<OwnedFd>,
+    process: OnceLock<OwnedFd>,
 }
 
 impl Channel {
     /// Fails if the other end is another user's. Anyone can reach a socket that has no file.
     pub fn new(socket: UnixStream) -> io::Result<Self> {
-        if socket_peercred(&socket)?.uid != geteuid() {
+        if peer_of(&socket)?.uid != geteuid().as_raw() {
             return Err(io::Error::new(ErrorKind::PermissionDenied, "another user holds the agent's socket"));
         }
-        Ok(Self { socket, process: None })
+        Ok(Self { socket, process: OnceLock::new() })
     }
 
     /// Treats the death of the process that connected as the end of the connection, if the kernel can tell of it.
-    pub fn watching_its_process(mut self) -> Self {
-        let process =
-            socket_peercred(&self.socket).and_then(|peer| pidfd_open(peer.pid, PidfdFlags::empty()));
-        self.process = process.ok();
+    pub fn watching_its_process(self) -> Self {
+        let pid = peer_of(&self.socket).ok().and_then(|peer| Pid::from_raw(peer.pid));
+        self.watch(pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok()));
         self
+    }
+
+    /// Watches this `process`, unless one is being watched. One in another PID namespace has to send its own file.
+    pub fn watch(&self, process: Option<OwnedFd>) {
+        process.into_iter().for_each(|process| drop(self.process.set(process)));
     }
 
     pub fn send(&self, message: &impl Serialize, file: Option<&OwnedFd>) -> io::Result<()> {
@@ -67,7 +71,7 @@ impl Channel {
     /// Says whether a message or the end of the connection has come, within `timeout` if there is one.
     pub fn is_ready(&self, timeout: Option<Duration>) -> bool {
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        let files = [Some(self.socket.as_fd()), self.process.as_ref().map(AsFd::as_fd)].into_iter().flatten();
+        let files = [Some(self.socket.as_fd()), self.process.get().map(AsFd::as_fd)].into_iter().flatten();
         let mut files = Vec::from_iter(files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)));
         let ready = poll(&mut files, timeout.as_ref()).unwrap_or(0);
         if files.get(1).is_some_and(|process| !process.revents().is_empty()) {
@@ -78,7 +82,7 @@ impl Channel {
 
     /// The next message, and the file that came with it.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Option<OwnedFd>)> {
-        while self.process.is_some() && !self.is_ready(None) {}
+        while self.process.get().is_some() && !self.is_ready(None) {}
         let mut length = [0; 4];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
@@ -110,4 +114,22 @@ impl Drop for Channel {
     fn drop(&mut self) {
         self.shut_down();
     }
+}
+
+/// Who is at the other end. Its `pid` is 0 if it is in another PID namespace, which rustix's call cannot return.
+#[allow(unsafe_code)]
+fn peer_of(socket: &UnixStream) -> io::Result<libc::ucred> {
+    let mut peer = libc::ucred { pid: 0, uid: !0, gid: !0 };
+    let mut bytes = size_of_val(&peer) as libc::socklen_t;
+    // SAFETY: the socket is open, and the kernel writes at most `bytes` bytes of plain integers to `peer`.
+    let status = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            (&raw mut peer).cast(),
+            &raw mut bytes,
+        )
+    };
+    if status == 0 { Ok(peer) } else { Err(io::Error::last_os_error()) }
 }

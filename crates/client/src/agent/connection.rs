@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use embank_wire::Cause;
 use memmap2::MmapMut;
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use zerocopy::FromBytes;
 
 use super::channel::Channel;
@@ -36,7 +37,7 @@ pub(super) struct Connection {
 impl Connection {
     /// Says hello, and returns the connection with the agent's process id.
     pub fn open(channel: Channel, hello: &Hello, wait: &mut Wait<'_>) -> io::Result<Result<(Self, u32)>> {
-        channel.send(&BUILD, None)?;
+        channel.send(&BUILD, pidfd_open(getpid(), PidfdFlags::empty()).ok().as_ref())?;
         // The agent would take a cancellation for the hello.
         if !await_answer(&channel, wait, false)? {
             return Ok(Err(wait.error()));
@@ -103,6 +104,11 @@ impl Connection {
         let is_accepted = is_step && !self.offer.take();
         // For all that this trainer knows, every update is still pending.
         Ok(if is_accepted { Ok(Answer::Accepted { pending: u64::MAX }) } else { Err(wait.error()) })
+    }
+
+    /// An agent that is lost is left for the next call to find.
+    pub fn confirm(&self) {
+        let _ = self.channel.send(&Request::Confirm, None);
     }
 
     /// Whether it can carry no call until its [late answer](Self::late_answer) has come.

@@ -15,6 +15,8 @@ mod discovery;
 #[cfg(target_os = "linux")]
 mod memory;
 #[cfg(target_os = "linux")]
+mod note;
+#[cfg(target_os = "linux")]
 mod offer;
 #[cfg(target_os = "linux")]
 mod process;

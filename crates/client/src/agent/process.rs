@@ -7,25 +7,27 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use embank_cache::Rank;
 use embank_wire::{Cause, Routes};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::channel::Channel;
 use super::discovery::{listen, name_of};
-use super::memory;
 use super::offer::Offer;
 use super::protocol::{BUILD, Declaration, Hello, Request};
 use super::service::Service;
+use super::{memory, note};
 use crate::control::ControlClient;
 use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
@@ -38,6 +40,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const ORPHANS_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// At this many connections, further ones are closed at once.
 const MAX_CONNECTIONS: usize = 1024;
+/// How often a trainer looks whether another that has its number has confirmed that, or given it up.
+const RIVAL_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 thread_local! {
     /// The connection that this thread serves.
@@ -46,10 +50,10 @@ thread_local! {
     static OFFER: OnceCell<Offer> = const { OnceCell::new() };
 }
 
-/// A trainer's secret, and its service for as long as it has a connection.
-type Joined = (u128, Weak<Served>);
-/// A trainer's service, and the file of the memory that they share.
-type Served = (Service<Trainer>, OwnedFd);
+/// A trainer's secret, its service for as long as it has a connection, and whether it has confirmed its place.
+type Joined = (u128, Weak<Served>, Arc<AtomicBool>);
+/// A trainer's service, the file of the memory that they share, and whether it has confirmed its place.
+type Served = (Service<Trainer>, OwnedFd, Arc<AtomicBool>);
 
 #[derive(Default)]
 struct Agent {
@@ -82,8 +86,9 @@ pub fn serve(name: String) -> io::Result<()> {
         signal_hook::flag::register(signal, Arc::default())?;
     }
     // After a broken invariant no cache can be trusted. This way every trainer is told.
-    std::panic::set_hook(Box::new(|panic| {
-        leave_note(panic);
+    let own_name = name.clone();
+    std::panic::set_hook(Box::new(move |panic| {
+        note::leave(&own_name, panic);
         std::process::abort();
     }));
     // Only now, since a signal to the starter's process group could have paused this process until `setsid`.
@@ -93,7 +98,8 @@ pub fn serve(name: String) -> io::Result<()> {
     let agent = Arc::new(Agent { name, ..Agent::default() });
     accept_until_idle(starter, listener, &agent)?;
     let Some((host, _)) = agent.host.lock().take() else { return Ok(()) };
-    if agent.closed.load(Relaxed) < agent.trainers.lock().len() {
+    let leave_note = |text: &String| note::leave(&agent.name, text);
+    if agent.closed.load(Relaxed) < agent.trainers.lock().values().filter(|it| it.2.load(SeqCst)).count() {
         match host.deliver(ORPHANS_TIMEOUT) {
             Ok(0) => {}
             Ok(lost) => leave_note(&format!(
@@ -106,15 +112,6 @@ pub fn serve(name: String) -> io::Result<()> {
     }
     host.stop(Error::Closed);
     Ok(())
-}
-
-/// Where an agent says why it failed, since it has no terminal.
-pub(super) fn note_path(pid: u32) -> PathBuf {
-    std::env::temp_dir().join(format!("embank-agent-{pid}.log"))
-}
-
-fn leave_note(note: &dyn std::fmt::Display) {
-    let _ = File::create_new(note_path(std::process::id())).and_then(|mut file| writeln!(file, "{note}"));
 }
 
 fn accept_until_idle(starter: UnixStream, listener: UnixListener, agent: &Arc<Agent>) -> io::Result<()> {
@@ -149,7 +146,8 @@ impl Agent {
         if !channel.is_ready(Some(HELLO_TIMEOUT)) {
             return Ok(());
         }
-        let (build, _) = channel.receive::<String>()?;
+        let (build, process) = channel.receive::<String>()?;
+        channel.watch(process);
         channel.send(&BUILD, None)?;
         if build != BUILD || !channel.is_ready(Some(HELLO_TIMEOUT)) {
             return Ok(());
@@ -160,10 +158,15 @@ impl Agent {
         }
         let joined = self.join(&hello);
         channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1))?;
-        let Ok((service, _)) = joined.as_deref() else { return Ok(()) };
+        let Ok((service, _, is_confirmed)) = joined.as_deref() else { return Ok(()) };
         let mut lent = service.connect();
         loop {
             let (request, _) = channel.receive()?;
+            let confirms = match &request {
+                Request::Call { operation, .. } => operation.takes_part(),
+                other => matches!(other, Request::Confirm),
+            };
+            is_confirmed.fetch_or(confirms, SeqCst);
             if let Some(reply) = service.serve(&request, &mut lent) {
                 channel.send(&reply, None)?;
             }
@@ -172,7 +175,8 @@ impl Agent {
         }
     }
 
-    /// The trainer leaves the job when the last connection that holds its service ends.
+    /// The trainer leaves the job when the last connection that holds its service ends. If it has not confirmed its
+    /// place by then, it has given up and may try again, so it must not count as one that came and left.
     fn join(&self, hello: &Hello) -> Result<Arc<Served>> {
         let Hello { identity, declaration: Declaration { job, .. }, rank, secret, .. } = hello;
         if name_of(identity) != self.name {
@@ -180,24 +184,30 @@ impl Agent {
         }
         job.check(*rank)?;
         let (host, mut trainers) = (self.host(hello)?, self.trainers.lock());
-        match trainers.get(rank) {
-            Some((known, service)) if known == secret => service.upgrade().ok_or(Error::Closed),
+        // Only the end of the other's declaration tells a second attempt from a second trainer.
+        let is_declaring = |it: &Joined| it.0 != *secret && it.1.strong_count() > 0 && !it.2.load(SeqCst);
+        while trainers.get(rank).is_some_and(is_declaring) {
+            MutexGuard::unlocked(&mut trainers, || std::thread::sleep(RIVAL_CHECK_INTERVAL));
+            if interrupted() {
+                return Err(Error::Interrupted);
+            }
+        }
+        match trainers.get(rank).filter(|it| it.0 == *secret || it.2.load(SeqCst)) {
+            Some((known, service, _)) if known == secret => service.upgrade().ok_or(Error::Closed),
             Some(_) => Err(Error::Invalid(format!(
                 "trainer {rank} of host {} has declared the job {:?} already: give each trainer a number of its own, \
                  and each attempt a new name",
                 job.host, job.name
             ))),
-            // A trainer that has given up may try again, so it must not count as one that came and left.
             None if interrupted() => Err(Error::Interrupted),
             None => {
                 let failed = |why| Cause::CannotShare(format!("the agent cannot share memory: {why}"));
                 let (arena, file) =
                     memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
-                let service = Arc::new((
-                    Service::new(Trainer::new(host, *rank, arena.clone(), take_offer), arena),
-                    file,
-                ));
-                trainers.insert(*rank, (*secret, Arc::downgrade(&service)));
+                let is_confirmed = Arc::<AtomicBool>::default();
+                let trainer = Trainer::new(host, *rank, arena.clone(), take_offer, is_confirmed.clone());
+                let service = Arc::new((Service::new(trainer, arena), file, is_confirmed.clone()));
+                trainers.insert(*rank, (*secret, Arc::downgrade(&service), is_confirmed));
                 Ok(service)
             }
         }

@@ -1,7 +1,8 @@
 //! What a trainer and its agent say to each other, and where the bulk of it lies in their shared memory.
 //!
-//! A connection opens with the trainer's [`BUILD`] and a [`Hello`], each of which is answered. Then each [`Request`]
-//! gets one [`Reply`], in turn. That names the parts of the memory which are the trainer's until its next request.
+//! A connection opens with the trainer's [`BUILD`], which comes with a file that tells of its process's end, and a
+//! [`Hello`], each of which is answered. Then each [`Request`] gets one [`Reply`], in turn.
+//! That names the parts of the memory which are the trainer's until its next request.
 //! Both sides are the same build, so only the first message and its answer have to stay compatible.
 
 use std::ops::Range;
@@ -88,6 +89,8 @@ pub enum Request {
         parts: Vec<Part>,
         timeout: Duration,
     },
+    /// See [`crate::Job::confirm`]. It gets no answer, so a trainer always knows whether it has come.
+    Confirm,
 }
 
 /// From the agent. Places in the shared memory are in floats.

@@ -17,11 +17,10 @@ use embank_wire::{Cause, Lost};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
-use super::process::note_path;
 use super::protocol::{Arrays, Declaration, Hello, Identity, Part, Payload, Request};
 use super::service::check_size;
 use super::wait::Wait;
-use super::{AgentCommand, discovery};
+use super::{AgentCommand, discovery, note};
 use crate::caches::{Caches, TableKey};
 use crate::error::{Error, Result, worse};
 use crate::session::{Answer, Counts, Floats, Operand, Operation, Session};
@@ -53,6 +52,10 @@ struct State {
     untold: Option<Error>,
     /// What every call fails with, once the agent is lost or the session closed.
     ended: Option<Error>,
+    /// See [`crate::Job::confirm`].
+    is_confirmed: bool,
+    /// The agent has yet to be told of that, because other calls had all connections.
+    owes_confirmation: bool,
 }
 
 /// Joins the agent of a job's host, and starts it if need be.
@@ -107,6 +110,12 @@ impl Session for AgentSession {
             _ => self.exchange(operation, operands, timeout),
         }
     }
+
+    fn confirm(&self) {
+        let mut state = self.state.lock();
+        (state.is_confirmed, state.owes_confirmation) = (true, true);
+        state.send_confirmation();
+    }
 }
 
 impl AgentSession {
@@ -124,7 +133,11 @@ impl AgentSession {
             _ => 0,
         };
         // The answer says nothing of what other threads hand over meanwhile.
-        let earlier = self.state.lock().accepted;
+        let earlier = {
+            let mut state = self.state.lock();
+            state.is_confirmed |= operation.takes_part();
+            state.accepted
+        };
         let answer = match self.send(operation, operands, timeout) {
             Ok(answer) => answer,
             Err(error) => return Err(self.lose_agent(&error, updates)),
@@ -190,6 +203,7 @@ impl AgentSession {
         let mut state = self.state.lock();
         if state.ended.is_none() {
             state.idle.push(connection);
+            state.send_confirmation();
         }
         Ok(answer)
     }
@@ -259,6 +273,12 @@ impl AgentSession {
     }
 
     fn close(&self, timeout: Duration) -> Result<()> {
+        let mut state = self.state.lock();
+        if !state.is_confirmed {
+            (state.ended, state.idle) = (Some(Error::Closed), Vec::new());
+            return Ok(());
+        }
+        drop(state);
         let closed = match self.exchange(&Operation::Close, &mut [], timeout) {
             // A loss has been reported already, or there was none.
             Err(Error::Closed | Error::Refused(Cause::AgentLost { .. })) | Ok(_) => None,
@@ -270,7 +290,8 @@ impl AgentSession {
             Err(error) => Some(error),
         };
         let tables = Vec::from_iter(self.state.lock().dims.keys().copied().map(Some).chain([None]));
-        tables.into_iter().for_each(|table| drop(self.last_counts(table, timeout)));
+        let is_answering = |_: &Option<Handle>| !self.state.lock().idle.iter().any(Connection::is_overdue);
+        tables.into_iter().take_while(is_answering).for_each(|table| drop(self.last_counts(table, timeout)));
         let mut state = self.state.lock();
         state.ended.get_or_insert(Error::Closed);
         state.idle.clear();
@@ -280,11 +301,11 @@ impl AgentSession {
     /// Ends the session. The first call to find the agent gone reports the updates in doubt, and every call that was
     /// under way reports its own `updates`.
     fn lose_agent(&self, error: &io::Error, updates: u64) -> Error {
-        let detail = match std::fs::read_to_string(note_path(self.pid)) {
+        let detail = match note::read(&discovery::name_of(&self.hello.identity), self.pid) {
             _ if error.kind() == ErrorKind::TimedOut => "has stopped answering".to_owned(),
             _ if error.kind() == ConnectionAborted => "has lost its connection to this trainer".to_owned(),
-            Ok(note) => format!("has failed: {}", note.trim()),
-            Err(_) => "has died, perhaps for want of memory".to_owned(),
+            Some(note) => format!("has failed: {note}"),
+            None => "has died, perhaps for want of memory".to_owned(),
         };
         let reason = Error::from(Cause::AgentLost { pid: self.pid, detail });
         let mut state = self.state.lock();
@@ -301,6 +322,14 @@ impl AgentSession {
 }
 
 impl State {
+    fn send_confirmation(&mut self) {
+        if let Some(connection) = self.idle.last()
+            && std::mem::take(&mut self.owes_confirmation)
+        {
+            connection.confirm();
+        }
+    }
+
     fn loss_of_agent(&self) -> Option<&Error> {
         self.ended.as_ref().filter(|ended| matches!(ended, Error::Refused(Cause::AgentLost { .. })))
     }

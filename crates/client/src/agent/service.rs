@@ -45,7 +45,7 @@ impl<C: Calls> Service<C> {
     /// Carries out a request, and returns the reply if it gets one.
     pub fn serve(&self, request: &Request, lent: &mut Lent) -> Option<Reply> {
         let answer = match request {
-            Request::Cancel => return None,
+            Request::Cancel | Request::Confirm => return None,
             Request::Resize(bytes) => self.new_area(*bytes.min(&MAX_MEMORY_BYTES)).map(|area| {
                 (lent.area, lent.rows) = (area, Vec::new());
                 Answer::Done

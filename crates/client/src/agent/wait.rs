@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use crate::error::Error;
+use crate::side_by_side::is_interrupted;
 
 /// The agent keeps a call's timeout itself, and knows more about the cause. It gets this long to say so.
 const SLACK: Duration = Duration::from_secs(1);
@@ -31,7 +32,7 @@ impl<'a> Wait<'a> {
             return Err(ErrorKind::TimedOut.into());
         }
         let Some(waited) = self.cancelled.map(|at| at.elapsed()) else {
-            self.was_interrupted = (self.interrupted)();
+            self.was_interrupted = is_interrupted(self.interrupted);
             if self.was_interrupted || self.began.elapsed() > self.timeout.saturating_add(SLACK) {
                 self.cancelled = Some(Instant::now());
             }

@@ -16,6 +16,7 @@ use super::queues::{Message, Partitions};
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
 use crate::session::NetworkStats;
+use crate::side_by_side::is_interrupted;
 
 /// A timeout's message names this many shards at most.
 const MAX_SHARDS_NAMED: usize = 3;
@@ -123,7 +124,11 @@ impl Shared {
                     state.sleepers.retain(|it| it.id() != own.id());
                     continue;
                 }
-                Poll::Pending if MutexGuard::unlocked(&mut state, self.options.interrupted) => true,
+                Poll::Pending
+                    if MutexGuard::unlocked(&mut state, || is_interrupted(self.options.interrupted)) =>
+                {
+                    true
+                }
                 Poll::Pending => {
                     next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
                     continue;

@@ -22,6 +22,8 @@ pub(crate) struct Trainer {
     arena: Arc<Arena>,
     /// See [`embank_cache::PendingCall::with_consent`].
     consent: fn() -> bool,
+    /// See [`crate::Job::confirm`].
+    is_confirmed: Arc<AtomicBool>,
     is_closed: AtomicBool,
     /// Its time in the calls of its current step.
     waited_us: AtomicU64,
@@ -29,14 +31,28 @@ pub(crate) struct Trainer {
 
 impl Trainer {
     /// One of the trainers of a shared cache.
-    pub fn new(host: Arc<RunningHost>, rank: Rank, arena: Arc<Arena>, consent: fn() -> bool) -> Self {
+    pub fn new(
+        host: Arc<RunningHost>,
+        rank: Rank,
+        arena: Arc<Arena>,
+        consent: fn() -> bool,
+        is_confirmed: Arc<AtomicBool>,
+    ) -> Self {
         host.shared.state.lock().group.set_arena(rank, arena.clone());
-        Self { host, rank, arena, consent, is_closed: AtomicBool::new(false), waited_us: AtomicU64::new(0) }
+        Self {
+            host,
+            rank,
+            arena,
+            consent,
+            is_confirmed,
+            is_closed: AtomicBool::new(false),
+            waited_us: AtomicU64::new(0),
+        }
     }
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
     pub fn alone(host: RunningHost) -> Self {
-        Self::new(Arc::new(host), ONLY_RANK, Arc::new(private_arena()), || true)
+        Self::new(Arc::new(host), ONLY_RANK, Arc::new(private_arena()), || true, Arc::new(true.into()))
     }
 
     fn trainers(&self) -> u32 {
@@ -153,7 +169,9 @@ impl Session for Trainer {
 impl Drop for Trainer {
     fn drop(&mut self) {
         let shared = &self.host.shared;
-        shared.change(|state| state.group.handle_departure(shared.now(), self.rank));
+        if self.is_confirmed.load(Relaxed) {
+            shared.change(|state| state.group.handle_departure(shared.now(), self.rank));
+        }
     }
 }
 
