@@ -1,19 +1,17 @@
 //! The promises hold for every kind of job, and the random runs really reach what they are meant to test.
 
+mod seeds;
 #[allow(dead_code, reason = "the other scenarios use the rest")]
 mod staging;
 
 use embank_sim::Host::Worker;
 use embank_sim::{Counters, Fault, Mode, Plan, Stop, Training};
 
+use crate::seeds::all_seeds;
 use crate::staging::{seconds, stage, trains, wait};
 
 fn run_seeds(mode: Mode, seeds: u64) -> Counters {
-    let mut total = Counters::new();
-    for seed in 0..seeds {
-        let counters = mode.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-        counters.into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times);
-    }
+    let total = all_seeds(mode, seeds);
     assert_eq!(mode.run(0), mode.run(0), "a seed replays exactly");
     total
 }

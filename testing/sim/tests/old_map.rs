@@ -1,7 +1,11 @@
 //! A store that lost the map, or holds an old one, costs no row and gives no table's id to another.
 
+mod seeds;
+
 use embank_planted::Bug;
 use embank_sim::Mode;
+
+use crate::seeds::first_seed;
 
 #[test]
 fn forty_power_cuts_with_an_old_or_lost_map_keep_the_promises() {
@@ -12,11 +16,11 @@ fn forty_power_cuts_with_an_old_or_lost_map_keep_the_promises() {
 #[test]
 fn each_of_the_three_defences_is_needed() {
     for bug in [Bug::ForgetsMap, Bug::ObeysUnsavedCatalog, Bug::TrustsStoredMap] {
-        let is_caught = |seed: &u64| {
-            let outcome = embank_planted::with(bug, || Mode::OldMap.run(*seed));
+        let is_caught = |seed| {
+            let outcome = embank_planted::with(bug, || Mode::OldMap.run(seed));
             outcome.is_err_and(|why| why.contains("reused:") || why.contains("stranded:"))
         };
-        let seed = (0..1000).find(is_caught).unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        let seed = first_seed(1000, is_caught).unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?} is caught by seed {seed}");
         assert_eq!(Mode::OldMap.run(seed).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
     }

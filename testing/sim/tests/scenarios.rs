@@ -3,6 +3,7 @@
 //! The oracle runs throughout, and every scenario ends with [`World::finish`], so each also shows that
 //! all acknowledged updates are there once and that the cluster becomes whole again.
 
+mod seeds;
 mod staging;
 
 use embank_placement::{Change, Durability, RowsHeld};
@@ -11,6 +12,7 @@ use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
+use crate::seeds::all_seeds;
 use crate::staging::{SEEDS, as_is, is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
@@ -516,7 +518,5 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn two_hundred_random_seeds_keep_the_promises() {
-    for seed in 0..200 {
-        assert_eq!(Mode::Undeclared.run(seed).map(drop), Ok(()), "seed {seed}");
-    }
+    all_seeds(Mode::Undeclared, 200);
 }

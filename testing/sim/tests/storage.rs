@@ -1,5 +1,6 @@
 //! Files that rot while their server runs, copies and replays, and rows that are removed.
 
+mod seeds;
 #[allow(dead_code, reason = "the other scenarios use the rest")]
 mod staging;
 
@@ -7,6 +8,7 @@ use embank_planted::Bug;
 use embank_sim::Host::{Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
+use crate::seeds::all_seeds;
 use crate::staging::{is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
@@ -152,12 +154,7 @@ fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
 }
 
 fn run_removals(mode: Mode) {
-    let mut removals = 0;
-    for seed in 0..100 {
-        let counters = mode.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-        removals += counters.get("removals asked for").unwrap_or(&0);
-    }
-    assert!(removals > 3000);
+    assert!(all_seeds(mode, 100)["removals asked for"] > 3000);
 }
 
 #[test]
