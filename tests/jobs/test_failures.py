@@ -9,6 +9,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +18,8 @@ from trainers import IDS, ONES, Trainer, agent_of, agent_sockets, declare_job, o
 
 import embank
 from harness import Cluster, wait_until
-from harness.process import is_running, pause
+from harness.process import PATIENCE_S, is_running, pause
+from known_issues import expect, known_issue, patiently
 
 
 def train(*tables: embank.Table, steps: int) -> None:
@@ -438,3 +440,36 @@ def test_ctrl_c_is_not_swallowed_by_a_step_that_the_agent_accepts_all_the_same(s
     join(trainer=1, trainers=2).job.step()
     trainer.run("table.flush()")
     assert (trainer.run("table.read(IDS)[0]") == 1).all()
+
+
+@known_issue("A timeout can blame a trainer that is itself only waiting for another host")
+def test_a_timeout_names_the_host_that_holds_up_the_trainer_that_it_waits_for(start, join):
+    """A host that stops between the two parts of its step holds up only some of the others' calls."""
+
+    def complaint(call, argument) -> str:
+        with pytest.raises(embank.Unavailable) as raised:
+            call(argument)
+        return str(raised.value)
+
+    job = {"hosts": 2, "settings": {"optimizer": embank.Adagrad(lr=0.1)}}
+    hasty, reader = join(1, trainer=0, trainers=2, **job), join(PATIENCE_S, trainer=1, trainers=2, **job)
+    victim = start(timeout=1, host=1, **job)
+    for number in range(2):
+        for call in "lookup(IDS)", "prefetch(IDS, steps_ahead=2)", "job.step([(table, IDS, -ONES)])":
+            patiently(partial(victim.run, f"table.{call}"))
+        if number == 1:
+            # Its last part follows the answer to its peek, which needs the first part of host 0.
+            wait_until(lambda: "waits for host 0" in complaint(victim.run, "job.step()"), "it has begun")
+            victim.pause()
+        reader.lookup(IDS)
+        reader.prefetch(IDS, steps_ahead=2)
+        reader.job.step([(reader, IDS, -ONES)])
+        patiently(hasty.job.step)
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(reader.read, IDS)
+        patiently(hasty.job.step)
+        errors = [complaint(hasty.lookup, IDS) for _ in range(3)]
+        was_held_up = not reading.done()
+        victim.signal(signal.SIGCONT)
+    assert was_held_up
+    expect("host 1" in errors[-1], errors[-1])
