@@ -42,3 +42,34 @@ def test_nodes_run_on_the_credentials_that_the_script_makes(tmp_path):
         table.update([7], [[1.0]])
         table.flush()
         assert table.read([7])[1] == [1]
+
+
+def test_a_renewal_needs_the_authoritys_own_key_and_changes_nothing_without_it(tmp_path):
+    folder, other = tmp_path / "credentials", tmp_path / "other"
+
+    def make(where, *hosts):
+        return subprocess.run(
+            [ROOT / "deploy/make-credentials", where, *hosts], capture_output=True, text=True
+        )
+
+    def contents():
+        return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+    def assert_refused():
+        before, done = contents(), make(folder, "a", "b")
+        assert done.returncode == 1 and "ca.key" in done.stderr and contents() == before
+
+    assert make(folder, "a").returncode == make(other, "a").returncode == 0
+    first = contents()
+    (folder / "ca.key").unlink()
+    assert_refused()
+    (other / "ca.key").rename(folder / "ca.key")
+    assert_refused()
+    (folder / "ca.key").write_bytes(first["ca.key"])
+    (folder / "ca.pem").unlink()
+    assert_refused()
+    (folder / "ca.pem").write_bytes(first["ca.pem"])
+    assert make(folder, "a", "b").returncode == 0
+    assert [name for name, now in contents().items() if now != first[name]] == ["node.pem"]
+    verify = ["openssl", "verify", "-CAfile", "ca.pem", "-verify_hostname", "b", "node.pem"]
+    subprocess.run(verify, cwd=folder, check=True)
