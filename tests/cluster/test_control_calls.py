@@ -413,3 +413,34 @@ def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path)
         for address in both, f"127.0.0.1:{free_port()},{cluster.address}":
             with pytest.raises(embank.Denied):
                 embank.connect(address, token="wrong", tls_ca=ours.certificate)
+
+
+@pytest.mark.parametrize("has_called_before", [False, True])
+def test_an_operators_call_follows_the_failover_of_a_paused_primary(
+    tmp_path: Path, has_called_before: bool
+) -> None:
+    """The timeout is shorter than the 10 s for which a handshake or a call would wait by itself."""
+    with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 2]) as cluster:
+        with embank.connect(cluster.address) as client:
+            open_table(client).update(IDS, np.ones((len(IDS), 1), np.float32))
+        with embank.connect(cluster.address, timeout=9.5) as operator:
+            if has_called_before:
+                operator.table_stats("ads")
+            cluster.holders()[0].pause()
+            assert operator.table_stats("ads") == (len(IDS), len(IDS))
+            operator.checkpoint(tmp_path / "saved")
+
+
+def test_a_call_that_times_out_names_the_silent_primary_and_no_coordinator(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1, coordinator_flags=["--failure-timeout", 600]) as cluster:
+        with embank.connect(cluster.address) as client:
+            open_table(client)
+        (server,) = cluster.servers
+        server.pause()
+
+        def names_the_server() -> bool:
+            said = run_embank("tables", "describe", cluster.address, "ads", "--timeout", 2).stderr
+            return server.address in said and cluster.address not in said
+
+        # On a busy machine the coordinator may be the one that is late.
+        wait_until(names_the_server, "the error names the server", 30)

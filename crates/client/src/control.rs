@@ -28,6 +28,8 @@ use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server may have real work to do before it answers.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a call that waits for a primary looks whether that has been replaced.
+const ROUTES_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a client whose token one coordinator has refused waits for those that do not answer.
 const DENIAL_GRACE: Duration = Duration::from_secs(3);
 
@@ -43,6 +45,8 @@ pub struct ControlClient {
     options: Options,
     /// Forgotten whenever a call on a server fails.
     known_routes: Mutex<Option<Routes>>,
+    /// When a call that waits for a primary last asked for them, on behalf of all such calls.
+    routes_asked: Mutex<Option<Instant>>,
     /// Connections to servers, by address, between calls.
     idle: Mutex<HashMap<String, Vec<Link>>>,
     /// Deletions that ended without an answer, oldest first. A copy of one may still be on its way.
@@ -60,6 +64,7 @@ impl ControlClient {
             token_refused: Mutex::default(),
             options,
             known_routes: Mutex::default(),
+            routes_asked: Mutex::default(),
             idle: Mutex::default(),
             abandoned: Mutex::default(),
             runtime: new_runtime()?,
@@ -189,7 +194,10 @@ impl ControlClient {
             loop {
                 let patience = shard.map_or(Duration::MAX, |_| so_far.patience(SERVER_TIMEOUT));
                 match timeout(patience, attempt(&so_far)).await {
-                    Ok(Err(Error::Unavailable(outage))) => *so_far.trouble.borrow_mut() = Some(outage.detail),
+                    Ok(Err(Error::Unavailable(outage))) => {
+                        *so_far.trouble.borrow_mut() = Some(outage.detail);
+                        so_far.awaited.take();
+                    }
                     Ok(settled) => return settled,
                     Err(_silence) => {}
                 }
@@ -217,7 +225,14 @@ impl ControlClient {
             if let Some(why) = so_far.denial.take().filter(|_| !self.was_admitted.load(Relaxed)) {
                 return Err(Error::Denied(why));
             }
-            let detail = so_far.trouble.take().unwrap_or_else(|| self.silence());
+            let silent = |address| format!("no answer from the shard's primary, {address}");
+            let detail = match (so_far.trouble.take(), so_far.awaited.take()) {
+                (Some(trouble), Some((address, since))) if since.elapsed() >= ROUTES_INTERVAL => {
+                    format!("{trouble}; then {}", silent(address))
+                }
+                (None, Some((address, _))) => silent(address),
+                (trouble, _) => trouble.unwrap_or_else(|| self.silence()),
+            };
             Err(timed_out(self.options.timeout, Outage { shards: Vec::from_iter(shard), detail }))
         })
     }
@@ -315,6 +330,39 @@ impl ControlClient {
         let address = routes
             .address(shard)
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no primary")))?;
+        so_far.awaited.replace(Some((address.into(), Instant::now())));
+        // A paused server's kernel takes connections and calls, so only the map can tell that waiting is useless.
+        tokio::select! {
+            biased;
+            answer = self.call_server(address, shard, call) => answer,
+            () = self.replaced(shard, &routes) => {
+                Err(Error::unavailable(format!("{address} did not answer, and is no longer the primary of shard {shard}")))
+            }
+        }
+    }
+
+    /// Returns once newer routes than `old` lead elsewhere for `shard`.
+    async fn replaced(&self, shard: ShardId, old: &Routes) {
+        loop {
+            sleep(ROUTES_INTERVAL).await;
+            let is_due = {
+                let mut asked = self.routes_asked.lock();
+                let is_due = asked.is_none_or(|at| at.elapsed() >= ROUTES_INTERVAL / 2);
+                is_due.then(|| *asked = Some(Instant::now())).is_some()
+            };
+            if is_due {
+                // The call needs no coordinator, so their troubles are not its own.
+                let _ = self.try_routes(&Attempts::default()).await;
+            }
+            let is_news =
+                |new: &Routes| new.revision > old.revision && new.address(shard) != old.address(shard);
+            if self.known_routes.lock().as_ref().is_some_and(is_news) {
+                return;
+            }
+        }
+    }
+
+    async fn call_server(&self, address: &str, shard: ShardId, call: &ServerCall) -> Result<ServerAnswer> {
         let role = call.role();
         let idle = self.idle.lock().get_mut(address).and_then(|links| {
             links.iter().rposition(|link| link.role == role).map(|place| links.remove(place))
@@ -347,6 +395,8 @@ struct Attempts {
     trouble: RefCell<Option<String>>,
     /// Why the last handshake with a coordinator that failed did so.
     denial: RefCell<Option<String>>,
+    /// The primary that owes an answer, and since when.
+    awaited: RefCell<Option<(String, Instant)>>,
 }
 
 impl Attempts {
