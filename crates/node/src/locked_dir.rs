@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,7 @@ pub struct LockedDir {
 }
 
 impl LockedDir {
-    /// Creates the folder if need be, and locks it.
+    /// Creates the folder if need be, for this user alone, and locks it. One that exists stays open to its group.
     ///
     /// `mark` names the file by which this kind of owner knows its folders. One that has other files
     /// but not that one is refused untouched, since it is somebody else's.
@@ -35,7 +36,8 @@ impl LockedDir {
     /// The same, for an owner that can tell its other files by name even if the mark is lost.
     pub(crate) fn open_knowing(path: &Path, mark: &str, is_ours: impl Fn(&str) -> bool) -> Result<LockedDir> {
         let context = || format!("cannot use {} as a data folder", path.display());
-        std::fs::create_dir_all(path).with_context(context)?;
+        path.parent().map_or(Ok(()), std::fs::create_dir_all).with_context(context)?;
+        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(context)?;
         let path = path.canonicalize().with_context(context)?;
         if !path.join(mark).exists() {
             for entry in std::fs::read_dir(&path).with_context(context)? {
@@ -50,6 +52,7 @@ impl LockedDir {
                 );
             }
         }
+        embank_store::close_to_others(&path);
         let lock = File::options().create(true).truncate(false).write(true).open(path.join(LOCK));
         let lock = lock.with_context(context)?;
         let deadline = Instant::now() + LOCK_TIMEOUT;

@@ -10,7 +10,7 @@ mod memory;
 pub use disk::{
     Command, Completion, Damaged, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifest, Record, Recovered, Save,
 };
-pub use fs::{Fs, RealFs, SimFs, create_folder, sync_folder_and_parents};
+pub use fs::{Fs, RealFs, SimFs, close_to_others, create_folder, sync_folder_and_parents};
 pub use memory::{
     ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, SpareSlots,
     drop_in_background,

@@ -2,13 +2,22 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// Makes `folder` and its parents if need be, durably.
 pub fn create_folder(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     sync_folder_and_parents(folder)
+}
+
+/// Takes all rights to `folder` from those who are neither its owner nor in its group. No token guards a file.
+///
+/// It does nothing to a folder of another user, or on a file system without modes.
+pub fn close_to_others(folder: &Path) {
+    if let Some(mode) = folder.metadata().ok().map(|it| it.mode()).filter(|mode| mode & 0o007 != 0) {
+        let _ = fs::set_permissions(folder, fs::Permissions::from_mode(mode & 0o7770));
+    }
 }
 
 /// Makes the names in `folder` durable, and the whole path to it on its file system.

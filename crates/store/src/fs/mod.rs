@@ -7,7 +7,7 @@ mod simulated;
 
 use std::io::{self, IoSlice};
 
-pub use folders::{create_folder, sync_folder_and_parents};
+pub use folders::{close_to_others, create_folder, sync_folder_and_parents};
 pub use real::RealFs;
 pub use simulated::SimFs;
 

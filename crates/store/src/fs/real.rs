@@ -6,7 +6,7 @@ use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::{Fs, create_folder, found_room, is_full};
+use super::{Fs, close_to_others, create_folder, found_room, is_full};
 
 /// A replica has a log file and an extent open for writing, and reads a few more at most.
 const MAX_OPEN_FILES: usize = 4;
@@ -28,6 +28,8 @@ impl RealFs {
     pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
         create_folder(&folder)?;
+        // The data folder around it may be a volume of another user's, and open to all.
+        close_to_others(&folder);
         Ok(Self { folder, open: BTreeMap::new() })
     }
 
