@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 import uuid
+import warnings
 import weakref
 from contextlib import suppress
 from typing import NamedTuple
@@ -21,10 +22,10 @@ from typing import NamedTuple
 from embank import _launcher
 from embank._client import Client
 from embank._config import DEFAULTS, CacheConfig
-from embank._errors import Error
+from embank._errors import Error, Unavailable
 
 # A shell that is set up for production must not lead a local cluster there.
-_FOR_REAL_CLUSTERS = ("EMBANK_ETCD", "EMBANK_TLS_", "EMBANK_LISTEN", "EMBANK_WORKER_TOKEN")
+_FOR_REAL_CLUSTERS = ("EMBANK_ETCD", "EMBANK_TLS_", "EMBANK_LISTEN", "EMBANK_WORKER_TOKEN", "EMBANK_SHARDS")
 
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 
@@ -45,10 +46,13 @@ def local(
     ranks may come and go in any order. As on a real cluster, the tables stay when `torchrun` restarts
     them. Otherwise each call makes a new cluster, unless this process already has one at `path`.
 
+    If a shard of `path` is damaged, it warns and returns. The other shards serve, and `client.address` is
+    good for `embank status` and `embank accept-loss`.
+
     Args:
         path: The folder that keeps the tables from one run to the next. Without one they are kept in a
             temporary folder, which is deleted when the client is closed, or when `torchrun` ends.
-        shards: How many shards a new cluster has.
+        shards: How many shards a new cluster has. One that `path` holds keeps its own number.
         timeout, cache: As for `connect`.
 
     Raises:
@@ -62,11 +66,25 @@ def local(
     try:
         client = Client(ticket.address, timeout=timeout, cache=cache, tls_ca="", on_close=ticket.give_back)
         client._connect()
+        if path is not None:
+            _warn_of_stuck_shards(client)
     except BaseException:
         ticket.give_back()
         raise
     _clients.add(client)
     return client
+
+
+def _warn_of_stuck_shards(client: Client) -> None:
+    with suppress(Unavailable):
+        if stuck := [it["id"] for it in client.status()["shards"] if it["state"] in ("lost", "waiting")]:
+            warnings.warn(
+                f"the shards {stuck} of the local cluster cannot serve, so calls on their rows will raise "
+                f"Unavailable. `embank status {client.address}` says why. If the folder is damaged, put back "
+                "a copy of it, or give those rows up with `embank accept-loss` while this client is open.",
+                RuntimeWarning,
+                stacklevel=3,
+            )
 
 
 def check_that_ranks_share(client: Client) -> None:

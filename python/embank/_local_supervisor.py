@@ -24,6 +24,7 @@ from contextlib import suppress
 from typing import IO, cast
 
 _SECONDS_BETWEEN_OWNER_CHECKS = 0.1
+_SIGNS_OF_A_CLUSTER = ("coordinator/cluster-map", "server-0/map")
 
 
 class Supervisor:
@@ -34,7 +35,7 @@ class Supervisor:
         self.departed: list[socket.socket] = []
         """Clients that have left and have not been let go yet."""
         self._listener = listener
-        self._arguments = ["up", "--servers", "1", "--shards", shards, "--data", folder]
+        self._folder, self._shards = folder, shards
         self._cluster: subprocess.Popen[bytes] | None = None
         self._greeting = b""
         self._selector = selectors.DefaultSelector()
@@ -73,9 +74,12 @@ class Supervisor:
 
     def _start_cluster(self) -> None:
         command = os.path.join(os.path.dirname(__file__), "__main__.py")
+        arguments = ["up", "--servers", "1", "--data", self._folder, "--ready-when-stuck"]
+        if not any(os.path.exists(os.path.join(self._folder, it)) for it in _SIGNS_OF_A_CLUSTER):
+            arguments += ["--shards", self._shards]
         self._log = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `stop_cluster`)
         self._cluster = subprocess.Popen(
-            [sys.executable, "-S", command, *self._arguments, "--until-stdin-closes"],
+            [sys.executable, "-S", command, *arguments, "--until-stdin-closes"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._log,

@@ -72,6 +72,29 @@ def test_a_server_of_up_that_died_is_brought_back_as_the_status_advises(tmp_path
             load.finish()
 
 
+def test_up_is_ready_after_a_restart_of_a_cluster_that_has_grown(tmp_path: Path) -> None:
+    def serves_with_the_third_server() -> bool:
+        shards = status_of(own.address)["shards"]
+        return any(3 in it["in_sync"] for it in shards) and all(it["state"] == "healthy" for it in shards)
+
+    # Or the others would take the third server's shards if it were late, and be ready by themselves.
+    with (
+        up(tmp_path, "--servers", 2, "--failure-timeout", 2) as own,
+        Node(tmp_path / "more", ["server", "--data", tmp_path / "more", "--coordinator", own.address]),
+    ):
+        for _ in range(2):
+            wait_until(serves_with_the_third_server, "the third server has shards")
+            own.stop(signal.SIGINT)
+            own.start()
+
+
+def test_a_copy_rate_at_which_no_shard_would_be_rebuilt_is_refused(tmp_path: Path) -> None:
+    for command in ["up"], ["server", "--coordinator", "127.0.0.1:1"]:
+        for rate in 0, 100, "0GiB":
+            flags = ["--data", tmp_path, "--copy-rate", rate, "--until-stdin-closes"]
+            assert "--copy-rate" in refusal(*command, *flags)
+
+
 def test_up_says_why_it_cannot_start(tmp_path: Path) -> None:
     with up(tmp_path, "--servers", 1, "--shards", 2) as running:
         assert "in use" in refusal("up", "--data", running.data)

@@ -63,7 +63,7 @@ pub(crate) struct ResourceArgs {
     #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = size::parse)]
     pub disk_reserve: u64,
     /// The most of one shard to copy to another server each second. A copy slows down by itself for training
-    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = copy_rate)]
     pub copy_rate: u64,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
@@ -85,6 +85,13 @@ impl ResourceArgs {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         self.threads.map_or((cores / servers as usize).clamp(1, 16), usize::from)
     }
+}
+
+/// Below a kilobyte no shard would ever get its second copy back. Such a figure has lost its unit, or means "no limit".
+fn copy_rate(text: &str) -> Result<u64, String> {
+    Some(size::parse(text)?)
+        .filter(|&rate| rate >= 1000)
+        .ok_or_else(|| "expected at least 1kB, with a unit as in 100MiB; for no limit, give 1TiB".into())
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {

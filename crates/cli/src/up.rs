@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
 use embank_node::{LockedDir, RunState, RunStateReceiver, run_state_reaches};
-use embank_wire::status::{ShardCondition, Status};
+use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 
 use crate::Respawn;
 use crate::children::{Children, Flags};
@@ -20,6 +20,8 @@ use crate::shutdown::{ShutdownArgs, print_ready};
 /// Holds the cluster's last address, and marks the folder as one of this command's.
 const ADDRESS_FILE: &str = "address";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Longer than a shard looks lost while its servers settle in.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Run a whole cluster on this machine, until Ctrl-C
@@ -45,6 +47,10 @@ pub(crate) struct Args {
     /// How many coordinators to run. More than one needs --etcd
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=9))]
     coordinators: u32,
+    /// Print "ready" also if some shards cannot serve until a person acts. For `embank.local`, which has no other way to
+    /// give out the address
+    #[arg(long, hide = true)]
+    ready_when_stuck: bool,
     #[command(flatten)]
     new_cluster: NewClusterArgs,
     #[command(flatten)]
@@ -109,7 +115,9 @@ impl Args {
             children.spawn("server", &name, flags)?;
         }
         children.addresses().await?;
-        self.wait_until_serving(&address, children).await?;
+        let own = (0..servers).map(|number| folder.path().join(format!("server-{number}")).canonicalize());
+        let own = Vec::from_iter(own.flatten().map(|path| path.display().to_string()));
+        self.wait_until_serving(&address, &own, children).await?;
         print_ready(&address);
 
         loop {
@@ -120,10 +128,15 @@ impl Args {
         }
     }
 
-    async fn wait_until_serving(&self, address: &str, children: &mut Children) -> Result<()> {
+    async fn wait_until_serving(
+        &self,
+        address: &str,
+        own_folders: &[String],
+        children: &mut Children,
+    ) -> Result<()> {
         let options =
             Options { timeout: NOTICE_INTERVAL, security: self.security.load()?, ..Options::default() };
-        let mut last_notice = Instant::now();
+        let (mut last_notice, mut last_hope) = (Instant::now(), Instant::now());
         loop {
             if let Some(exit) = children.next_exit() {
                 bail!(exit);
@@ -146,7 +159,14 @@ impl Args {
                 Err(embank_admin::Error::Unavailable(_)) => continue,
                 answer => answer?,
             };
-            if is_serving(&status, children) {
+            let have_reported = have_reported(&status, own_folders, children);
+            let waiting = Vec::from_iter(status.shards.iter().filter(|shard| !serves(&status, shard)));
+            if have_reported && waiting.is_empty() {
+                return Ok(());
+            }
+            if !have_reported || !waiting.iter().all(|shard| is_stuck(&status, shard)) {
+                last_hope = Instant::now();
+            } else if self.ready_when_stuck && last_hope.elapsed() >= STUCK_AFTER {
                 return Ok(());
             }
             if last_notice.elapsed() >= NOTICE_INTERVAL {
@@ -190,17 +210,23 @@ impl Args {
 }
 
 /// The map of an earlier run shows healthy shards too, until this run's servers have replaced that run's.
-fn is_serving(status: &Status, children: &Children) -> bool {
-    let ours = || {
-        status
-            .servers
-            .iter()
-            .filter(|server| server.usage.is_some() && children.pids("server").any(|pid| pid == server.pid))
-    };
-    let is_ours = |id| ours().any(|server| server.id == id);
-    ours().count() == children.pids("server").count()
-        && status
-            .shards
-            .iter()
-            .all(|shard| shard.state <= ShardCondition::Moving && shard.in_sync.iter().all(|&id| is_ours(id)))
+fn have_reported(status: &Status, own_folders: &[String], children: &Children) -> bool {
+    // A server on another machine may have the same process id as one of ours.
+    let is_ours = |server: &ServerStatus, pid| server.pid == pid && own_folders.contains(&server.data);
+    children.pids("server").all(|pid| status.servers.iter().any(|it| it.usage.is_some() && is_ours(it, pid)))
+}
+
+/// Whether a shard serves from servers that report, be they ours or others, and has all the copies that it can get.
+fn serves(status: &Status, shard: &ShardStatus) -> bool {
+    let reports = |id| status.servers.iter().any(|server| server.id == id && server.usage.is_some());
+    matches!(shard.state, ShardCondition::Healthy | ShardCondition::Moving | ShardCondition::Degraded)
+        && shard.in_sync.iter().all(|&id| reports(id))
+}
+
+/// Whether a shard waits for a person: to accept a loss, mend the map or start a second server.
+fn is_stuck(status: &Status, shard: &ShardStatus) -> bool {
+    let running = status.servers.iter().filter(|server| server.state != ServerCondition::Dead).count();
+    shard.state == ShardCondition::Lost
+        || status.trouble.is_some()
+        || (running < 2 && status.servers.len() > running)
 }
