@@ -4,6 +4,7 @@ import contextlib
 import pickle
 import random
 import resource
+import select
 import socket
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -133,3 +134,20 @@ def wait_until_dropped(stranger: socket.socket) -> None:
     with contextlib.suppress(ConnectionError):
         while stranger.recv(4096):
             pass
+
+
+def test_a_coordinator_sends_etcds_password_to_no_other_machine_without_tls(tmp_path: Path) -> None:
+    # Calls to this address stay on this machine, though it is not a name of the loopback interface.
+    with socket.create_server(("127.0.0.1", 0)) as etcd:
+        etcd.settimeout(PATIENCE_S)
+        flags = ["--etcd", f"0.0.0.0:{etcd.getsockname()[1]}", "--etcd-user", "embank"]
+        env = {"EMBANK_ETCD_PASSWORD": "etcd-secret"}
+        for command in ["coordinator"], ["up", "--data", tmp_path / "up"]:
+            refused = run_embank(*command, *flags, env=env)
+            assert refused.returncode == 1 and "--insecure" in refused.stderr
+        assert not select.select([etcd], [], [], 0)[0]
+        consenting = Node(tmp_path / "consenting", ["coordinator", *flags, "--insecure"], env).spawn()
+        try:
+            etcd.accept()[0].close()
+        finally:
+            consenting.kill()

@@ -40,7 +40,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         true => {
             MapLocation::Folder(args.data.context("say where to keep the map: --data DIR or --etcd URLS")?)
         }
-        false => MapLocation::Etcd(args.etcd.load()?),
+        false => MapLocation::Etcd(args.etcd.load(args.security.insecure)?),
     };
     let (new_cluster, addresses) = ((&args.new_cluster).into(), args.listen.into());
     let settings =

@@ -112,7 +112,7 @@ pub(crate) struct EtcdArgs {
 }
 
 impl EtcdArgs {
-    pub(crate) fn load(self) -> Result<EtcdConfig> {
+    pub(crate) fn load(self, insecure: bool) -> Result<EtcdConfig> {
         let password = || match &self.etcd_password_file {
             Some(file) => {
                 std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
@@ -127,6 +127,7 @@ impl EtcdArgs {
             prefix: self.etcd_prefix,
             authority: self.etcd_ca,
             identity: self.etcd_cert.zip(self.etcd_key),
+            insecure,
         })
     }
 }

@@ -28,7 +28,12 @@ impl MapInEtcd {
     /// Opens the map. `etcd` gives the status and the body of the reply to each request.
     pub fn open(etcd: impl Fn() -> (u16, Vec<u8>) + Send + Sync + 'static) -> Result<Self> {
         let login = Some(("user".into(), "password".into()));
-        let config = EtcdConfig { urls: vec!["one".into(), "two".into()], login, ..EtcdConfig::default() };
+        let config = EtcdConfig {
+            urls: vec!["one".into(), "two".into()],
+            login,
+            insecure: true,
+            ..EtcdConfig::default()
+        };
         let mut register = EtcdRegister::new(config)?;
         let reply = move |_: ureq::http::Request<ureq::SendBody>, _: ureq::middleware::MiddlewareNext| {
             let (status, body) = etcd();

@@ -3,6 +3,7 @@
 //! Three calls are all that we need, so this spares the build a gRPC stack and `protoc`. Coordinators
 //! poll instead of watching: a poll that finds nothing new is tiny, and has no stream to go stale.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct EtcdConfig {
     pub authority: Option<PathBuf>,
     /// PEM files of a client certificate and of its key.
     pub identity: Option<(PathBuf, PathBuf)>,
+    /// Whether a password may go to another machine without TLS.
+    pub insecure: bool,
 }
 
 /// A failure that may pass, unlike wrong credentials.
@@ -105,6 +108,17 @@ impl Gateway {
                 secured || !url.starts_with("https://"),
                 "{url} is https: name its authority with --etcd-ca"
             );
+            if !(secured || config.insecure || is_loopback(url)) {
+                ensure!(
+                    config.login.is_none(),
+                    "the password for {url} would cross the network in the clear: pass --etcd-ca, or pass \
+                     --insecure if the network is yours alone"
+                );
+                tracing::warn!(
+                    url,
+                    "whoever can reach etcd can drop every table: give it TLS, and pass --etcd-ca"
+                );
+            }
         }
         let agent = ureq::Agent::config_builder()
             .timeout_global(Some(CALL_TIMEOUT))
@@ -168,6 +182,15 @@ impl Gateway {
     }
 }
 
+/// Any other name may come to mean another machine, whatever it resolves to now.
+fn is_loopback(url: &str) -> bool {
+    let url = url.parse::<ureq::http::Uri>().ok();
+    url.as_ref().and_then(|url| url.host()).is_some_and(|host| {
+        host.eq_ignore_ascii_case("localhost")
+            || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
+    })
+}
+
 fn tls(config: &EtcdConfig) -> Result<TlsConfig> {
     let read =
         |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
@@ -188,4 +211,27 @@ fn tls(config: &EtcdConfig) -> Result<TlsConfig> {
         tls = tls.client_cert(Some(ClientCert::new_with_certs(&certificates(chain)?, key)));
     }
     Ok(tls.build())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_goes_in_the_clear_only_to_this_machine_or_with_consent() {
+        let is_taken = |urls: &str, insecure| {
+            let (urls, login) = (urls.split(',').map(Into::into).collect(), Some(("a".into(), "b".into())));
+            Gateway::new(EtcdConfig { urls, login, insecure, ..EtcdConfig::default() }).is_ok()
+        };
+        assert!(is_taken("127.0.0.1:2379,http://localhost:2379/,[::1]:2379,127.8.0.1", false));
+        for urls in [
+            "etcd:2379",
+            "HTTP://192.0.2.1",
+            "127.0.0.1:1,[2001:db8::1]:1",
+            "localhost.example",
+            "127.0.0.1.example:1",
+        ] {
+            assert!(!is_taken(urls, false) && is_taken(urls, true), "{urls}");
+        }
+    }
 }
