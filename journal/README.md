@@ -204,3 +204,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [Workers' connections used up a node's open files](bug-connections-use-up-open-files.md)
+- [A stranger's idle connections kept a restarted server out](bug-idle-connections-keep-nodes-out.md)
+- [The workers' token could empty any table](bug-workers-token-empties-a-table.md)
+- [etcd's password crossed the network in the clear](bug-etcd-password-in-the-clear.md)
+- [Renewing certificates made a wrong key](bug-renewal-makes-a-wrong-key.md)
+- [`embank.local(path)` hung on a damaged folder](bug-local-hangs-on-a-damaged-folder.md)
+- [`embank.local(path)` could not reopen a folder with another number of shards](bug-local-cannot-reopen-other-shards.md)
+- [`embank up` never printed "ready" once the cluster had grown](bug-up-is-never-ready-once-grown.md)
+- [`--copy-rate 0` never rebuilt a shard](bug-copy-rate-zero-never-rebuilds.md)
+- [An operator's call waited 10 s for a paused primary](bug-operators-call-waits-for-paused-primary.md)
+- [Every user of a machine could read its data folders](bug-data-folders-open-to-all.md)

@@ -145,7 +145,8 @@ class Client:
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
             init: The values of a row that was never updated. By default `Normal(std=0.01)`.
             staleness: How stale cached rows may get. By default `Staleness()`.
-            retention: Which rows the table keeps. By default all of them, for ever.
+            retention: Which rows the table keeps. By default all of them, for ever. Once it has been trained
+                or imported, a new or lower `ttl` or `max_rows` needs the operator's token.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.

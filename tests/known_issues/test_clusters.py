@@ -1,11 +1,8 @@
 """Open bugs in servers, coordinators and the commands that start them."""
 
 import contextlib
-import json
 import os
-import select
 import shutil
-import signal
 import subprocess
 import sys
 import threading
@@ -16,19 +13,16 @@ import numpy as np
 import pytest
 
 import embank
-from harness import NO_CACHE, Cluster, Node, free_port, run_embank, wait_until
+from harness import NO_CACHE, Cluster, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
 from harness.wire_tap import WireTap
 from known_issues import (
     IDS,
     STEADY,
     add_one,
-    begin,
     counting_table,
-    ends_within,
     exits_within,
     expect,
-    in_own_process,
     known_issue,
     many_tables,
     ones,
@@ -172,72 +166,6 @@ def test_a_trainer_looks_a_name_up_again_if_another_server_answers(tmp_path: Pat
 
         # A failover would set the trainer free.
         expect(all(trains() for _ in range(3)), "the read waits, long after the name was right again")
-
-
-@known_issue("`embank.local(path)` hangs on a damaged folder")
-@in_own_process()
-def test_local_returns_or_raises_on_a_damaged_folder(tmp_path: Path) -> None:
-    with embank.local(tmp_path / "tables") as client:
-        for _ in range(5):
-            add_one(client.address)
-    (log,) = (tmp_path / "tables/server-0/shard-0").glob("log-*")
-    damaged = bytearray(log.read_bytes())
-    damaged[len(damaged) // 3] ^= 1
-    log.write_bytes(damaged)
-    expect(ends_within(8, begin(lambda: embank.local(tmp_path / "tables", timeout=2))), "it hangs")
-
-
-@known_issue("`embank.local(path)` cannot reopen a folder with another number of shards")
-def test_local_reopens_a_folder_without_being_told_its_shards(tmp_path: Path) -> None:
-    with embank.local(tmp_path, shards=8) as client:
-        add_one(client.address)
-    try:
-        client = embank.local(tmp_path)
-    except embank.Error as error:
-        expect("--shards" not in str(error), error)
-        raise
-    with client:
-        assert (client.table("counts").read(IDS)[0] == 1).all()
-
-
-@known_issue('`embank up` never prints "ready" again once a server from outside has joined')
-def test_up_is_ready_after_a_restart_of_a_cluster_that_has_grown(tmp_path: Path) -> None:
-    def shards() -> list[dict]:
-        return json.loads(run_embank("status", up.address, "--json").stdout or "{}").get("shards", [])
-
-    def serves_with_the_third_server() -> bool:
-        found = shards()
-        return any(3 in it["in_sync"] for it in found) and all(it["state"] == "healthy" for it in found)
-
-    def is_ready_after_a_restart() -> bool:
-        up.stop(signal.SIGINT)
-        up.spawn()
-        wait_until(serves_with_the_third_server, "every shard is healthy again")
-        return bool(select.select([up.process.stdout], [], [], 4)[0])
-
-    with (
-        Node(tmp_path / "up", ["up", "--data", tmp_path / "up", "--servers", 2]) as up,
-        Node(tmp_path / "more", ["server", "--data", tmp_path / "more", "--coordinator", up.address]),
-    ):
-        wait_until(serves_with_the_third_server, "the cluster has grown")
-        # If the third server is late, the others take its shards and are ready by themselves.
-        expect(all(is_ready_after_a_restart() for _ in range(5)), "every shard is healthy, and it is silent")
-
-
-@known_issue("`--copy-rate 0` never rebuilds a shard")
-def test_a_copy_rate_of_zero_is_refused_or_copies(tmp_path: Path) -> None:
-    flags = ["--data", tmp_path / "probe", "--coordinator", "127.0.0.1:1", "--copy-rate", 0]
-    with contextlib.suppress(AssertionError), Node(tmp_path / "probe", ["server", *flags]):
-        pass
-    if "--copy-rate" in (tmp_path / "probe.log").read_text():
-        return
-    with Cluster(tmp_path, 2, 1, coordinator_flags=STEADY, server_flags=["--copy-rate", 0]) as cluster:
-        add_one(cluster.address)
-        backup = cluster.holders()[1]
-        cluster.id_of(cluster.new_server().start())
-        backup.kill()
-        wait_until(lambda: backup not in cluster.holders(), "the backup is replaced")
-        expect(within(5, lambda: states(cluster) == {"healthy"}), states(cluster))
 
 
 @known_issue("Under a flood of new ids a table grows far beyond `max_rows`")

@@ -17,6 +17,7 @@ import embank
 import embank.serving
 from harness import Cluster, embank_command, wait_until
 from harness.process import PATIENCE_S, pause
+from harness.wire import crc32c
 from known_issues import (
     STEADY,
     add_one,
@@ -28,11 +29,9 @@ from known_issues import (
     known_issue,
     many_tables,
     ones,
-    patiently,
     running,
     tried_thrice,
 )
-from known_issues.wire import crc32c
 
 
 def follower(address: str, name: str, folder: Path, timeout: float = 60):
@@ -171,19 +170,6 @@ def test_as_many_tables_as_a_cluster_takes_can_be_restored_over_themselves(tmp_p
             client.restore(tmp_path / "saved", overwrite=True)
         except embank.Refused as error:
             expect(False, error)
-
-
-@known_issue("An operator's call waits 10 s for a paused server that has been replaced")
-@tried_thrice
-def test_a_checkpoint_follows_the_failover_of_a_paused_primary(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 3]) as cluster:
-        add_one(cluster.address)
-        with patiently(lambda: embank.connect(cluster.address, timeout=8)) as operator:
-            cluster.holders()[0].pause()
-            try:
-                operator.checkpoint(tmp_path / "saved")
-            except embank.Unavailable as error:
-                expect(False, error)
 
 
 @known_issue("A restore takes any table name from a checkpoint")

@@ -38,7 +38,7 @@ pub struct ImportOptions {
 
 /// Weights in memory, and the table that they are to become.
 #[derive(Clone, Debug)]
-#[allow(missing_docs, reason = "all but the last are the arguments of `Transfers::import_rows`")]
+#[allow(missing_docs, reason = "all but the last two are the arguments of `Transfers::import_rows`")]
 pub struct Matrix<'a> {
     pub name: &'a str,
     pub ids: Option<&'a [RowId]>,
@@ -46,6 +46,8 @@ pub struct Matrix<'a> {
     pub dim: usize,
     pub options: ImportOptions,
     pub staleness: Staleness,
+    /// Whether it is a weight of a model that is being converted, whose workers may then give it a retention.
+    pub is_converted: bool,
 }
 
 /// What an import made.
@@ -100,8 +102,15 @@ impl Transfers {
         dim: usize,
         options: &ImportOptions,
     ) -> Result<ImportSummary> {
-        let matrix =
-            Matrix { name, ids, weights, dim, options: options.clone(), staleness: Staleness::default() };
+        let matrix = Matrix {
+            name,
+            ids,
+            weights,
+            dim,
+            options: options.clone(),
+            staleness: Staleness::default(),
+            is_converted: false,
+        };
         Ok(self.import_matrices(&[matrix])?[0])
     }
 
@@ -196,7 +205,7 @@ impl Matrix<'_> {
             let (ids, rows) = (self.rows(), self.weights.len() / self.dim);
             return Err(Error::Invalid(format!("there are {ids} ids for {rows} rows of weights")));
         }
-        Ok(NewTable { staleness: self.staleness, ..table })
+        Ok(NewTable { staleness: self.staleness, is_imported: !self.is_converted, ..table })
     }
 
     fn rows(&self) -> usize {
@@ -322,6 +331,7 @@ fn new_table<'a>(
     embank_wire::TableInfo::check_name(name)?;
     Ok(NewTable {
         retention: Default::default(),
+        is_imported: true,
         name,
         spec,
         staleness: exported.map_or_else(Staleness::default, |exported| exported.staleness),

@@ -56,6 +56,7 @@ impl Transfers {
                 spec: table.spec,
                 staleness: table.staleness,
                 retention: table.retention,
+                is_imported: true,
             })
             .collect();
         self.load_tables(

@@ -26,6 +26,7 @@ pub(crate) struct NewTable<'a> {
     pub spec: TableSpec,
     pub staleness: Staleness,
     pub retention: Retention,
+    pub is_imported: bool,
 }
 
 /// What putting the tables in place may do.
@@ -116,7 +117,7 @@ fn is_in_place(catalog: &Catalog, ids: &[TableId]) -> bool {
 }
 
 fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: SwapOptions) -> Result<()> {
-    for NewTable { name, spec, staleness, retention } in tables {
+    for NewTable { name, spec, staleness, retention, is_imported } in tables {
         check_free(catalog, name, swap)?;
         let hidden = format!("{name}{token}");
         if catalog.tables.iter().any(|table| table.name == hidden) {
@@ -137,6 +138,7 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             revision,
             loading: true,
             retention: *retention,
+            is_imported: *is_imported,
         });
     }
     Ok(())

@@ -75,7 +75,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
             }
             let progress =
                 if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
-            Ok(Link { sender, receiver, role, peer, opened, progress })
+            Ok(Link { sender, receiver, role, has_operators_token: false, peer, opened, progress })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
@@ -95,8 +95,14 @@ async fn handshake_as_server(
     let (mut sender, mut receiver) = match &security.tls_server {
         None => plain(stream),
         Some(config) => {
-            let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
-            encrypted(TlsAcceptor::from(config.clone()).accept(stream).await?)
+            let (read, write) = stream.into_split();
+            let read: Box<dyn AsyncRead + Send + Sync + Unpin> = Box::new(read);
+            let mut secured = TlsAcceptor::from(config.clone()).accept(tokio::io::join(read, write)).await?;
+            // Nor is one that stalls in TLS's own handshake given the large one.
+            let read = secured.get_mut().0.reader_mut();
+            let bare = std::mem::replace(read, Box::new(tokio::io::empty()));
+            *read = Box::new(BufReader::with_capacity(TLS_READ_BYTES, bare));
+            encrypted(secured)
         }
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
@@ -105,7 +111,16 @@ async fn handshake_as_server(
     sender.send(&welcome).await?;
     match welcome {
         Welcome::Accepted => {
-            Ok(Link { sender, receiver, role: hello.role, peer, opened, progress: SendProgress::default() })
+            let (role, has_operators_token) = (hello.role, security.is_operator(&hello));
+            Ok(Link {
+                sender,
+                receiver,
+                role,
+                has_operators_token,
+                peer,
+                opened,
+                progress: SendProgress::default(),
+            })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }

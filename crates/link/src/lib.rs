@@ -15,6 +15,7 @@ mod entropy;
 mod framed;
 mod handshake;
 mod listener;
+mod pending;
 mod progress;
 mod security;
 mod tls;
@@ -40,6 +41,8 @@ pub struct Link {
     pub receiver: Receiver,
     /// What the connecting side has proved that it may do.
     pub role: Role,
+    /// Whether it could have had any other role too. Only the node's end knows.
+    pub has_operators_token: bool,
     /// The other end.
     pub peer: SocketAddr,
     /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.

@@ -1,10 +1,10 @@
 //! Accepts connections, and keeps unauthenticated callers from costing much.
 //!
-//! At most [`MAX_HANDSHAKES`] handshakes run at once. At that bound the oldest is dropped, but not
-//! before it has had [`GRACE`]: so a thousand idle connections are worked off in a second or two, and
-//! a thousand honest workers that start together wait in the kernel's queue and evict nobody.
+//! So many handshakes run at once, and then one is dropped for each newcomer, but not before it has had some time: a
+//! thousand honest workers that start together wait in the kernel's queue and evict nobody. That queue is served in
+//! order, though, so it must not stay full of idle connections. Once more handshakes are dropped than succeed, more run
+//! at once and each gets less time. [`Pending`] has the rule.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,11 +15,11 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::pending::{MAX_PLACES, Pending};
 use crate::security::Security;
 use crate::{Error, Link, handshake};
 
-const MAX_HANDSHAKES: usize = 256;
-const GRACE: Duration = Duration::from_millis(250);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
 const BACKLOG: u32 = 4096;
 /// An unauthenticated caller must not be able to fill the log either.
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,16 +32,27 @@ pub struct Listener {
 }
 
 impl Listener {
+    /// The most sockets that it holds for callers whom it has not yielded yet.
+    pub const MAX_FILES: usize = MAX_PLACES / 4 * 5;
+
     /// Listens on `address`, a `host:port`, if `security` is enough for it.
     pub async fn bind(address: &str, security: &Security) -> Result<Self, Error> {
+        Self::bind_within(address, security, Self::MAX_FILES).await
+    }
+
+    /// The same, for a process that can spare it only so many open `files`.
+    pub async fn bind_within(address: &str, security: &Security, files: usize) -> Result<Self, Error> {
         let failed = |error| Error::Settings(format!("cannot listen on {address}: {error}"));
         let resolved = lookup_host(address).await.map_err(failed)?.next();
         let resolved = resolved.ok_or_else(|| failed(io::ErrorKind::AddrNotAvailable.into()))?;
         security.check_listening(resolved)?;
         let socket = listen(resolved).map_err(failed)?;
         let address = socket.local_addr()?;
-        let (admit, admitted) = mpsc::channel(MAX_HANDSHAKES);
-        let acceptor = tokio::spawn(accept_loop(socket, Arc::new(security.clone()), admit)).abort_handle();
+        // A tenth each is for those who have been let in, and for those who have been dropped and are not yet closed.
+        let tenth = (files.min(Self::MAX_FILES) / 10).max(1);
+        let (admit, admitted) = mpsc::channel(tenth);
+        let accepting = accept_loop(socket, Arc::new(security.clone()), admit, 8 * tenth, 9 * tenth);
+        let acceptor = tokio::spawn(accepting).abort_handle();
         Ok(Self { address, admitted, acceptor })
     }
 
@@ -73,41 +84,52 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn accept_loop(socket: TcpListener, security: Arc<Security>, admit: mpsc::Sender<Link>) {
+async fn accept_loop(
+    socket: TcpListener,
+    security: Arc<Security>,
+    admit: mpsc::Sender<Link>,
+    places: usize,
+    max_open: usize,
+) {
     let mut handshakes = JoinSet::new();
-    let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
+    let mut pending = Pending::<AbortHandle>::new(places);
     let mut next_warning = Instant::now();
     loop {
-        pending.retain(|(_, handshake)| !handshake.is_finished());
-        let full_until = (pending.len() >= MAX_HANDSHAKES).then(|| pending[0].0 + GRACE);
+        let full_until = pending.full_until();
         let accept = async {
-            if let Some(then) = full_until {
+            if let Some(then) = full_until.filter(|then| *then > Instant::now()) {
                 sleep_until(then).await;
             }
             socket.accept().await
         };
         tokio::select! {
             biased;
-            Some(ended) = handshakes.join_next() => match ended {
-                Ok((_, Ok(link))) => drop(admit.send(link).await),
-                Ok((peer, Err(error @ (Error::Denied(_) | Error::Malformed(_))))) if Instant::now() >= next_warning => {
-                    tracing::warn!(%peer, %error, "refused a connection");
-                    next_warning = Instant::now() + WARNING_INTERVAL;
+            Some(ended) = handshakes.join_next() => {
+                let Ok((ticket, peer, outcome)) = ended else { continue };
+                pending.end(ticket, Result::is_ok(&outcome));
+                match outcome {
+                    Ok(link) => drop(admit.send(link).await),
+                    Err(error @ (Error::Denied(_) | Error::Malformed(_))) if Instant::now() >= next_warning => {
+                        tracing::warn!(%peer, %error, "refused a connection");
+                        next_warning = Instant::now() + WARNING_INTERVAL;
+                    }
+                    Err(_) => {}
                 }
-                _ => {}
-            },
-            accepted = accept => {
-                if let Some((_, oldest)) = pending.pop_front_if(|_| full_until.is_some()) {
-                    oldest.abort();
+            }
+            accepted = accept, if handshakes.len() < max_open => {
+                if let Some(dropped) = full_until.and_then(|_| pending.drop_one()) {
+                    dropped.abort();
                 }
-                let Ok((stream, peer)) = accepted else {
+                match accepted {
+                    Ok((stream, peer)) => pending.add(Instant::now(), peer.ip(), |ticket| {
+                        let security = security.clone();
+                        handshakes.spawn(async move { (ticket, peer, handshake::accept(stream, peer, &security).await) })
+                    }),
+                    // That caller has gone already, which must not hold up the next.
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                     // Out of file descriptors, most likely: spinning would not bring them back.
-                    sleep(GRACE).await;
-                    continue;
-                };
-                let security = security.clone();
-                let handshake = async move { (peer, handshake::accept(stream, peer, &security).await) };
-                pending.push_back((Instant::now(), handshakes.spawn(handshake)));
+                    Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
+                }
             }
         }
     }

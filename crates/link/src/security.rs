@@ -37,7 +37,7 @@ pub struct SecurityArgs {
     /// On nodes: the PEM private key of that certificate
     #[arg(long, env = "EMBANK_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
-    /// On nodes: listen beyond loopback even without TLS and a token
+    /// On nodes: listen beyond loopback even without TLS and a token, and send etcd's password without TLS
     #[arg(long, env = "EMBANK_INSECURE")]
     pub insecure: bool,
 }
@@ -93,8 +93,12 @@ impl Security {
         }
     }
 
+    pub(crate) fn is_operator(&self, hello: &Hello) -> bool {
+        self.token.is_none() || is_same(&self.token, &hello.token)
+    }
+
     pub(crate) fn authenticate(&self, hello: &Hello) -> Welcome {
-        let is_operator = self.token.is_none() || is_same(&self.token, &hello.token);
+        let is_operator = self.is_operator(hello);
         let is_worker = is_same(&self.worker_token, &hello.token);
         let [too_weak, missing, wrong] = TOKEN_REFUSALS;
         let why = match (is_operator, is_worker) {

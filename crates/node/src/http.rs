@@ -22,7 +22,7 @@ use tokio::task::JoinHandle;
 
 use crate::metrics::{Observable, scrape};
 
-const MAX_CALLERS: usize = 64;
+pub(crate) const MAX_CALLERS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -40,14 +40,14 @@ impl Endpoints {
 }
 
 /// Answers requests on `listener`, on the current runtime, for as long as that lives.
-pub(crate) fn start(listener: std::net::TcpListener) -> std::io::Result<Endpoints> {
+pub(crate) fn start(listener: std::net::TcpListener, max_callers: usize) -> std::io::Result<Endpoints> {
     listener.set_nonblocking(true)?;
     let endpoints = Endpoints::default();
-    tokio::spawn(serve(TcpListener::from_std(listener)?, endpoints.clone()));
+    tokio::spawn(serve(TcpListener::from_std(listener)?, endpoints.clone(), max_callers));
     Ok(endpoints)
 }
 
-async fn serve(listener: TcpListener, node: Endpoints) {
+async fn serve(listener: TcpListener, node: Endpoints, max_callers: usize) {
     let mut callers = VecDeque::<JoinHandle<_>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -56,9 +56,11 @@ async fn serve(listener: TcpListener, node: Endpoints) {
             continue;
         };
         callers.retain(|caller| !caller.is_finished());
-        let is_full = callers.len() >= MAX_CALLERS;
+        let is_full = callers.len() >= max_callers;
         if let Some(oldest) = callers.pop_front_if(|_| is_full) {
             oldest.abort();
+            // Or a flood of callers would be accepted faster than their sockets are closed.
+            let _ = oldest.await;
         }
         callers.push_back(tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer(stream, node.clone()))));
     }
@@ -102,7 +104,7 @@ mod tests {
     async fn probes_are_answered_as_http_says_while_idle_callers_take_every_place() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        start(listener).unwrap();
+        start(listener, MAX_CALLERS).unwrap();
         let mut idle = Vec::new();
         for _ in 0..MAX_CALLERS {
             idle.push(TcpStream::connect(address).await.unwrap());

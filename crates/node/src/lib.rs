@@ -12,8 +12,10 @@ mod listeners;
 mod locked_dir;
 mod messages;
 mod metrics;
+mod open_files;
 mod pings;
 mod planted_bugs;
+mod seats;
 pub mod server;
 
 pub use listeners::Addresses;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use embank_link::{Listener, Security};
 
 use crate::host;
+use crate::open_files::OpenFiles;
 
 /// Where a node listens. Each is a `host:port`, and port 0 takes any free one.
 #[derive(Clone, Debug)]
@@ -27,12 +28,13 @@ pub(crate) struct Listeners {
     /// What others dial to reach `links`.
     pub address: String,
     pub metrics_url: String,
+    pub open_files: OpenFiles,
 }
 
 impl Listeners {
     pub async fn open(addresses: &Addresses, security: &Security) -> Result<Listeners> {
-        host::allow_many_connections();
-        let (links, pings) = bind_both(&addresses.listen, security).await?;
+        let open_files = OpenFiles::claim();
+        let (links, pings) = bind_both(&addresses.listen, security, open_files.for_handshakes()).await?;
         let bound = links.local_addr();
         let http = match &addresses.metrics_listen {
             Some(address) => {
@@ -51,15 +53,15 @@ impl Listeners {
             any if any.ip().is_unspecified() => format!("http://{host}:{}/metrics", any.port()),
             one => format!("http://{one}/metrics"),
         };
-        Ok(Listeners { links, pings, http, address, metrics_url })
+        Ok(Listeners { links, pings, http, address, metrics_url, open_files })
     }
 }
 
 /// A port that the kernel finds free for TCP may be taken for UDP, so it is asked for another.
-async fn bind_both(address: &str, security: &Security) -> Result<(Listener, UdpSocket)> {
+async fn bind_both(address: &str, security: &Security, files: usize) -> Result<(Listener, UdpSocket)> {
     let mut attempts = if address.ends_with(":0") { 0..20 } else { 0..0 };
     loop {
-        let links = Listener::bind(address, security).await?;
+        let links = Listener::bind_within(address, security, files).await?;
         match UdpSocket::bind(links.local_addr()) {
             Ok(pings) => return Ok(pings.set_nonblocking(true).map(|()| (links, pings))?),
             Err(_) if attempts.next().is_some() => {}

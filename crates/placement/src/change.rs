@@ -105,6 +105,7 @@ fn open_table(
             revision,
             loading: false,
             retention: retention.unwrap_or_default(),
+            is_imported: false,
         });
     }
     catalog.revision = revision;

@@ -112,6 +112,7 @@ impl Transfers {
                 dim,
                 options,
                 staleness,
+                is_converted: true,
             })
         });
         let matrices = matrices.collect::<PyResult<Vec<_>>>()?;

@@ -81,6 +81,7 @@ impl Pair {
             revision: 1,
             loading: false,
             retention: Default::default(),
+            is_imported: false,
         };
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {

@@ -91,6 +91,7 @@ impl Run {
             revision: 1,
             loading: false,
             retention: Default::default(),
+            is_imported: false,
         }];
         let catalog = Catalog { revision: 1, last_table: TABLE, tables, ..Catalog::default() };
         for entry in [LogEntry::Catalog(catalog), LogEntry::Open] {

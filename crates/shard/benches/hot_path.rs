@@ -37,6 +37,7 @@ fn main() {
         revision: 1,
         loading: false,
         retention: Default::default(),
+        is_imported: false,
     };
     shard.apply(
         LogIndex(1),

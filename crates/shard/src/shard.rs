@@ -111,6 +111,11 @@ impl Shard {
         })
     }
 
+    /// Whether a table has taken any gradient here, if it is here.
+    pub fn is_trained(&self, id: TableId) -> Option<bool> {
+        self.tables.get(&id).map(|table| table.push_stats.updates != table.push_stats.overwrites)
+    }
+
     /// The time against which the ages of a table's rows are measured.
     pub fn time_ms(&self, table: TableId) -> u64 {
         self.ages(table).now_ms()

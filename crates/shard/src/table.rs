@@ -46,6 +46,8 @@ pub(crate) struct PushStats {
     /// The shard's time when the table last got a `ttl`, or a shorter one, while it was in use.
     pub ttl_shortened_ms: Option<u64>,
     pub holds: Holds,
+    /// How many of the `updates` have set a row's values.
+    pub overwrites: u64,
 }
 
 impl PushStats {
@@ -121,6 +123,10 @@ impl ShardTable {
                     continue;
                 }
                 self.push_stats.updates = self.push_stats.updates.wrapping_add(pushed.updates.into());
+                if block.is_overwrite() {
+                    self.push_stats.overwrites =
+                        self.push_stats.overwrites.wrapping_add(pushed.updates.into());
+                }
                 self.push_stats.raise_version_bound(update_at.steps());
                 if done.get(i) == Some(&true) {
                     continue;

@@ -28,6 +28,7 @@ fn shard_of(tables: u32, rows: u64, dim: usize) -> Shard {
         revision: 1,
         loading: true,
         retention: Default::default(),
+        is_imported: false,
     };
     let ids = || (1..=tables).map(TableId);
     let mut shard = Shard::new(ShardConfig::new(ShardId(0), 1, 0));

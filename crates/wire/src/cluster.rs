@@ -57,6 +57,9 @@ pub struct TableInfo {
     /// Which rows it keeps. Hosts learn of a change from the shards' answers, so that leaves `revision` alone.
     #[serde(default)]
     pub retention: Retention,
+    /// Whether its rows came from an operator's import or restore, and not from trainers or their converted model.
+    #[serde(default)]
+    pub is_imported: bool,
 }
 
 impl TableInfo {

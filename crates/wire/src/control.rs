@@ -134,6 +134,8 @@ pub enum ServerCall {
     BeginDelete { cluster: ClusterId, shard: ShardId },
     /// Whether a synchronous job other than `job` may still push gradients for a table: [`ServerAnswer::Held`].
     IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
+    /// Whether one shard has taken a gradient for a table: [`ServerAnswer::Trained`].
+    IsTrained { cluster: ClusterId, shard: ShardId, table: TableId },
 }
 
 impl ServerCall {
@@ -187,6 +189,8 @@ pub enum ServerAnswer {
     Ticket(DeletionTicket),
     /// Whether a host that is connected to the shard may.
     Held(bool),
+    /// Whether it has, be it applied or not admitted.
+    Trained(bool),
 }
 
 impl From<Error> for Answer {
@@ -194,6 +198,7 @@ impl From<Error> for Answer {
         match error {
             Error::Unavailable(outage) => Self::Unavailable(outage.detail),
             Error::Refused(cause) => Self::Refused(cause),
+            Error::Denied(why) => Self::Denied(why),
             other => Self::Refused(Cause::Other(other.to_string())),
         }
     }

@@ -29,6 +29,12 @@ impl Retention {
         !self.has_admission() && self.ttl.is_none() && self.max_rows.is_none()
     }
 
+    /// Whether it may remove a row that `other` would keep. Admission removes none.
+    pub fn removes_more_than(&self, other: &Self) -> bool {
+        self.ttl.unwrap_or(f64::INFINITY) < other.ttl.unwrap_or(f64::INFINITY)
+            || self.max_rows.unwrap_or(u64::MAX) < other.max_rows.unwrap_or(u64::MAX)
+    }
+
     /// Whether an id must be seen more than once before it gets a row.
     pub fn has_admission(&self) -> bool {
         self.min_count > Some(1)

@@ -94,16 +94,17 @@ def _create_alone(
             client.drop_table(weight.name)
         client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, init=init)
     elif overwrite or not exists:
-        _import(client, weight, {"optimizer": optimizer, "init": init, "overwrite": overwrite})
+        _import(client, weight, (optimizer, init, None, overwrite))
 
 
-def _import(client: Client, weight: NewTable, options: dict[str, Any]) -> None:
+def _import(client: Client, weight: NewTable, options: tuple[Optimizer, Init | None, None, bool]) -> None:
     """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
     wait_s = _FIRST_WAIT_S
     while True:
         with suppress(embank.Conflict, embank.TableDropped):
             with suppress(embank.TableExists):
-                client.import_table(weight.name, weight.parameter, progress=False, **options)
+                matrix = weight.name, _rows_of(weight.parameter), options
+                client._transfers(progress=False).import_matrices([matrix], Staleness())
             return
         deadline = time.monotonic() + wait_s
         while time.monotonic() < deadline:

@@ -87,11 +87,15 @@ def restore_tables(
         # With nobody else to spare, a new history is the surest way to shut out the old workers.
         is_alone = names == found.keys() | {it.name for it in client.tables()}
         client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
+        set_named()  # Before the other ranks, since a retention may need the operator's token too.
 
-    def keep_named_settings() -> None:
+    def set_named() -> None:
         for name, settings in changes.items():
             if settings:
                 client.table(name, **settings)
+
+    def keep_named_settings() -> None:
+        set_named()
         for table in tables:
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
             past_of(table).note_restore()

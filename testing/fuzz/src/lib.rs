@@ -51,6 +51,7 @@ pub fn catalog() -> Catalog {
         revision: 0,
         loading: id == 4,
         retention: if id < 3 { Retention::default() } else { bounded },
+        is_imported: false,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

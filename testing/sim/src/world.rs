@@ -197,6 +197,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         revision: id.into(),
         loading: false,
         retention: plan.retention,
+        is_imported: false,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

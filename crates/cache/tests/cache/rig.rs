@@ -131,6 +131,7 @@ impl Rig {
             revision: 1,
             loading: false,
             retention: Default::default(),
+            is_imported: false,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

@@ -4,6 +4,7 @@
 //! only once the shards go by it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -15,8 +16,9 @@ use embank_wire::frame::MAX_BODY_BYTES;
 use embank_wire::{Cause, Error, Role, Routes, Time};
 
 use super::status::STORE_IS_SILENT;
-use super::{Coordinator, servers};
+use super::{Coordinator, removal, servers};
 use crate::host;
+use crate::seats::Seat;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,7 +31,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SERVERS_TIMEOUT: Duration = Duration::from_millis(1500);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
     // The next call is sent after this, and nothing more is known of its age.
     let mut invited = link.opened;
     loop {
@@ -40,7 +42,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             _ if link.role == Role::Worker && !call.is_open_to_workers() => {
                 Answer::Denied("this call needs the operator's token".into())
             }
-            Call::Watch => return stream_routes(coordinator, link).await,
+            Call::Watch if seat.make_lasting() => return stream_routes(coordinator, link).await,
+            Call::Watch => return send_routes_once(coordinator, link).await,
             Call::Status => {
                 let is_read = refresh(coordinator).await;
                 let mut status = coordinator.status();
@@ -55,10 +58,13 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
                 if !call.is_open_to_workers() && call != Call::Catalog {
                     tracing::info!(peer = %link.peer, ?call, "an operator asks");
                 }
+                if removal::tightened(&coordinator.map(), &call).is_some() {
+                    tracing::info!(peer = %link.peer, ?call, "a caller asks that a table keep fewer rows");
+                }
                 tokio::select! {
                     biased;
                     gone = hung_up(&mut link.receiver) => return Err(gone.into()),
-                    answer = change(coordinator, call, asked) => answer.unwrap_or_else(Answer::from),
+                    answer = change(coordinator, call, asked, link.has_operators_token) => answer.unwrap_or_else(Answer::from),
                 }
             }
         };
@@ -103,6 +109,22 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
     }
 }
 
+/// A worker for whose watch there is no room dials again and again, and so still hears of a failover.
+async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+    static REFUSED: AtomicU64 = AtomicU64::new(0);
+    if REFUSED.fetch_add(1, Relaxed).wrapping_add(1).is_power_of_two() {
+        tracing::warn!(
+            "too many workers follow the routes, so some must poll: raise the hard limit on open files"
+        );
+    }
+    link.sender.queue(&Answer::Routes(Routes::clone(&coordinator.routes.borrow())))?;
+    tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
+    // Closing with a report unread would reset the connection, and might take the routes with it.
+    let _ =
+        tokio::time::timeout(KEEPALIVE_INTERVAL, link.receiver.receive_body(MAX_WORKER_FRAME_BYTES)).await;
+    Ok(())
+}
+
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let mut routes = coordinator.routes.subscribe();
     routes.mark_changed();
@@ -127,12 +149,20 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     }
 }
 
-async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<Answer, Error> {
+async fn change(
+    coordinator: &Coordinator,
+    call: Call,
+    asked: Time,
+    is_operator: bool,
+) -> Result<Answer, Error> {
     match call {
         Call::OpenTable { ref name, staleness, retention, .. } => {
             let old = opened_as_it_stands(coordinator, &call);
             let (is_old, map) = match old {
                 Some(map) => (true, map),
+                None if retention.is_some() && !is_operator => {
+                    (false, open_as_worker(coordinator, &call, asked).await?)
+                }
                 None => (false, coordinator.jobs.change(asked, planner(call.clone())).await?),
             };
             let table = map.catalog.named(name).expect("the change has just made it");
@@ -177,6 +207,25 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
             coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
         }
         call => coordinator.jobs.change(asked, planner(call)).await.map(|_| Answer::Done),
+    }
+}
+
+/// Opens a table for a caller who has no right to remove rows.
+async fn open_as_worker(
+    coordinator: &Coordinator,
+    call: &Call,
+    asked: Time,
+) -> Result<Arc<ClusterMap>, Error> {
+    let change = async |allowed| {
+        let (own, plan) = (call.clone(), planner(call.clone()));
+        let is_allowed =
+            move |map: &ClusterMap| removal::tightened(map, &own).is_none_or(|it| Some(it.id) == allowed);
+        coordinator.jobs.change(asked, move |map| plan(map).filter(|_| is_allowed(map))).await
+    };
+    let map = removal::if_allowed(coordinator, call, change).await?;
+    match removal::tightened(&map, call) {
+        Some(_) => Err(Error::unavailable("the table has changed meanwhile")),
+        None => Ok(map),
     }
 }
 

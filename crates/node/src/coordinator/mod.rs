@@ -8,6 +8,7 @@ pub(crate) mod etcd;
 pub(crate) mod map_store;
 mod map_sync;
 mod register;
+mod removal;
 mod servers;
 mod status;
 mod workers;
@@ -31,7 +32,13 @@ use self::map_sync::Jobs;
 use self::register::{FileRegister, Register};
 use crate::listeners::{Addresses, Listeners};
 use crate::pings::{self, Ping, Target};
+use crate::seats::{Seats, Use};
 use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
+
+/// The most connections of workers and operators, whatever the limit on open files. It bounds their memory.
+const MAX_CALLERS: usize = 16_384;
+/// A server has a link for its reports, one while it starts, and is dialled when it seems to have stopped.
+const FILES_A_SERVER: usize = 3;
 
 /// How to run a coordinator.
 pub struct CoordinatorConfig {
@@ -80,6 +87,9 @@ struct Coordinator {
     registrations: Mutex<HashMap<ServerId, servers::Registration>>,
     refusals: servers::Refusals,
     workers: workers::Workers,
+    security: Security,
+    /// Held while a worker's retention is checked with the shards.
+    tightening: tokio::sync::Mutex<()>,
 }
 
 /// Runs a coordinator until it is asked to stop. `ready` is told its address once it answers there.
@@ -100,7 +110,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         MapLocation::Etcd(etcd) => Box::new(etcd::EtcdRegister::new(etcd)?),
     };
     let mut listeners = Listeners::open(&settings.addresses, &settings.security).await?;
-    let endpoints = http::start(listeners.http)?;
+    let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
     let (opened, store) = oneshot::channel();
     std::thread::spawn(move || opened.send(MapStore::open(register, settings.new_cluster)).is_ok());
     // Callers are sent on at once. Left in the queue, they would wait out their timeouts.
@@ -129,6 +139,8 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         registrations: Mutex::default(),
         refusals: servers::Refusals::default(),
         workers: workers::Workers::default(),
+        security: settings.security,
+        tightening: Default::default(),
     });
     map_sync::start(coordinator.clone(), store, queue)?;
     let pinged = coordinator.clone();
@@ -148,19 +160,26 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     );
     ready(&listeners.address);
 
+    let seats = Seats::new(0);
     loop {
         coordinator.placement.lock().tick(host::now());
         tokio::select! {
             () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
             link = listeners.links.accept() => {
+                let servers = coordinator.map().servers.len().max(settings.new_cluster.servers as usize);
+                seats.set_room(listeners.open_files.for_callers(servers * FILES_A_SERVER).min(MAX_CALLERS));
+                let seat = match link.role {
+                    Role::Node => None,
+                    Role::Worker | Role::Operator => seats.take(Use::calls_of(&link)),
+                    // Only servers have rows to count.
+                    Role::Counter => continue,
+                };
                 let coordinator = coordinator.clone();
                 tokio::spawn(async move {
                     let peer = link.peer;
-                    let ended = match link.role {
-                        Role::Node => servers::serve_connection(&coordinator, link).await,
-                        Role::Worker | Role::Operator => callers::serve_connection(&coordinator, link).await,
-                        // Only servers have rows to count.
-                        Role::Counter => Ok(()),
+                    let ended = match &seat {
+                        Some(seat) => seat.while_held(callers::serve_connection(&coordinator, link, seat)).await,
+                        None => Some(servers::serve_connection(&coordinator, link).await),
                     };
                     tracing::debug!(%peer, ?ended, "a connection ended");
                 });

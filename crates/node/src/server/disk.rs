@@ -17,6 +17,8 @@ use super::hosted::HostedReplica;
 
 /// How long a server whose disk has failed waits for its other replicas' syncs, which are likely to fail too.
 const LAST_BATCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a new replica waits for the connections to close that make room for its files.
+const LEAVING_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Opens the replica of `shard`, or makes an empty one, and lists it with the server.
 pub(super) fn start(server: Arc<Server>, shard: ShardId) {
@@ -46,6 +48,10 @@ fn run_disk(
     queue: DiskQueue,
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<()> {
+    let began = Instant::now();
+    while !server.seats.is_within_room() && began.elapsed() < LEAVING_TIMEOUT {
+        std::thread::sleep(Duration::from_millis(1));
+    }
     let (mut disk, found) = open(server, shard)?;
     match &found.damage {
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),
@@ -66,7 +72,10 @@ fn run_disk(
             drop((replica, disk));
             let retired = server.data_dir.retire(shard)?;
             // Deleting gigabytes takes seconds, and the next failover may need a new replica here at once.
-            server.replicas.write().remove(&shard);
+            let mut replicas = server.replicas.write();
+            replicas.remove(&shard);
+            server.leave_files_for(replicas.len());
+            drop(replicas);
             server.open_all_in_map();
             std::fs::remove_dir_all(retired)?;
             tracing::info!(shard = shard.0, "deleted a replica that is no longer needed");

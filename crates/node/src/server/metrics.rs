@@ -14,6 +14,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use super::Server;
 use super::hosted::Summary;
 use crate::metrics::{MetricsPage, Observable, durations};
+use crate::open_files::OpenFiles;
 
 type PerShard = (MetricType, &'static str, &'static str, fn(&Summary) -> u64);
 
@@ -107,9 +108,12 @@ impl ServerMetrics {
         RoundTimes { work_us: self.work_us.load(Relaxed), ..self.round_times.lock().clone() }
     }
 
-    pub fn count_refused_connection(&self) {
-        if self.connections_refused.fetch_add(1, Relaxed).is_power_of_two() {
-            tracing::error!("refusing workers, since the memory budget allows no more connections");
+    pub fn count_refused_connection(&self, OpenFiles(open_files): OpenFiles) {
+        if self.connections_refused.fetch_add(1, Relaxed).wrapping_add(1).is_power_of_two() {
+            tracing::error!(
+                open_files,
+                "refusing workers: raise the hard limit on open files, or else --memory"
+            );
         }
     }
 
@@ -144,7 +148,11 @@ impl Observable for Server {
         page.gauge("embank_full", "1 while writes are refused for lack of room.", usage.full)?;
         page.gauge("embank_worker_connections", "Workers connected.", self.workers.count())?;
         let refused = metrics.connections_refused.load(Relaxed);
-        page.counter("embank_refused_connections", "Workers turned away for lack of memory.", refused)?;
+        page.counter(
+            "embank_refused_connections",
+            "Workers turned away for lack of memory or open files.",
+            refused,
+        )?;
         page.gauge("embank_buffer_bytes", "Requests and replies in transit.", self.buffers.bytes())?;
         page.single("embank_frame_seconds", "Handling one frame of a worker's.", &metrics.frame_seconds)?;
         page.single(

@@ -28,6 +28,7 @@ mod reports;
 mod workers;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -51,12 +52,17 @@ use self::metrics::ServerMetrics;
 use self::replies::ReplyQueues;
 use crate::listeners::{Addresses, Listeners};
 use crate::messages::{Identity, Join, Joined};
+use crate::open_files::OpenFiles;
 use crate::pings::Pinger;
+use crate::seats::{Seats, Use};
 use crate::{RunState, RunStateReceiver, http, run_state_reaches};
 
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each thread may keep this fraction of the memory budget in freed buffers.
 const KEPT_BUFFERS_SHARE: u64 = 128;
+
+/// A replica has up to four files open and a folder, and links to and from its partner and one that is catching up.
+const FILES_A_REPLICA: usize = 9;
 
 /// How to run a server.
 pub struct ServerConfig {
@@ -106,6 +112,8 @@ struct Server {
     /// Notified when a replica has something new to tell the coordinators.
     report_due: Notify,
     buffers: Arc<Buffers>,
+    open_files: OpenFiles,
+    seats: Seats,
     workers: ReplyQueues,
     transfers: Arc<TransferService>,
     capacity: Capacity,
@@ -132,7 +140,7 @@ pub async fn run(
     let mut data_dir = DataDir::open(&settings.data, settings.machine)?;
     let (addresses, security) = (settings.addresses, settings.security.clone());
     let listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
-    let endpoints = http::start(listeners.http)?;
+    let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
     let incarnation = Incarnation(embank_link::random());
     let starting =
         Join { identity: data_dir.identity(), incarnation, newest_map: None, opening: data_dir.shards()? };
@@ -182,11 +190,14 @@ pub async fn run(
         disk_batches: RwLock::default(),
         opened: Notify::new(),
         report_due: Notify::new(),
+        open_files: listeners.open_files,
+        seats: Seats::new(0),
         workers: ReplyQueues::new(buffers.clone()),
         buffers,
         transfers: TransferService::start(settings.checkpoint_roots)?,
         metrics: ServerMetrics::default(),
     });
+    server.leave_files_for(0);
     endpoints.show(server.clone());
     capacity::watch(server.clone())?;
     runtime.spawn(accept(server.clone(), listeners.links));
@@ -218,12 +229,23 @@ pub async fn run(
 async fn accept(server: Arc<Server>, mut listener: Listener) {
     loop {
         let (link, server) = (listener.accept().await, server.clone());
+        let (peer, role) = (link.peer, link.role);
+        let seat = match role {
+            Role::Worker => server.seats.take(Use::Lasting),
+            Role::Operator | Role::Counter => server.seats.take(Use::calls_of(&link)),
+            Role::Node => None,
+        };
+        if seat.is_none() && role != Role::Node {
+            server.metrics.count_refused_connection(server.open_files);
+            continue;
+        }
         tokio::spawn(async move {
-            let (peer, role) = (link.peer, link.role);
-            let ended = match role {
-                Role::Worker => workers::serve_connection(&server, link).await,
-                Role::Operator | Role::Counter => operators::serve_connection(&server, link).await,
-                Role::Node => peers::serve_connection(&server, link).await,
+            let ended = match &seat {
+                Some(seat) if role == Role::Worker => workers::serve_connection(&server, link, seat).await,
+                Some(seat) => {
+                    seat.while_held(operators::serve_connection(&server, link)).await.unwrap_or(Ok(()))
+                }
+                None => peers::serve_connection(&server, link).await,
             };
             match ended {
                 Err(embank_link::Error::Malformed(error)) => tracing::warn!(%peer, ?role, %error, "hung up"),
@@ -275,10 +297,19 @@ impl Server {
     }
 
     fn open(self: &Arc<Self>, shard: ShardId) {
-        self.replicas.write().entry(shard).or_insert_with(|| {
+        let mut replicas = self.replicas.write();
+        if let Entry::Vacant(place) = replicas.entry(shard) {
+            place.insert(None);
+            self.leave_files_for(replicas.len());
             disk::start(self.clone(), shard);
-            None
-        });
+        }
+    }
+
+    /// Gives callers the open files that so many `replicas` do not need, as far as memory allows.
+    fn leave_files_for(&self, replicas: usize) {
+        let files = self.open_files.for_callers(replicas * FILES_A_REPLICA);
+        // Connections for calls take little memory.
+        self.seats.set_room(files.min(2 * self.buffers.max_connections));
     }
 
     /// Takes no more input, and syncs every log, so that the next run can trust them.

@@ -55,6 +55,9 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                     is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
                 })
             }
+            ServerCall::IsTrained { cluster, shard, table } => {
+                is_trained(server, cluster, shard, table).await
+            }
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -79,6 +82,17 @@ async fn table_stats(
         })
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn is_trained(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    table: TableId,
+) -> Result<ServerAnswer, Refusal> {
+    let hosted = proven_primary(server, cluster, shard).await?;
+    let found = hosted.drive(|replica, _| replica.shard()?.is_trained(table));
+    found.flatten().map(ServerAnswer::Trained).ok_or(Refusal::Busy)
 }
 
 async fn has_catalog(

@@ -16,16 +16,19 @@ use super::Server;
 use super::buffers::{Frame, Pace};
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
+use crate::seats::Seat;
 
 pub(super) async fn serve_connection(
     server: &Server,
     Link { sender, receiver, .. }: Link,
+    seat: &Seat,
 ) -> Result<(), Error> {
     let Some((id, replies)) = server.workers.open() else {
-        server.metrics.count_refused_connection();
+        server.metrics.count_refused_connection(server.open_files);
         return Err(Error::Closed);
     };
-    let ended = Connection { server, id, sender, replies, expander: None }.serve(receiver).await;
+    let connection = Connection { server, id, sender, replies, expander: None };
+    let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
     for hosted in server.all_replicas() {
         hosted.drive(|replica, _| replica.handle_disconnect(id));

@@ -53,6 +53,7 @@ fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
         revision: 1,
         loading: false,
         retention: Default::default(),
+        is_imported: false,
     }
 }
 

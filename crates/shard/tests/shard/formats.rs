@@ -32,6 +32,7 @@ fn entries() -> Vec<LogEntry> {
         revision: 7,
         loading: true,
         retention: Default::default(),
+        is_imported: false,
     }];
     let catalog = Catalog { revision: 8, history: History(9), last_table: TableId(10), tables };
 

@@ -37,6 +37,7 @@ fn table(id: TableId, optimizer: Optimizer, staleness: Staleness) -> TableInfo {
         revision: 1,
         loading: false,
         retention: Default::default(),
+        is_imported: false,
     }
 }
 

@@ -81,14 +81,21 @@ def _decode(data: bytes) -> dict[int, Any]:
 class RawWorker:
     """Has been let in by a server that asks for no token."""
 
-    def __init__(self, address: str, timeout: float = PATIENCE_S) -> None:
+    def __init__(self, address: str, timeout: float = PATIENCE_S, role: int = 0) -> None:
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout)
         self._file = self.socket.makefile("rb")
         self.receive()
-        self.send((0, b""))
+        self.send((role, b""))
         if refusal := self.receive().get(1):
             raise ConnectionRefusedError(refusal)
+
+    def __enter__(self) -> "RawWorker":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._file.close()
+        self.socket.close()
 
     def header(self, length: int, checksum: int = 0) -> bytes:
         return self._magic + struct.pack("<II", length, checksum)

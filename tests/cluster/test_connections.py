@@ -1,0 +1,140 @@
+"""No number of connections, of workers or of strangers, stops a node or keeps the others out."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import NO_CACHE, Cluster, Node, wait_until
+from harness.process import PATIENCE_S
+from harness.wire import RawWorker, Variant
+
+OPEN_FILES = 256
+WORKER, OPERATOR, COUNTER = 0, 1, 3
+WATCH = Variant(0, ())
+STEADY = ("--failure-timeout", 10)
+IDS = np.arange(4096)
+
+# Keeps so many connections open, says `first` on each, and replaces those that are dropped.
+STRANGER = """
+import contextlib, resource, selectors, socket, sys
+host, port = sys.argv[1].split(":")
+idle, first = int(sys.argv[2]), sys.argv[3].encode()
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+connections, has_told = selectors.DefaultSelector(), False
+connections.register(sys.stdin, selectors.EVENT_READ)
+while True:
+    while len(connections.get_map()) <= idle:
+        connection = socket.socket()
+        connection.setblocking(False)
+        connection.connect_ex((host, int(port)))
+        connections.register(connection, selectors.EVENT_READ)
+    has_told = has_told or not print("open", flush=True)
+    for key, _ in connections.select():
+        if key.fileobj is sys.stdin:
+            sys.exit()
+        with contextlib.suppress(OSError):
+            if key.fileobj.recv(4096):
+                key.fileobj.send(first)
+                continue
+        connections.unregister(key.fileobj).fileobj.close()
+"""
+
+
+def limit_open_files(node: Node, limit: int = OPEN_FILES) -> None:
+    node.launcher = ["prlimit", f"--nofile={limit}:{limit}"]
+
+
+@contextlib.contextmanager
+def crowd(node: Node, role: int, first_call: object = None, limit: int = OPEN_FILES) -> Iterator[None]:
+    """More callers than `node` may have open files, who stay for as long as they are let."""
+    with contextlib.ExitStack() as callers:
+        for _ in range(limit + 50):
+            assert len(os.listdir(f"/proc/{node.pid}/fd")) < limit, "it has no file left for itself"
+            with contextlib.suppress(ConnectionError):
+                caller = callers.enter_context(RawWorker(node.address, role=role))
+                if first_call:
+                    caller.send(first_call)
+                    caller.receive()
+        yield
+
+
+def write(table: embank.Table, times: int = 1) -> None:
+    for _ in range(times):
+        table.update(IDS, np.ones((len(IDS), table.dim), np.float32))
+        table.flush()
+
+
+@pytest.mark.parametrize("role", [WORKER, COUNTER, OPERATOR], ids=["workers", "counters", "operators"])
+def test_a_server_keeps_descriptors_for_its_own_files(tmp_path: Path, role: int) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, coordinator_flags=STEADY)
+    (server,) = cluster.servers
+    limit_open_files(server)
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
+        table = client.table("ads", dim=256)
+        write(table)
+        with crowd(server, role), contextlib.ExitStack() as strangers:
+            metrics = cluster.status()["servers"][0]["metrics"].split("/")[2]
+            for host, port in [server.address.split(":"), metrics.split(":")] * 100:
+                strangers.enter_context(socket.create_connection((host, int(port)), PATIENCE_S))
+            write(table, 100)  # Several log files.
+            assert client.checkpoint(tmp_path / "saved", progress=False)
+        assert server.running
+        assert ("limit on open files" in server.log.read_text()) == (role == WORKER)
+
+
+def test_a_crowded_server_makes_room_for_the_files_of_new_shards(tmp_path: Path) -> None:
+    limit, shards = 768, 72
+    cluster = Cluster(tmp_path, servers=2, shards=shards, coordinator_flags=STEADY)
+    (coordinator,), (crowded, late) = cluster.coordinators, cluster.servers
+    limit_open_files(crowded, limit)
+    with coordinator, crowded:
+        cluster.id_of(crowded)
+        # The shards are placed once both servers are there.
+        with crowd(crowded, WORKER, limit=limit), late:
+            cluster.wait_until_redundant()
+            assert crowded.running and "Too many open files" not in crowded.log.read_text()
+
+
+@pytest.mark.parametrize("first_call", [None, WATCH], ids=["idle", "watching"])
+def test_a_crowded_coordinator_stores_a_failover_and_tells_late_workers(
+    tmp_path: Path, first_call: object
+) -> None:
+    cluster = Cluster(tmp_path, servers=3, shards=1)
+    (coordinator,) = cluster.coordinators
+    limit_open_files(coordinator)
+    with (
+        cluster,
+        crowd(coordinator, WORKER, first_call),
+        embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client,
+    ):
+        table = client.table("ads", dim=1)
+        write(table)
+        primary = cluster.holders()[0]
+        primary.kill()
+        write(table)
+        cluster.id_of(primary.start())
+        assert (table.read(IDS)[1] == 2).all()
+
+
+@pytest.mark.parametrize("first", ["", "e"], ids=["silent", "stalled"])
+def test_a_server_joins_among_a_strangers_idle_connections(tmp_path: Path, first: str) -> None:
+    idle = 4200  # The kernel queues 4,096.
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        (server,) = cluster.servers
+        command = [sys.executable, "-c", STRANGER, cluster.address, str(idle), first]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as stranger:
+            assert stranger.stdout and stranger.stdout.readline()
+            # A server might slip in by luck, if the stranger is kept from running for a second.
+            for joins in range(2, 7):
+                server.kill()
+                server.spawn()
+                wait_until(lambda n=joins: server.log.read_text().count(" serving ") == n, "it joins", 30)
+            assert stranger.poll() is None

@@ -1,0 +1,102 @@
+"""Workers may give a new table its retention, and cannot remove rows that were trained or imported."""
+
+import contextlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+import embank
+import embank.torch
+from embank import Retention
+from harness import Cluster
+from harness.certificates import Authority
+from harness.process import PATIENCE_S
+
+IDS, ONES = np.arange(100), np.ones((100, 4), np.float32)
+REMOVING = [Retention(ttl=0.1), Retention(ttl=86400), Retention(max_rows=1), Retention(min_count=2, ttl=5)]
+Clients = tuple[embank.Client, embank.Client]
+
+
+@pytest.fixture(scope="module")
+def clients(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Clients]:
+    """An operator and a worker."""
+    folder = tmp_path_factory.mktemp("roles")
+    authority = Authority(folder / "authority")
+    certificate, key = authority.issue("node")
+    env = {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker", "EMBANK_TLS_KEY": str(key)}
+    env |= {"EMBANK_TLS_CA": str(authority.certificate), "EMBANK_TLS_CERT": str(certificate)}
+    with Cluster(folder, env=env) as cluster, contextlib.ExitStack() as stack:
+        settings = {"tls_ca": authority.certificate, "timeout": PATIENCE_S}
+        operator, worker = (
+            stack.enter_context(embank.connect(cluster.address, token=it, **settings))
+            for it in ("operator", "worker")
+        )
+        yield operator, worker
+
+
+def retention_of(client: embank.Client, name: str) -> Retention:
+    return next(it.retention for it in client.tables() if it.name == name)
+
+
+def assert_kept(worker: embank.Client, name: str, attempts: list[Retention] = REMOVING) -> None:
+    before = worker.table_stats(name), retention_of(worker, name)
+    for retention in attempts:
+        with pytest.raises(embank.Denied, match="operator's token"):
+            worker.table(name, retention=retention)
+    assert (worker.table_stats(name), retention_of(worker, name)) == before
+
+
+def train(table: embank.Table, ids: np.ndarray = IDS) -> None:
+    table.update(ids, ONES[: len(ids)])
+    table.flush()
+
+
+def test_a_worker_removes_no_rows_that_were_imported_or_restored(clients: Clients, tmp_path: Path) -> None:
+    operator, worker = clients
+    operator.import_table("imported", ONES, optimizer=embank.Sgd(1.0))
+    assert_kept(worker, "imported")
+    operator.checkpoint(tmp_path)
+    operator.restore(tmp_path, tables=["imported"], overwrite=True)
+    assert_kept(worker, "imported")
+
+
+@pytest.mark.parametrize("row", range(4))
+def test_nor_of_a_table_of_which_any_shard_has_been_trained(clients: Clients, row: int) -> None:
+    _, worker = clients
+    table = worker.table(f"trained-{row}", dim=4)
+    table.overwrite(IDS, ONES)
+    train(table, IDS[row : row + 1])
+    assert_kept(worker, table.name)
+
+
+def test_a_worker_may_keep_more_rows_or_repeat_what_the_operator_has_set(clients: Clients) -> None:
+    operator, worker = clients
+    train(worker.table("bounded", dim=4, retention=Retention(ttl=3600, max_rows=10_000)))
+    assert_kept(worker, "bounded", [Retention(ttl=3599), Retention(ttl=7200, max_rows=9999)])
+    for retention in Retention(ttl=7200, max_rows=10_000), Retention(min_count=2), Retention():
+        worker.table("bounded", retention=retention)
+        assert retention_of(worker, "bounded") == retention
+    for client in operator, worker:
+        client.table("bounded", retention=Retention(ttl=600))
+    assert retention_of(worker, "bounded") == Retention(ttl=600)
+
+
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+def test_every_worker_may_give_a_converted_model_its_retention(clients: Clients, device: str) -> None:
+    operator, worker = clients
+    model = torch.nn.ModuleDict({f"{device}_ads": torch.nn.Embedding(100, 4, device=device)})
+    # Only the operator's token can move weights.
+    embank.torch.convert(model, operator if device == "cpu" else worker, optimizer=embank.Sgd(1.0))
+    (name,) = (it.name for it in worker.tables() if it.name.startswith(device))
+    loaded = worker.table(name)
+    loaded.overwrite(IDS, ONES)  # As `load_state_dict` does.
+    loaded.flush()
+    retention = Retention(ttl=86400, max_rows=10_000)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: train(worker.table(name, retention=retention)), range(8)))
+    assert retention_of(worker, name) == retention
+    assert_kept(worker, name, [Retention(ttl=60)])
