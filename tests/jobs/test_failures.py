@@ -19,7 +19,7 @@ from trainers import IDS, ONES, Trainer, agent_of, agent_sockets, declare_job, o
 import embank
 from harness import Cluster, wait_until
 from harness.process import PATIENCE_S, is_running, pause
-from known_issues import expect, known_issue, patiently
+from known_issues import patiently
 
 
 def train(*tables: embank.Table, steps: int) -> None:
@@ -442,7 +442,6 @@ def test_ctrl_c_is_not_swallowed_by_a_step_that_the_agent_accepts_all_the_same(s
     assert (trainer.run("table.read(IDS)[0]") == 1).all()
 
 
-@known_issue("A timeout can blame a trainer that is itself only waiting for another host")
 def test_a_timeout_names_the_host_that_holds_up_the_trainer_that_it_waits_for(start, join):
     """A host that stops between the two parts of its step holds up only some of the others' calls."""
 
@@ -472,4 +471,4 @@ def test_a_timeout_names_the_host_that_holds_up_the_trainer_that_it_waits_for(st
         was_held_up = not reading.done()
         victim.signal(signal.SIGCONT)
     assert was_held_up
-    expect("host 1" in errors[-1], errors[-1])
+    assert "host 1" in errors[-1]

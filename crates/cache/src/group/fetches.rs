@@ -85,6 +85,11 @@ impl Fetches {
         self.all[&ticket].rows.missing_shards()
     }
 
+    /// The shards that any trainer's fetch still waits for.
+    pub fn awaited_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.all.values().flat_map(|fetch| fetch.rows.missing_shards())
+    }
+
     fn begin(
         &mut self,
         rank: Rank,

@@ -95,7 +95,7 @@ impl Group {
 
     /// Gives up on a pending call, and says what it was waiting for.
     pub fn cancel(&mut self, mut pending: PendingCall) -> Outage {
-        let shards: BTreeSet<_> = match &pending.progress {
+        let mut shards: BTreeSet<_> = match &pending.progress {
             Progress::NotBegun => BTreeSet::new(),
             Progress::Split(ticket, batches) => match BTreeSet::from_iter(self.steps.unready_shards(batches))
             {
@@ -105,6 +105,11 @@ impl Group {
             Progress::Fetching(all) => all.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect(),
             Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
         };
+        if self.steps.is_waiting(pending.rank) {
+            // The trainers that it waits for may be held up themselves.
+            let flushed = self.unfinished.values().flatten().copied();
+            shards.extend(self.fetches.awaited_shards().chain(flushed).chain(self.steps.open_rounds()));
+        }
         if let Progress::Fetching(fetches) = &pending.progress {
             fetches.iter().for_each(|(_, batch)| self.batches.undo_lookup(pending.rank, batch));
         }

@@ -181,28 +181,31 @@ impl Steps {
         was_open
     }
 
+    /// The shards at which a round of this host's is known to be open.
+    pub fn open_rounds(&self) -> impl Iterator<Item = ShardId> {
+        self.waiting.keys().chain(self.full.keys()).copied()
+    }
+
     /// Names the trainers, hosts or full server that a call of this `rank`, which awaits these `shards`, is held up by, if any.
     pub fn describe_wait(&self, rank: Rank, shards: &BTreeSet<ShardId>) -> String {
         let Some(host) = self.host else { return String::new() };
-        let (who, step) = if self.is_waiting(rank) {
-            let late = (0..).zip(&self.trainers).filter(|(_, it)| it.handed_over.is_none());
-            (
-                name("trainer", late.map(|it| it.0).collect()).map(|who| format!("{who} of host {host}")),
-                self.next,
-            )
-        } else {
-            // Later rounds may be waiting only because the earliest is.
-            let rounds = || shards.iter().filter_map(|shard| self.waiting.get(shard));
-            let step = rounds().map(|round| round.0).min().unwrap_or_default();
-            let late = rounds().filter(|round| round.0 == step).flat_map(|round| round.1.iter().copied());
-            (name("host", late.filter(|&other| other != host).collect()), step)
-        };
-        let describe =
-            |who| format!("step {step} still waits for {who}. Every trainer must call step() equally often");
+        let late =
+            (0..).zip(&self.trainers).filter(|(_, it)| self.is_waiting(rank) && it.handed_over.is_none());
+        let trainers = name("trainer", late.map(|it| it.0).collect())
+            .map(|who| format!("step {} still waits for {who} of host {host}", self.next));
+        // Later rounds may be waiting only because the earliest is.
+        let rounds = || shards.iter().filter_map(|shard| self.waiting.get(shard));
+        let step = rounds().map(|round| round.0).min().unwrap_or_default();
+        let late = rounds().filter(|round| round.0 == step).flat_map(|round| round.1.iter().copied());
+        let hosts = name("host", late.filter(|&other| other != host).collect())
+            .map(|who| format!("step {step} still waits for {who}"));
+        let members = (trainers.into_iter().chain(hosts))
+            .reduce(|trainers, hosts| format!("{trainers}, and {hosts}"))
+            .map(|waits| format!("{waits}. Every trainer must call step() equally often"));
         let full = shards.iter().find_map(|shard| {
             Some(format!("shard {shard} has had no room for the job's step: {}", self.full.get(shard)?))
         });
-        Vec::from_iter(full.into_iter().chain(who.map(describe))).join(". Also, ")
+        Vec::from_iter(full.into_iter().chain(members)).join(". Also, ")
     }
 }
 

@@ -165,6 +165,10 @@ impl Rig {
     pub fn in_job_of(hosts: u32, is_synchronous: bool, staleness: Staleness, cache: CacheConfig) -> Self {
         let (name, first_step) = ("job".into(), Step(0));
         let job = JobSpec { name, host: 0, hosts, trainers: 1, is_synchronous, first_step };
+        Self::as_host_of(job, staleness, cache)
+    }
+
+    pub fn as_host_of(job: JobSpec, staleness: Staleness, cache: CacheConfig) -> Self {
         let mut rig = Self::new(SGD, staleness, &[]);
         rig.workers.push(Worker::new(cache, Some(job), 0));
         rig.call(0, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use embank_cache::{Call, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, JobSpec, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Error, Full, Refusal, Reply, ReplyBody, RequestBody, ServerId};
+use embank_wire::{Error, Full, Refusal, Reply, ReplyBody, RequestBody, ServerId, Step};
 
-use crate::rig::{Rig, SHARDS, batch, fixed};
+use crate::rig::{Rig, SHARDS, TABLE, batch, fixed};
 
 /// What a timeout would say of a wait for the open round.
 fn explain_wait(rig: &mut Rig) -> String {
@@ -42,6 +42,23 @@ fn a_new_primary_is_asked_again_who_is_missing() {
     rig.settle();
     let said = explain_wait(&mut rig);
     assert!(said.contains("step 0 still waits for host 1"), "{said:?}");
+}
+
+#[test]
+fn a_wait_for_a_trainer_also_names_the_shard_that_holds_that_trainer_up() {
+    let (name, first_step) = ("job".into(), Step(0));
+    let job = JobSpec { name, host: 0, hosts: 1, trainers: 2, is_synchronous: true, first_step };
+    let mut rig = Rig::as_host_of(job, fixed(4, 4), CacheConfig::default());
+    let lookup = || Call::Lookup(vec![(TABLE, batch(0..100))]);
+    rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+    assert!(rig.call(0, lookup()).is_none());
+    assert_eq!(rig.workers[0].awaited, []);
+
+    rig.stalled.insert(ShardId(1));
+    let mut others = PendingCall::new(rig.now, Rank(1), lookup());
+    assert!(rig.workers[0].group.poll(rig.now, &mut others).is_pending());
+    assert!(rig.call(0, lookup()).is_none());
+    assert_eq!(rig.workers[0].awaited, [ShardId(1)]);
 }
 
 /// Takes a step with so many rows, which a full disk refuses for longer than the host's patience.
