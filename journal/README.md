@@ -204,3 +204,13 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [Checkpoints went on building on a damaged file that all of them shared](bug-checkpoints-build-on-unseen-damage.md)
+- [A follower waited for ever once its cluster had been replaced](bug-follower-waits-for-a-replaced-cluster.md)
+- [A follower that was started during an outage exited](bug-follower-exits-in-an-outage.md)
+- [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
+- [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
+- [A reader died of SIGBUS when its export was deleted on a network file system](bug-reader-dies-when-files-vanish.md)
+- [A restore that the servers read themselves never timed out](bug-direct-restore-never-times-out.md)
+- [Ctrl-C did not end a checkpoint while S3 was silent](bug-ctrl-c-ignored-while-s3-is-silent.md)
+- [More than 2,048 tables could not be restored over themselves](bug-many-tables-cannot-be-restored.md)
+- [A restore took any table name from a checkpoint](bug-restore-takes-any-table-name.md)

@@ -15,11 +15,19 @@ top of the first, with that table and whatever has changed. So a long checkpoint
 model's save fails at once for its own tables, and after three passes leaves out the others that keep being replaced.
 Its own are those of every rank. At first only rank 0's counted, so a save could succeed without another rank's table.
 
+A restore of the whole cluster starts a new history, which left three more holes:
+
+- A roll-back chose a new history if its job was alone *before* the rows were loaded, and so cut off a job that started meanwhile. It now chooses in the step that switches the tables.
+- `embank checkpoint` failed, though it is no worker. It starts again, unless the history came without new tables, as after an accepted loss.
+- A save named its tables, so one whose tables were restored or replaced between its flush and its snapshot *succeeded*, with other rows. It now gives their ids and history.
+
+An operator's restore of the whole cluster still fails a job's save, as it ends every job by design. The save before stays in force.
+
 ## What it cost
 
 New fields and a new reply in the calls of a transfer.
 
 ## The test
 
-The first two tests in `tests/checkpoints/test_beside_others.py`, and `test_a_save_fails_without_the_table_of_any_rank` in
+The first five tests in `tests/checkpoints/test_beside_others.py`, and `test_a_save_fails_without_the_table_of_any_rank` in
 `tests/pytorch/test_save.py`.

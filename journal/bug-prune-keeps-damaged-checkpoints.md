@@ -23,6 +23,8 @@ A review found three more ways to the same end:
   leave the same note now.
 - A file that the disk refused to read got no note, so every later checkpoint built on it.
 
+The notes have since given way to [reading all that a checkpoint inherits](bug-checkpoints-build-on-unseen-damage.md).
+
 ## What it cost
 
 Reading, through the process that prunes: with `--keep 1` each new file once, and with `--keep N` up to N times, but never more

@@ -14,7 +14,7 @@ The library's default limit is for a whole request, with its body.
 A download fails only after 30 s without a byte. The library does not tell how far an upload has come, so one goes on while S3
 answers a probe every 10 s, for up to 30 s and a second for each 16 KB.
 
-The caller also tells each shard every 10 s that it is still there, or a server would end its job during an upload of over a minute.
+The caller also tells each shard every 2 s that it is still there, or a server would end its job during an upload of over a minute.
 
 ## What it cost
 

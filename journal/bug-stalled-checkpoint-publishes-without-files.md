@@ -20,12 +20,17 @@ writer's manifest came late, the next took the number after it and stalled too, 
 now chosen together with the base, and a writer that finds it taken starts again. If the same number is taken twice, by something that is
 not listed as a checkpoint, the writer fails and names it. At first it started again for ever.
 
+A writer that was killed between its late manifest and the withdrawal still left a broken checkpoint, which blocked prunes. After a stall of a
+day it was even the latest, and a restore failed on it. Neither a folder nor S3 can refuse the late write. So before its last look at the lock a writer adds
+an empty `unconfirmed-NUMBER-CHECKSUM`, which it removes once it has settled the manifest. A manifest that has such a note and lacks a file is not listed or loaded.
+Its number stays taken until a later checkpoint exists, and a prune then removes both.
+
 ## What it cost
 
-A writer that is killed between those last two steps can leave a broken manifest below the latest, until it is pruned. A writer
+Two more small requests for each checkpoint. A writer that dies before its manifest leaves the empty note for good, since it may only have stalled. A writer
 during whose work a late manifest appears does that work again.
 
 ## The test
 
-The two tests of a writer that stalls and the one of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
+The tests of a writer that stalls or is killed and the one of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
 `test_a_writer_that_stalls_after_another_was_late_keeps_its_files` in `tests/checkpoints/test_s3_faults.py`.

@@ -281,7 +281,12 @@ class Client:
         return self._checkpoint(url, None, full=full, progress=progress)
 
     def _checkpoint(
-        self, url: Url, needed: Sequence[str] | None, *, full: bool = False, progress: bool = True
+        self,
+        url: Url,
+        needed: Sequence[tuple[str, int, int]] | None,
+        *,
+        full: bool = False,
+        progress: bool = True,
     ) -> Checkpoint:
         """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
@@ -310,8 +315,12 @@ class Client:
         """
         checkpoint = _checkpoints.check_id(checkpoint)
         return _checkpoints.parse(
-            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite)
+            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite, False)
         )
+
+    def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
+        """With nobody else to spare when the tables are switched, a new history shuts out the old workers."""
+        self._transfers(True).restore(url, checkpoint, tables, True, True)
 
     def export(
         self,

@@ -15,13 +15,20 @@ from embank._checkpoints import Url
 
 __all__ = ["Reader"]
 
+os.register_at_fork(
+    before=_native.before_fork,
+    after_in_parent=_native.after_fork_in_parent,
+    after_in_child=_native.after_fork_in_child,
+)
+
 
 class Reader:
     """One table's rows, from a full export and the deltas after it.
 
     Any number of threads may call `lookup` while another calls `refresh`. Opening checks every row, and
-    applies the deltas that are there already. An export in a folder is mapped, so its files must not be
-    written to while the reader lives. One on S3 is read into memory.
+    applies the deltas that are there already. An export on a local disk is mapped, so its files must not be
+    written to while the reader lives. One on S3 or a network file system is read into memory. A forked
+    process may go on using it: the fork waits for the calls that other threads are making.
 
     Args:
         url: The folder of a full export, or `s3://bucket/prefix`.

@@ -77,6 +77,8 @@ PLANTED_IN_RETENTION = {
     "no-dedup:fading_free": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "checkpoint-keeps-removed-rows:fleeting deltas": ("2", ["kill_server"]),
     "acknowledged-but-dropped:deltas": ("1", ["kill_server"]),
+    "delta-misses-rows:deltas": ("1", ["kill_server"]),
+    "reader-keeps-removed-rows:fleeting deltas": ("2", ["kill_server"]),
 }
 """The same for the tables whose rows come and go, and for the readers of deltas."""
 

@@ -2,6 +2,7 @@
 
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -85,6 +86,60 @@ def test_a_models_save_outlasts_any_number_of_roll_backs_but_those_of_its_own_ta
         assert len(embank.list_checkpoints(URL)) == 1
 
 
+@pytest.mark.parametrize("shards", [1, 17])
+def test_a_checkpoint_starts_again_after_a_restore_of_the_whole_cluster(
+    s3: FaultyS3, tmp_path: Path, shards: int
+) -> None:
+    with embank.local(shards=shards) as client, embank.connect(client.address) as other:
+        put(client, "restored", 70)
+        client.checkpoint(tmp_path)
+        for name in "ours", "restored":
+            put(client, name, 500)
+        in_each_snapshot(s3, lambda count: count == 1 and other.restore(tmp_path, overwrite=True))
+        assert client.checkpoint(URL).tables == {"ours": 500, "restored": 70}
+        assert embank.list_checkpoints(URL) == [embank.verify_checkpoint(URL)]
+
+
+def test_a_roll_back_spares_a_job_that_starts_while_it_loads(s3: FaultyS3, tmp_path: Path) -> None:
+    with embank.local(shards=1) as client, embank.connect(client.address) as other:
+        put(other, "theirs", 500)
+        theirs, started = embank.torch.Embedding(other.table("theirs")), []
+        saved = embank.torch.save_tables(theirs, URL)
+
+        def start(method: str, key: str, stage: str) -> None:
+            if method == "GET" and key.endswith(".rows") and not started:
+                started.append(embank.torch.Embedding(client.table("ours", dim=2)))
+
+        s3.fault = start
+        embank.torch.restore_tables(theirs, saved)
+        table = started[0].tables[0]
+        table.update([1], np.ones((1, 2), np.float32))
+        embank.torch.save_tables(started[0], tmp_path)
+        assert embank.verify_checkpoint(tmp_path).tables == {"ours": 1, "theirs": 500}
+
+
+@pytest.mark.parametrize(
+    ("tables", "error"), [(None, embank.HistoryChanged), (["ours"], embank.TableDropped)]
+)
+def test_a_models_save_never_has_rows_that_were_restored_just_before_its_snapshot(
+    s3: FaultyS3, tmp_path: Path, tables: list[str] | None, error: type[Exception]
+) -> None:
+    with embank.local(shards=1) as client, embank.connect(client.address) as other:
+        put(client, "ours", 70)
+        client.checkpoint(tmp_path)
+        put(client, "ours", 500)
+        model, restored = embank.torch.Embedding(client.table("ours")), []
+
+        def restore(method: str, key: str, stage: str) -> None:
+            if "/lock-" in key and not restored:
+                restored.append(other.restore(tmp_path, tables=tables, overwrite=True))
+
+        s3.fault = restore
+        with pytest.raises(error):
+            embank.torch.save_tables(model, URL)
+        assert embank.list_checkpoints(URL) == []
+
+
 def test_a_checkpoint_is_exact_beside_steps_that_each_change_the_whole_shard(s3: FaultyS3) -> None:
     # A row takes 80 bytes on the wire and 800 in a snapshot, which may hold 16 MiB.
     ids, cache = np.arange(60_000), embank.CacheConfig(bytes=0, wire="int8")
@@ -147,7 +202,9 @@ def test_calls_that_an_outage_leaves_waiting_do_not_keep_the_survivor_from_its_p
         cluster.wait_until_redundant()
 
 
-def restore_with(fault: Callable[[], None], cluster: Cluster, s3: FaultyS3) -> tuple[int, str]:
+def restore_with(
+    fault: Callable[[], None], cluster: Cluster, s3: FaultyS3, timeout: int = 3
+) -> tuple[int, str]:
     """Lets `fault` strike once the hidden table has been made."""
     struck = []
 
@@ -156,7 +213,7 @@ def restore_with(fault: Callable[[], None], cluster: Cluster, s3: FaultyS3) -> t
             struck.append(fault())
 
     s3.fault = strike
-    command = [*embank_command(), "restore", cluster.address, URL, "--overwrite", "--timeout", "3"]
+    command = [*embank_command(), "restore", cluster.address, URL, "--overwrite", "--timeout", str(timeout)]
     done = subprocess.run(command, stderr=subprocess.PIPE, text=True)
     assert struck, done.stderr
     return done.returncode, done.stderr
@@ -168,6 +225,37 @@ def test_a_restore_that_a_shard_fails_leaves_no_hidden_table(s3: FaultyS3, tmp_p
         client.checkpoint(URL)
         assert restore_with(cluster.servers[0].kill, cluster, s3)[0] == 1
         assert [it["name"] for it in cluster.status()["tables"]] == ["ads"]
+
+
+def test_a_direct_restore_gives_up_when_its_shard_cannot_commit(s3: FaultyS3, tmp_path: Path) -> None:
+    with (
+        Cluster(tmp_path, 2, 1, server_flags=["--checkpoint-root", URL]) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        put(client, "ads", 9)
+        client.checkpoint(URL)
+        backup = cluster.holders()[1]
+        try:
+            # A server's own wait for a commit ends after 30 s.
+            status, said = pool.submit(restore_with, backup.kill, cluster, s3).result(timeout=25)
+        finally:
+            backup.start()
+        assert status == 1 and "timed out" in said
+        cluster.wait_until_redundant()
+        assert [it["name"] for it in cluster.status()["tables"]] == ["ads"]
+
+
+def test_a_direct_restore_outlasts_its_timeout_while_its_shard_can_commit(
+    s3: FaultyS3, tmp_path: Path
+) -> None:
+    with (
+        Cluster(tmp_path, 1, 1, server_flags=["--checkpoint-root", URL]) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        put(client, "ads", 9)
+        client.checkpoint(URL)
+        assert restore_with(lambda: time.sleep(7), cluster, s3, timeout=6)[0] == 0
 
 
 def test_a_restore_whose_last_step_gets_no_answer_says_that_it_may_have_happened(

@@ -22,6 +22,12 @@ def client() -> Iterator[embank.Client]:
         yield client
 
 
+def flip_a_bit(path: Path) -> None:
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
 @pytest.mark.parametrize("keep", [1, 2, 3])
 def test_a_sound_checkpoint_is_not_pruned_for_damaged_ones(
     client: embank.Client, tmp_path: Path, keep: int
@@ -30,12 +36,11 @@ def test_a_sound_checkpoint_is_not_pruned_for_damaged_ones(
     client.checkpoint(url)
     earlier = set(url.glob("rows/*"))
     client.checkpoint(url, full=True)
-    for path in set(url.glob("rows/*")) - earlier:
-        data = bytearray(path.read_bytes())
-        data[len(data) // 2] ^= 1
-        path.write_bytes(data)
+    shared = set(url.glob("rows/*")) - earlier
     for _ in range(keep):
         client.checkpoint(url)
+    for path in shared:
+        flip_a_bit(path)
     before = files(url)
     with pytest.raises(embank.FileDamaged, match="nothing was pruned"):
         embank.prune_checkpoints(url, keep=keep)
@@ -72,6 +77,26 @@ def test_no_checkpoint_builds_on_a_file_that_was_found_damaged(tmp_path: Path, f
         assert client.checkpoint(url) == embank.verify_checkpoint(url)
 
 
+@pytest.mark.parametrize("direct", [False, True], ids=["relayed", "direct"])
+@pytest.mark.parametrize("age", [0, 1], ids=["its first file", "a file of changes"])
+def test_no_checkpoint_builds_on_damage_that_nobody_has_found(tmp_path: Path, direct: bool, age: int) -> None:
+    url = tmp_path / "saved"
+    with (
+        Cluster(tmp_path / "cluster", 1, 2, server_flags=["--checkpoint-root", str(url)] * direct) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        train(client, 1)
+        client.checkpoint(url)
+        train(client, 2, IDS[:99])
+        client.checkpoint(url)
+        assert embank.prune_checkpoints(url, keep=1) == [1]
+        flip_a_bit(sorted(url.glob("rows/*shard-00001*"), key=lambda it: -it.stat().st_size)[age])
+        saved = client.checkpoint(url)
+        assert embank.prune_checkpoints(url, keep=1) == [2]
+        assert embank.verify_checkpoint(url) == saved
+        assert 0.4 < saved.bytes_written / saved.bytes < 0.6, "only the damaged shard starts afresh"
+
+
 def test_a_manifest_that_cannot_be_listed_does_not_lose_its_files(
     client: embank.Client, tmp_path: Path
 ) -> None:
@@ -100,6 +125,7 @@ int linkat(int from_folder, const char *from, int to_folder, const char *to, int
     if (stalls && !AFTER) raise(SIGSTOP);
     int outcome = syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
     if (stalls && AFTER) raise(SIGSTOP);
+    if (stalls && DIES) raise(SIGKILL);
     return outcome;
 }
 """
@@ -107,11 +133,12 @@ int linkat(int from_folder, const char *from, int to_folder, const char *to, int
 
 @contextmanager
 def stalled_checkpoint(
-    client: embank.Client, url: Path, *, after: bool
+    client: embank.Client, url: Path, *, after: bool, dies: bool = False
 ) -> Iterator["subprocess.Popen[bytes]"]:
     """Stops a command just before or after its manifest appears, expires its lock, and lets it finish."""
     library = url.with_suffix(".so")
-    compiler = ["cc", f"-DAFTER={after:d}", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
+    switches = [f"-DAFTER={after:d}", f"-DDIES={dies:d}"]
+    compiler = ["cc", *switches, "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
     subprocess.run(compiler, input=STALL, text=True, check=True)
     command = [*embank_command(), "checkpoint", client.address, str(url)]
     stalled = subprocess.Popen(command, env=os.environ | {"LD_PRELOAD": str(library)})
@@ -140,6 +167,52 @@ def test_a_writer_that_stalls_before_its_manifest_fails_and_leaves_none(
             embank.prune_checkpoints(url, keep=1)
     assert stalled.returncode == 1
     assert embank.list_checkpoints(url) == [latest] == [embank.verify_checkpoint(url)]
+
+
+def test_a_late_manifest_whose_writer_is_killed_at_once_is_no_checkpoint(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=False, dies=True):
+        for _ in range(2):
+            latest = client.checkpoint(url, full=True)
+            embank.prune_checkpoints(url, keep=1)
+    assert (url / "checkpoint-000002.json").exists()
+    assert embank.list_checkpoints(url) == [latest]
+    with pytest.raises(embank.CheckpointNotFound):
+        embank.verify_checkpoint(url, 2)
+    for lock in url.glob("lock-*"):
+        os.utime(lock, (0, 0))
+    assert embank.prune_checkpoints(url, keep=2) == []
+    assert [it.name for it in url.iterdir() if it.suffix != ".draft" and it.is_file()] == [
+        "checkpoint-000003.json"
+    ]
+
+
+def test_a_late_manifest_without_its_files_does_not_hide_the_latest_checkpoint(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    sound = client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=False, dies=True):
+        for path in url.glob("rows/*"):
+            os.utime(path, (0, 0))  # After a day, a prune takes the new ones for abandoned.
+        embank.prune_checkpoints(url, keep=1)
+    assert (url / "checkpoint-000002.json").exists()
+    assert client.restore(url, overwrite=True) == sound
+    assert client.checkpoint(url).id == 3
+    assert embank.prune_checkpoints(url, keep=1) == [1]
+
+
+def test_a_whole_manifest_counts_although_its_writer_was_killed(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=True, dies=True):
+        assert embank.prune_checkpoints(url, keep=1) == [1]
+    assert embank.verify_checkpoint(url).id == 2
 
 
 def test_a_writer_that_stalls_after_its_manifest_does_not_take_back_the_last_one(

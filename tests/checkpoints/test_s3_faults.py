@@ -149,17 +149,22 @@ def test_an_upload_may_take_longer_than_s3_may_be_silent(
         assert client.checkpoint(URL) == embank.verify_checkpoint(URL)
 
 
-def test_a_shard_keeps_its_snapshot_while_one_upload_takes_over_a_minute(s3: FaultyS3) -> None:
-    """A server ends the job of a caller that has been silent for so long. This test only sleeps."""
+def test_a_shard_keeps_its_snapshot_through_an_upload_that_outlasts_its_patience(
+    s3: FaultyS3, tmp_path: Path
+) -> None:
+    """A server ends the job of a caller that has been silent for a minute, or here for 10 s."""
     names: list[str] = []
 
     def take_long(method: str, key: str, stage: str) -> None:
         if (method, stage) == ("PUT", "before") and key.endswith(".rows"):
             names.append(key)
-            time.sleep(62 if len(names) <= 4 else 0)
+            time.sleep(12 if len(names) <= 4 else 0)
 
     s3.fault = take_long
-    with embank.local(shards=1) as client:
+    with (
+        Cluster(tmp_path, 1, 1, server_flags=["--transfer-timeout", "10"]) as cluster,
+        embank.connect(cluster.address) as client,
+    ):
         # More than the four parts that are in flight at once.
         client.import_table("ads", np.ones((60_000, 256), np.float32), optimizer=embank.Sgd(1.0))
         assert client.checkpoint(URL) == embank.verify_checkpoint(URL)

@@ -7,17 +7,16 @@ use embank_checkpoint::export::{
     Cursor, Dtype, ExportIndex, ExportPart, INDEX, PartWriter, Since, delta_index, delta_numbers,
     split_index_url,
 };
+use embank_checkpoint::interrupt::INTERRUPT_CHECK_INTERVAL;
 use embank_checkpoint::row_file::OnProgress;
+use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
 use embank_wire::transfer::{Pace, Progress, SnapshotInfo, TableBlock};
 use embank_wire::{Cause, LogIndex};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
-use crate::{Error, Result};
-
-/// How often a follower that waits for its next turn looks for an interrupt.
-const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+use crate::{Error, Operator, Result};
 
 /// What to export.
 #[derive(Clone, Debug, Default)]
@@ -36,19 +35,11 @@ enum IfTooOld {
     SendWholeShard,
 }
 
-impl Transfers {
-    /// Writes the ids and weights of the table called `name` to `location`, while training goes on.
-    ///
-    /// As in a checkpoint, each shard's rows are those of one log position. A failure leaves no file behind, unless
-    /// it is the index that could not be written: that may have appeared all the same, so the parts stay.
-    pub fn export(&self, name: &str, location: &Location, options: &ExportOptions) -> Result<ExportIndex> {
-        self.export_after(name, location, options.dtype, options.previous()?.as_ref(), IfTooOld::Fail)
-    }
-
+impl Operator {
     /// Adds a delta to `location` at every `interval`, and shows each to `on_export` with the time that it took.
     ///
     /// Unless told otherwise it carries on from the latest export there, or starts with a full one. It waits out an
-    /// outage of the cluster, and ends with any other error, such as [`Error::Interrupted`].
+    /// outage of the cluster, even from the start, and ends with any other error, such as [`Error::Interrupted`].
     pub fn follow(
         &self,
         name: &str,
@@ -57,32 +48,49 @@ impl Transfers {
         interval: Duration,
         mut on_export: impl FnMut(&ExportIndex, Duration),
     ) -> Result<std::convert::Infallible> {
-        let mut previous = options.previous()?;
+        let interrupted = self.control.options().interrupted;
+        let mut previous = options.previous(interrupted)?;
         if previous.is_none() && (location.exists(INDEX)? || !delta_numbers(location)?.is_empty()) {
             previous = Some(ExportIndex::latest(location)?);
         }
         loop {
             let began = Instant::now();
-            match self.export_after(
-                name,
-                location,
-                options.dtype,
-                previous.as_ref(),
-                IfTooOld::SendWholeShard,
-            ) {
+            // Each round asks anew which cluster this is, since another may have taken the address.
+            let exported = self.transfers(true).and_then(|transfers| {
+                transfers.export_after(
+                    name,
+                    location,
+                    options.dtype,
+                    previous.as_ref(),
+                    IfTooOld::SendWholeShard,
+                )
+            });
+            match exported {
                 Ok(exported) => on_export(previous.insert(exported), began.elapsed()),
                 Err(Error::Unavailable(why)) => {
                     tracing::warn!(%why, "the next delta will make up for this one")
                 }
                 Err(error) => return Err(error),
             }
+            location.check_interrupt()?;
             while let Some(left) = interval.checked_sub(began.elapsed()) {
-                if (self.pool.interrupted)() {
+                if interrupted() {
                     return Err(Error::Interrupted);
                 }
                 std::thread::sleep(left.min(INTERRUPT_CHECK_INTERVAL));
             }
         }
+    }
+}
+
+impl Transfers {
+    /// Writes the ids and weights of the table called `name` to `location`, while training goes on.
+    ///
+    /// As in a checkpoint, each shard's rows are those of one log position. A failure leaves no file behind, unless
+    /// it is the index that could not be written: that may have appeared all the same, so the parts stay.
+    pub fn export(&self, name: &str, location: &Location, options: &ExportOptions) -> Result<ExportIndex> {
+        let previous = options.previous(self.pool.interrupted)?;
+        self.export_after(name, location, options.dtype, previous.as_ref(), IfTooOld::Fail)
     }
 
     fn export_after(
@@ -130,6 +138,7 @@ impl Transfers {
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
             export.write_shard(self, shard, on_progress)
         });
+        let shards = shards.inspect_err(|error| location.note_interrupt(error));
         for (shard, (snapshot, parts)) in
             shards.inspect_err(|_| discard(location, &prefix))?.into_iter().enumerate()
         {
@@ -151,13 +160,17 @@ impl Transfers {
             discard(location, &prefix);
             return Err(Cause::Conflict(format!("another export to {location} finished first")).into());
         }
+        // Any other export that has written parts here was killed, or will find its index's name taken.
+        let is_left_over =
+            |name: &str| !name.starts_with(&prefix) && name.strip_prefix(&folder).is_some_and(is_part);
+        remove_files(location, folder.trim_end_matches('/'), is_left_over);
         Ok(index)
     }
 }
 
 impl ExportOptions {
-    fn previous(&self) -> Result<Option<ExportIndex>> {
-        let read = |url| match split_index_url(url)? {
+    fn previous(&self, interrupted: fn() -> bool) -> Result<Option<ExportIndex>> {
+        let read = |url| match split_index_url(url, interrupted)? {
             (location, Some(name)) => ExportIndex::read(&location, name),
             (location, None) => ExportIndex::latest(&location),
         };
@@ -188,12 +201,16 @@ fn check_vacant(location: &Location, index: &ExportIndex) -> Result<()> {
             "make the folder itself the cursor to carry on there, or write to another",
         ),
         None => {
-            let is_ours = |name: &String| {
+            // Only its index makes an export exist. Parts that are not embank's could be mistaken for this one's.
+            let is_in_the_way = |name: &String| {
                 name == INDEX
                     || name.starts_with("delta-")
-                    || name.starts_with("part-") && name.ends_with(".safetensors")
+                    || name.starts_with("part-") && name.ends_with(".safetensors") && !is_part(name)
             };
-            (location.list("")?.into_iter().map(|file| file.name).find(is_ours), "export to an empty folder")
+            (
+                location.list("")?.into_iter().map(|file| file.name).find(is_in_the_way),
+                "export to an empty folder",
+            )
         }
     };
     taken.map_or(Ok(()), |name| Err(Cause::Other(format!("{location} already has {name}: {advice}")).into()))
@@ -202,10 +219,23 @@ fn check_vacant(location: &Location, index: &ExportIndex) -> Result<()> {
 /// Removes the files whose paths start with `prefix`, as far as it can.
 fn discard(location: &Location, prefix: &str) {
     let folder = prefix.rsplit_once('/').map_or("", |(folder, _)| folder);
-    for file in location.list(folder).unwrap_or_default().iter().filter(|file| file.name.starts_with(prefix))
-    {
+    remove_files(location, folder, |name| name.starts_with(prefix));
+}
+
+fn remove_files(location: &Location, folder: &str, is_unwanted: impl Fn(&str) -> bool) {
+    for file in location.list(folder).unwrap_or_default().iter().filter(|file| is_unwanted(&file.name)) {
         let _ = location.remove(&file.name);
     }
+}
+
+/// Whether an export would give a part this `name`, such as `part-3fa2c1d0-00003-0000.safetensors`.
+fn is_part(name: &str) -> bool {
+    let Some(words) = name.strip_prefix("part-").and_then(|it| it.strip_suffix(".safetensors")) else {
+        return false;
+    };
+    let lengths = (words.split('-').filter(|word| !word.starts_with("retry")))
+        .map(|word| word.bytes().all(|it| it.is_ascii_hexdigit()).then_some(word.len()));
+    lengths.eq([Some(8), Some(5), Some(4)])
 }
 
 struct Export<'a> {
@@ -281,6 +311,7 @@ impl Export<'_> {
                 for row in
                     RowBlock::from_bytes(block).rows(self.index.spec.row_floats()).map_err(unexpected)?
                 {
+                    planted!(Bug::DeltaMissesRows if self.previous.is_some() && row.header.id.salted(0) % 8 == 0, continue);
                     writer.add_row(row.header.id, row.floats)?;
                 }
             }

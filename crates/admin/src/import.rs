@@ -16,7 +16,7 @@ use embank_wire::Staleness;
 use embank_wire::transfer::Progress;
 use zerocopy::IntoBytes;
 
-use crate::staging::{NewTable, SwapOptions};
+use crate::staging::{NewHistory, NewTable, SwapOptions};
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
@@ -62,7 +62,7 @@ impl Transfers {
     ///
     /// A file without a tensor `ids` gives rows 0, 1, 2 and so on, as in an `nn.Embedding`.
     pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
-        let (location, exported, names) = find_files(url)?;
+        let (location, exported, names) = find_files(self, url)?;
         let files: Vec<_> =
             names.into_iter().map(|name| File::open(&location, name, options)).collect::<Result<_>>()?;
         let dim = exported.as_ref().map_or_else(|| files[0].dim(), |exported| exported.spec.dim);
@@ -132,7 +132,7 @@ impl Transfers {
         read: impl Fn(usize) -> Result<(Vec<RowId>, Vec<f32>)> + Sync,
         check: impl FnOnce(&[u64]) -> Result<()>,
     ) -> Result<Vec<ImportSummary>> {
-        self.load_tables(tables, SwapOptions { overwrite, begins_history: false }, |staged| {
+        self.load_tables(tables, SwapOptions { overwrite, new_history: NewHistory::Never }, |staged| {
             let loaded =
                 self.pool.run("import", owners.len(), MAX_RELAYED_SHARDS, |chunk, on_progress| {
                     let ((ids, weights), owner) = (read(chunk)?, owners[chunk]);
@@ -291,12 +291,12 @@ impl File {
     }
 }
 
-fn find_files(url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)> {
+fn find_files(transfers: &Transfers, url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)> {
     if url.ends_with(".safetensors") {
         let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
-        return Ok((Location::open(&format!("{folder}/"))?, None, vec![name.into()]));
+        return Ok((transfers.open(&format!("{folder}/"))?, None, vec![name.into()]));
     }
-    let location = Location::open(url)?;
+    let location = transfers.open(url)?;
     let exported = ExportIndex::read(&location, INDEX)?;
     let names = exported.parts.iter().map(|part| part.name.clone()).collect();
     Ok((location, Some(exported), names))

@@ -25,6 +25,6 @@ pub use import::{ImportOptions, ImportSummary, Matrix};
 pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
 pub use operator::Operator;
 pub use restore::RestoreOptions;
-pub use save::SaveOptions;
+pub use save::{Needed, SaveOptions};
 pub use task_pool::TaskPool;
 pub use transfers::Transfers;

@@ -27,7 +27,16 @@ pub struct PruneSummary {
 
 /// Each checkpoint's number, oldest first, with its manifest or the reason why that cannot be read.
 pub fn list(location: &Location) -> Result<Vec<(u64, Result<Checkpoint>)>> {
-    Ok(manifest::ids(location)?.into_iter().map(|id| (id, Checkpoint::read(location, id))).collect())
+    let (ids, notes) = (manifest::ids(location)?, manifest::unconfirmed(location)?);
+    let mut listed = Vec::new();
+    for id in ids {
+        match manifest::is_void(location, id, &notes) {
+            Ok(true) => {}
+            judged => listed.push((id, judged.and_then(|_| Checkpoint::read(location, id)))),
+        }
+        location.check_interrupt()?;
+    }
+    Ok(listed)
 }
 
 /// Reads and checks every byte that checkpoint `id`, or with none the latest, would need in a restore.
@@ -40,8 +49,7 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
             block.rows(table.spec.row_floats()).map(drop).map_err(|why| location.damaged(&file.name, why))
         };
         row_file::read(location, &checkpoint.shards[shard].files, check_width, on_progress)
-    })
-    .inspect_err(|error| checkpoint.note_damage(location, error))?;
+    })?;
     Ok(checkpoint)
 }
 
@@ -95,14 +103,17 @@ fn remove_old(
 ) -> Result<PruneSummary> {
     // Listed before the manifests, so that no file is judged without the manifest that names it.
     let files = location.list(ROWS)?;
+    let (taken, notes) = (manifest::ids(location)?, manifest::unconfirmed(location)?);
     let mut old = list(location)?;
+    // A void manifest goes only once a later one keeps its number from being used again.
+    let is_void = |id: &u64| old.last().is_some_and(|it| it.0 > *id) && old.iter().all(|it| it.0 != *id);
+    let void = Vec::from_iter(taken.into_iter().filter(is_void));
     // An older checkpoint must not go for the sake of one that could not be restored.
     let refuse = |error: Error| error.reword_file_error(|why| format!("nothing was pruned, because {why}"));
     let kept = old.split_off(old.len().saturating_sub(keep)).into_iter();
     let kept = kept.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
     let kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
     let mut read = BTreeSet::new();
-    // The latest first, since damage that is noted there keeps the next checkpoint from building on it.
     for checkpoint in kept.last().into_iter().chain(kept.first()).filter(|it| Some(it.id) != verified) {
         read_unshared(location, checkpoint, &old, &mut read, interrupted).map_err(refuse)?;
     }
@@ -112,24 +123,21 @@ fn remove_old(
 
     lock.renew()?;
     let mut pruned = PruneSummary::default();
+    void.into_iter().try_for_each(|id| manifest::remove(location, id, &notes))?;
     for &(id, _) in &old {
-        location.remove(&manifest::name(id))?;
+        manifest::remove(location, id, &notes)?;
         pruned.checkpoints.push(id);
     }
     for file in files.iter().filter(|file| file.name.ends_with(".rows") && !needed.contains(&file.name)) {
         if released.contains(&file.name) || file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER) {
             location.remove(&file.name)?;
             pruned.bytes += file.bytes;
-            let note = manifest::damage_note(&file.name);
-            if files.binary_search_by(|listed| listed.name.cmp(&note)).is_ok() {
-                location.remove(&note)?;
-            }
         }
     }
     Ok(pruned)
 }
 
-/// Reads each file of the `kept` that one of the `old` does without and that has not been `read`, and notes any damage.
+/// Reads each file of the `kept` that one of the `old` does without and that has not been `read`.
 ///
 /// Damage to a file that all of the old ones need too leaves them no better than the kept.
 fn read_unshared<'a>(
@@ -147,10 +155,9 @@ fn read_unshared<'a>(
     let files = Vec::from_iter(kept.files().filter(|file| is_unshared(file) && read.insert(&file.name)));
     let pool = TaskPool { show_progress: false, interrupted };
     let outcome = pool.run("verify", files.len(), MAX_RELAYED_SHARDS, |number, on_progress| {
-        row_file::read(location, std::slice::from_ref(files[number]), |_, _, _, _| Ok(()), on_progress)
+        row_file::verify(location, std::slice::from_ref(files[number]), on_progress)
     });
     outcome.map(drop).map_err(|error| {
-        kept.note_damage(location, &error);
         error.reword_file_error(|why| format!("{why}. The next checkpoint will not build on that file"))
     })
 }

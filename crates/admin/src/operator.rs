@@ -14,7 +14,7 @@ use crate::transfers::{Transfers, total, unexpected};
 
 /// Inspects and manages a cluster. Calls block, and any number of threads may share one.
 pub struct Operator {
-    control: Arc<ControlClient>,
+    pub(crate) control: Arc<ControlClient>,
 }
 
 impl Operator {

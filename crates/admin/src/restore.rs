@@ -13,7 +13,7 @@ use embank_rows::{ShardId, ShardSalt, TableId};
 use embank_wire::Cause;
 use embank_wire::transfer::{RestorePlan, RestoredTable, ResumedTable, TransferRequest};
 
-use crate::staging::{NewTable, SwapOptions};
+use crate::staging::{NewHistory, NewTable, SwapOptions};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
@@ -32,6 +32,8 @@ pub struct RestoreOptions {
     pub overwrite: bool,
     /// Pass the rows through the caller even if the servers could read them.
     pub relay: bool,
+    /// Start a new history although `tables` are named, if the cluster has no others when they are put in place.
+    pub new_history_if_alone: bool,
 }
 
 impl Transfers {
@@ -58,38 +60,38 @@ impl Transfers {
                 retention: table.retention,
             })
             .collect();
-        self.load_tables(
-            &tables,
-            SwapOptions { overwrite: options.overwrite, begins_history: options.tables.is_none() },
-            |ids| {
-                let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
-                self.for_each_shard("restore", threads, |shard, on_progress| {
-                    for tables in resumed(&checkpoint, ids, shard, self.shards).chunks(TABLES_PER_RESUME) {
-                        self.request(shard, TransferRequest::Resume(tables.into()))?;
-                    }
-                    let plan = plan(&checkpoint, ids, shard, self.shards);
-                    if is_direct {
-                        // A new primary starts over when it is asked, and rows loaded twice do no harm.
-                        let mut job = self.job(shard);
-                        job.run_on_server(
-                            &TransferRequest::Restore { job: job.id, url: location.to_string(), plan },
-                            on_progress,
-                        )
-                        .map(drop)
-                    } else {
-                        row_file::restore(
-                            location,
-                            &plan,
-                            shard,
-                            &|table, rows| self.load(shard, table, rows),
-                            on_progress,
-                        )
-                    }
-                })?;
-                self.check_counts(&checkpoint, ids)
-            },
-        )
-        .inspect_err(|error| checkpoint.note_damage(location, error))?;
+        let new_history = match options.tables {
+            None => NewHistory::Always,
+            Some(_) if options.new_history_if_alone => NewHistory::IfAlone,
+            Some(_) => NewHistory::Never,
+        };
+        self.load_tables(&tables, SwapOptions { overwrite: options.overwrite, new_history }, |ids| {
+            let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+            self.for_each_shard("restore", threads, |shard, on_progress| {
+                for tables in resumed(&checkpoint, ids, shard, self.shards).chunks(TABLES_PER_RESUME) {
+                    self.request(shard, TransferRequest::Resume(tables.into()))?;
+                }
+                let plan = plan(&checkpoint, ids, shard, self.shards);
+                if is_direct {
+                    // A new primary starts over when it is asked, and rows loaded twice do no harm.
+                    let mut job = self.job(shard);
+                    job.run_on_server(
+                        &TransferRequest::Restore { job: job.id, url: location.to_string(), plan },
+                        on_progress,
+                    )
+                    .map(drop)
+                } else {
+                    row_file::restore(
+                        location,
+                        &plan,
+                        shard,
+                        &|table, rows| self.load(shard, table, rows),
+                        on_progress,
+                    )
+                }
+            })?;
+            self.check_counts(&checkpoint, ids)
+        })?;
         Ok(checkpoint)
     }
 

@@ -11,7 +11,7 @@ use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
-use embank_wire::{Catalog, Cause, LogIndex, TableInfo};
+use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo};
 
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
 use crate::{Error, Result};
@@ -33,6 +33,24 @@ pub struct SaveOptions {
     pub relay: bool,
 }
 
+/// The tables that a job has open, each with its id and the history in which it was opened.
+#[derive(Clone, Debug)]
+pub struct Needed(pub Vec<(String, TableId, History)>);
+
+impl Needed {
+    fn names(&self) -> Vec<String> {
+        self.0.iter().map(|(name, ..)| name.clone()).collect()
+    }
+
+    fn check(&self, catalog: &Catalog) -> Result<()> {
+        if self.0.iter().any(|&(.., history)| history != catalog.history) {
+            return Err(Error::HistoryChanged);
+        }
+        let gone = self.0.iter().find(|&&(_, id, _)| catalog.table(id).is_none());
+        gone.map_or(Ok(()), |(name, ..)| Err(Cause::TableDropped { table: Some(name.clone()) }.into()))
+    }
+}
+
 impl Transfers {
     /// Saves every table to `location` while training goes on.
     ///
@@ -42,23 +60,34 @@ impl Transfers {
         self.checkpoint_for(location, options, None)
     }
 
-    /// As [`Self::checkpoint`], for a job that has `needed` tables of these names. It fails if one of those is dropped or
-    /// replaced meanwhile, and leaves out any other table that is replaced again and again.
+    /// As [`Self::checkpoint`], for a job and its `needed` tables. It fails if one of those has been dropped or
+    /// replaced since the job opened it, and leaves out any other table that is replaced again and again.
     pub fn checkpoint_for(
         &self,
         location: &Location,
         options: SaveOptions,
-        needed: Option<&[String]>,
+        needed: Option<&Needed>,
     ) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
         location.with_write_lock(self.pool.interrupted, |lock| {
-            let mut taken = None;
+            let (mut taken, mut restores) = (None, 0);
             loop {
-                let latest = manifest::ids(location)?.last().copied();
-                if let Some(checkpoint) =
-                    self.save(location, lock, latest, is_direct, options.full, needed)?
-                {
-                    return Ok(checkpoint);
+                let (latest, catalog) = (manifest::ids(location)?.last().copied(), self.live_catalog()?);
+                needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
+                let names = needed.map(Needed::names);
+                let options = SaveOptions { relay: !is_direct, ..options };
+                match self.save(location, lock, latest, catalog.clone(), options, names.as_deref()) {
+                    Ok(Some(checkpoint)) => return Ok(checkpoint),
+                    Ok(None) => {}
+                    // A job is cut off by a new history, but whoever backs the cluster up is not.
+                    Err(Error::HistoryChanged | Error::Refused(Cause::Conflict(_)))
+                        if needed.is_none() && restores < MAX_PASSES && self.was_restored(&catalog)? =>
+                    {
+                        tracing::warn!("the cluster has been restored: starting again");
+                        restores += 1;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
                 }
                 lock.renew()?;
                 let id = latest.unwrap_or_default() + 1;
@@ -79,21 +108,19 @@ impl Transfers {
         location: &Location,
         lock: &WriteLock<'_>,
         latest: Option<u64>,
-        is_direct: bool,
-        full: bool,
+        catalog: Catalog,
+        SaveOptions { full, relay }: SaveOptions,
         needed: Option<&[String]>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let catalog = self.live_catalog()?;
-        if let Some(name) = needed.into_iter().flatten().find(|name| catalog.named(name).is_none()) {
-            return Err(Cause::TableDropped { table: Some(name.clone()) }.into());
-        }
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, &catalog));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
-        let mut save = Save { transfers: self, location, id, catalog, base, prefix, is_direct };
+        let mut save = Save { transfers: self, location, id, catalog, base, prefix, is_direct: !relay };
 
-        let written = save.write_passes(created, needed);
+        location.check_interrupt()?;
+        save.forget_damaged_files()?;
+        let written = save.write_passes(created, needed).inspect_err(|error| location.note_interrupt(error));
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
@@ -103,6 +130,12 @@ impl Transfers {
         }
         save.remove_files_but_those_of(None);
         Ok(None)
+    }
+
+    /// Whether a new history has followed `before`, and with new tables, which an accepted loss does not bring.
+    fn was_restored(&self, before: &Catalog) -> Result<bool> {
+        let now = self.live_catalog()?;
+        Ok(now.history != before.history && now.tables.iter().any(|table| before.table(table.id).is_none()))
     }
 
     fn live_catalog(&self) -> Result<Catalog> {
@@ -118,8 +151,6 @@ impl Transfers {
                 && can_add_to(base, catalog)
                 && base.shards.iter().all(|shard| shard.lags_ms.is_some())
                 && base.check_present(location).is_ok()
-                // Whoever found one damaged file has stopped there, so none of the others is trusted either.
-                && base.has_noted_damage(location) == Ok(false)
         })
     }
 }
@@ -146,6 +177,40 @@ struct Save<'a> {
 }
 
 impl Save<'_> {
+    /// Reads all that it would inherit, and has each shard start afresh whose files are not sound.
+    fn forget_damaged_files(&mut self) -> Result<()> {
+        let Some(base) = &mut self.base else { return Ok(()) };
+        let (transfers, location, is_direct) = (self.transfers, self.location, self.is_direct);
+        let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let sound = transfers.for_each_shard("verify", threads, |shard, on_progress| {
+            let saved = &base.shards[shard.0 as usize];
+            let verified = if !is_worth_adding_to(saved) {
+                Ok(())
+            } else if is_direct {
+                let (mut job, url, files) = (transfers.job(shard), location.to_string(), saved.files.clone());
+                job.run_on_server(&TransferRequest::Verify { job: job.id, url, files }, on_progress).map(drop)
+            } else {
+                row_file::verify(location, &saved.files, on_progress)
+            };
+            match verified {
+                Err(Error::Refused(Cause::File { detail, .. })) => {
+                    tracing::warn!(
+                        "checkpoint {} may be lost, so shard {shard} starts afresh: {detail}",
+                        base.id
+                    );
+                    Ok(false)
+                }
+                verified => verified.map(|()| true),
+            }
+        })?;
+        base.shards
+            .iter_mut()
+            .zip(sound)
+            .filter(|(_, is_sound)| !is_sound)
+            .for_each(|(it, _)| it.files.clear());
+        Ok(())
+    }
+
     /// Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
     fn remove_files_but_those_of(&self, kept: Option<&Checkpoint>) {
         let files = self.location.list(ROWS).unwrap_or_default();

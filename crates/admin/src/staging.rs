@@ -33,8 +33,16 @@ pub(crate) struct NewTable<'a> {
 pub(crate) struct SwapOptions {
     /// Replace live tables of the same names.
     pub overwrite: bool,
-    /// Cut off all workers, of any table.
-    pub begins_history: bool,
+    pub new_history: NewHistory,
+}
+
+/// Whether to cut off all workers, of any table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NewHistory {
+    Never,
+    /// Only if there is no other table, not even one that is being loaded.
+    IfAlone,
+    Always,
 }
 
 impl Transfers {
@@ -169,7 +177,8 @@ fn put_in_place(
         })?;
         (table.name, table.loading) = (name.to_string(), false);
     }
-    if swap.begins_history {
+    let is_alone = catalog.tables.len() == ids.len();
+    if swap.new_history == NewHistory::Always || swap.new_history == NewHistory::IfAlone && is_alone {
         catalog.history = catalog.history.next();
     }
     Ok(())

@@ -2,12 +2,12 @@
 //!
 //! The first failure, or an interrupt, stops them all.
 
-use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use embank_checkpoint::interrupt::{is_stopped, stop_with};
 use embank_checkpoint::row_file::OnProgress;
 use embank_wire::transfer::Progress;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -19,10 +19,6 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(50);
 /// Work that is over sooner would only flicker.
 const DRAW_DELAY: Duration = Duration::from_millis(200);
 const BAR_STEPS: f32 = 10_000.0;
-
-thread_local! {
-    static STOP: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
-}
 
 /// Runs tasks in parallel for a caller that may want to watch them or to interrupt them.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +42,7 @@ impl TaskPool {
         let progress = Mutex::new(vec![Progress::default(); tasks]);
         let (finish, finished) = channel();
         let work = |finish: std::sync::mpsc::Sender<_>| {
-            STOP.with(|cell| cell.get_or_init(|| stop.clone()).load(Relaxed));
+            stop_with(stop.clone());
             let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for number in numbers.take_while(|&number| number < tasks && !is_stopped()) {
                 let on_progress = |now| {
@@ -95,11 +91,6 @@ impl TaskPool {
             .with_style(style.expect("the template is valid"))
             .with_prefix(label)
     }
-}
-
-/// Whether the pool that this thread belongs to should stop.
-pub(crate) fn is_stopped() -> bool {
-    STOP.with(|stop| stop.get().is_some_and(|stop| stop.load(Relaxed)))
 }
 
 fn draw(bar: &ProgressBar, tasks: &[Progress]) {

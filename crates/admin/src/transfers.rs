@@ -1,12 +1,13 @@
 //! What checkpoints, restores, exports and imports share: the cluster's catalog, and jobs on its shards.
 
+use std::cell::LazyCell;
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use embank_checkpoint::Location;
 use embank_checkpoint::row_file::OnProgress;
+use embank_checkpoint::{Location, interrupt};
 use embank_client::ControlClient;
 use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
@@ -14,7 +15,7 @@ use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::{JobId, Pace, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Mark, Outage};
 
-use crate::task_pool::{self, TaskPool};
+use crate::task_pool::TaskPool;
 use crate::{Error, Result};
 
 /// How many shards' rows pass through the caller at once. Each has up to some tens of megabytes in flight.
@@ -27,7 +28,7 @@ pub(crate) const MAX_DIRECT_SHARDS: usize = 256;
 const ATTEMPTS: usize = 4;
 
 /// A server ends a job after a minute without a call, and one write to a slow destination can take longer.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Checkpoints, restores, exports and imports one cluster's tables. It needs the operator's token.
@@ -44,11 +45,22 @@ pub struct Transfers {
 impl Transfers {
     pub(crate) fn new(control: Arc<ControlClient>, show_progress: bool) -> Result<Self> {
         let pool = TaskPool { show_progress, interrupted: control.options().interrupted };
-        let pool_control = control.interrupted_by(task_pool::is_stopped)?;
-        // This waits for a map that servers have confirmed. One that stands in for a lost map has another id.
-        control.call(Call::Catalog)?;
-        let routes = control.routes()?;
+        let pool_control = control.interrupted_by(interrupt::is_stopped)?;
+        // A map that stands in for a lost one has another id, but gives no catalog.
+        let routes = loop {
+            let before = control.routes()?.cluster;
+            control.call(Call::Catalog)?;
+            let routes = control.routes()?;
+            if routes.cluster == before {
+                break routes;
+            }
+        };
         Ok(Self { control, pool_control, pool, id: routes.cluster, shards: routes.primaries.len() as u32 })
+    }
+
+    /// Opens a location whose waits end by the same interrupts as these transfers. Call it on their thread.
+    pub fn open(&self, url: &str) -> Result<Location> {
+        Ok(Location::open(url)?.interrupted_by(self.pool.interrupted))
     }
 
     pub(crate) fn catalog(&self) -> Result<Catalog> {
@@ -135,6 +147,7 @@ impl Transfers {
         std::thread::scope(|scope| {
             let (_until_done, done) = channel::<()>();
             scope.spawn(move || {
+                let control = LazyCell::new(|| self.pool_control.with_timeout(KEEP_ALIVE_TIMEOUT));
                 while done.recv_timeout(KEEP_ALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                     let call = ServerCall::Transfer {
                         cluster: self.id,
@@ -142,10 +155,9 @@ impl Transfers {
                         transfer: TransferRequest::KeepAlive { job },
                     };
                     // A failure that lasts is met again by the work.
-                    let _ = self
-                        .pool_control
-                        .with_timeout(KEEP_ALIVE_TIMEOUT)
-                        .and_then(|it| it.call_primary(shard, call));
+                    if let Ok(control) = &*control {
+                        let _ = control.call_primary(shard, call);
+                    }
                 }
             });
             work()

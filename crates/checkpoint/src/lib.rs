@@ -13,7 +13,7 @@ pub mod safetensors;
 mod service;
 
 use embank_wire::{Error, Result};
-pub use location::{CheckpointRoots, FileInfo, Location, Upload};
+pub use location::{CheckpointRoots, FileInfo, Location, Upload, interrupt};
 pub use lock::WriteLock;
 pub use manifest::Checkpoint;
 pub use service::{PrimaryReplica, TransferService};

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use embank_wire::Cause;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
+use crate::location::interrupt::INTERRUPT_CHECK_INTERVAL;
 use crate::location::{FileInfo, Location};
 use crate::{Error, Result};
 
@@ -39,22 +40,26 @@ impl Location {
     ) -> Result<T> {
         let lock = &WriteLock::acquire(self, interrupted)?;
         std::thread::scope(|scope| {
-            let (_until_done, done) = channel::<()>();
+            let (until_done, done) = channel::<()>();
             scope.spawn(move || {
                 while done.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                     // A failure that lasts is met again when `write` renews.
                     let _ = lock.renew();
                 }
             });
-            write(lock)
+            let outcome = write(lock).inspect_err(|error| self.note_interrupt(error));
+            drop(until_done);
+            // The scope's own wait for a last renewal could not be interrupted.
+            drop(lock.turn());
+            outcome
         })
     }
 }
 
 impl<'a> WriteLock<'a> {
-    /// Fails if the lock has been lost. Call it before each step that another writer could be harmed by.
+    /// Fails if the lock has been lost, or the caller interrupted. Call it before each step that another writer could be harmed by.
     pub fn renew(&self) -> Result<()> {
-        let mut renewals = self.renewals.lock();
+        let mut renewals = self.turn()?;
         self.location.publish(&self.file(*renewals + 1), Bytes::new())?;
         if self.is_lost.load(SeqCst) || !self.location.exists(&self.file(*renewals))? {
             self.is_lost.store(true, SeqCst);
@@ -65,6 +70,15 @@ impl<'a> WriteLock<'a> {
         *renewals += 1;
         // The last two stay, because a folder's listing may miss a file that is added while it runs.
         renewals.checked_sub(2).map_or(Ok(()), |old| self.location.remove(&self.file(old)))
+    }
+
+    fn turn(&self) -> Result<MutexGuard<'_, u64>> {
+        loop {
+            self.location.check_interrupt()?;
+            if let Some(renewals) = self.renewals.try_lock_for(INTERRUPT_CHECK_INTERVAL) {
+                return Ok(renewals);
+            }
+        }
     }
 
     fn acquire(location: &'a Location, interrupted: fn() -> bool) -> Result<Self> {
@@ -93,6 +107,7 @@ impl<'a> WriteLock<'a> {
                     files.values().try_for_each(|file| location.remove(&file.name))?;
                 }
             }
+            location.check_interrupt()?;
             if interrupted() {
                 return Err(Error::Interrupted);
             }

@@ -2,13 +2,17 @@
 //!
 //! It is written last and atomically, and never changed. It names every file that its checkpoint needs, those
 //! inherited from earlier ones too, so no manifest depends on another and any of them can be deleted.
+//!
+//! Nothing can stop a writer that has stalled from adding its manifest late. So an empty file marks each manifest as
+//! unconfirmed, from before its writer last checks the lock until that writer has settled it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
 use embank_wire::{
-    Cause, ClusterId, FileFault, History, LogIndex, Mark, Retention, RetentionCounts, Staleness, frame,
+    Cause, ClusterId, FileFault, History, LogIndex, Mark, Retention, RetentionCounts, Staleness, TableInfo,
+    frame,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -20,6 +24,8 @@ use crate::{Error, Result, WriteLock, row_file};
 pub const ROWS: &str = "rows";
 
 const FORMAT: u32 = 3;
+
+const UNCONFIRMED: &str = "unconfirmed-";
 
 /// What one checkpoint holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,12 +142,16 @@ struct Envelope<'a> {
 impl Checkpoint {
     /// Reads the manifest of checkpoint `id`, or with none that of the latest.
     pub fn load(location: &Location, id: Option<u64>) -> Result<Self> {
-        let ids = ids(location)?;
-        let Some(&id) = ids.iter().rfind(|&&found| id.is_none_or(|id| id == found)) else {
-            let (url, latest) = (location.to_string(), ids.last().copied());
-            return Err(Cause::CheckpointNotFound { url, checkpoint: id, latest }.into());
-        };
-        Self::read(location, id)
+        let (ids, notes) = (ids(location)?, unconfirmed(location)?);
+        for &found in ids.iter().rev().filter(|&&found| id.is_none_or(|id| id == found)) {
+            if !is_void(location, found, &notes)? {
+                return Self::read(location, found);
+            }
+            tracing::warn!("passing over {}, which was never confirmed and lacks files", name(found));
+        }
+        let (url, latest) =
+            (location.to_string(), ids.into_iter().rfind(|&it| id.is_some_and(|id| id != it)));
+        Err(Cause::CheckpointNotFound { url, checkpoint: id, latest }.into())
     }
 
     /// Checks and reads the text of a manifest.
@@ -156,7 +166,15 @@ impl Checkpoint {
         }
         let checkpoint: Self =
             serde_json::from_str(envelope.checkpoint.get()).map_err(|why| why.to_string())?;
-        checkpoint.tables.iter().try_for_each(|table| table.spec.check()).map_err(|why| why.0)?;
+        let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
+        for SavedTable { id, name, spec, .. } in &checkpoint.tables {
+            TableInfo::check_name(name)
+                .and(spec.check())
+                .map_err(|why| format!("table {name:?}: {}", why.0))?;
+            if !(names.insert(name) && ids.insert(id)) {
+                return Err(format!("it has the table {name:?} twice"));
+            }
+        }
         if checkpoint.shards.is_empty() { Err("it has no shards".into()) } else { Ok(checkpoint) }
     }
 
@@ -216,44 +234,35 @@ impl Checkpoint {
         if self.id > u32::MAX.into() {
             return Err(Cause::Other(format!("{location} has used up its numbers: use another URL")).into());
         }
-        lock.renew()?;
-        let is_published = location.publish(&name(self.id), text.into())?;
-        if is_published {
-            lock.renew().or_else(|lost| self.withdraw_if_overtaken(location, lost))?;
-        }
-        Ok(is_published)
-    }
-
-    /// Whether one of its files has a [note of damage](Self::note_damage).
-    pub fn has_noted_damage(&self, location: &Location) -> Result<bool> {
-        let names = BTreeSet::from_iter(location.list(ROWS)?.into_iter().map(|file| file.name));
-        Ok(self.files().any(|file| names.contains(&damage_note(&file.name))))
-    }
-
-    /// If `error` says that one of its files could not be read, keeps further checkpoints from building on that.
-    pub fn note_damage(&self, location: &Location, error: &Error) {
-        if let Error::Refused(Cause::File { path, fault, .. }) = error
-            && *fault != FileFault::Missing
-            && let Some(file) = self.files().find(|file| path.ends_with(&file.name))
+        let note = note(self.id, text.as_bytes());
+        location.publish(&note, Default::default())?;
+        lock.renew().inspect_err(|_| drop(location.remove(&note)))?;
+        let mut outcome = Ok(location.publish(&name(self.id), text.into())?);
+        if outcome == Ok(true)
+            && let Err(lost) = lock.renew()
+            && self.withdraw_if_overtaken(location)?
         {
-            // The reader may have no right to write. Then the damage has to be found again.
-            let _ = location.publish(&damage_note(&file.name), Default::default());
+            outcome = Err(lost);
         }
+        location.remove(&note).and(outcome)
     }
 
-    /// Settles a manifest that may have appeared after its writer had `lost` the lock.
+    /// Settles a manifest that may have appeared after its writer had lost the lock, and says whether it was removed.
     ///
     /// Only a later checkpoint lets a prune take this one's files. Without one it has to stay, since a prune may have
     /// removed all others for its sake.
-    fn withdraw_if_overtaken(&self, location: &Location, lost: Error) -> Result<()> {
-        let is_whole = match self.check_present(location) {
-            Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) => false,
-            checked => checked.map(|()| true)?,
-        };
-        if is_whole && ids(location)?.last() == Some(&self.id) {
-            return Ok(());
+    fn withdraw_if_overtaken(&self, location: &Location) -> Result<bool> {
+        if self.has_its_files(location)? && ids(location)?.last() == Some(&self.id) {
+            return Ok(false);
         }
-        location.remove(&name(self.id)).and(Err(lost))
+        location.remove(&name(self.id)).map(|()| true)
+    }
+
+    fn has_its_files(&self, location: &Location) -> Result<bool> {
+        match self.check_present(location) {
+            Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) => Ok(false),
+            checked => checked.map(|()| true),
+        }
     }
 
     fn text(&self) -> String {
@@ -263,7 +272,7 @@ impl Checkpoint {
     }
 }
 
-/// The numbers of the checkpoints in `location`, oldest first.
+/// The numbers that are taken in `location`, oldest first. Some may be [void](is_void).
 pub fn ids(location: &Location) -> Result<Vec<u64>> {
     let id_of = |found: &str| {
         let id: u32 = found.strip_prefix("checkpoint-")?.strip_suffix(".json")?.parse().ok()?;
@@ -274,9 +283,43 @@ pub fn ids(location: &Location) -> Result<Vec<u64>> {
     Ok(ids)
 }
 
-/// The empty file which says that a row file was found damaged, so that no further checkpoint builds on it.
-pub fn damage_note(row_file: &str) -> String {
-    format!("{row_file}.damaged")
+/// Whether manifest `id` is what a writer left who stalled, came after a prune had taken its files, and then died.
+///
+/// No call has returned that checkpoint, and it does not count as one. Its number stays taken.
+pub fn is_void(location: &Location, id: u64, notes: &[String]) -> Result<bool> {
+    if !notes.iter().any(|note| is_note_of(note, id)) {
+        return Ok(false);
+    }
+    let text = location.read_small(&name(id))?;
+    match Checkpoint::parse(&text) {
+        Ok(checkpoint) if notes.contains(&note(id, &text)) => Ok(!checkpoint.has_its_files(location)?),
+        _ => Ok(false),
+    }
+}
+
+/// The names of the empty files which say that a manifest's writer has not confirmed it, or may yet add it.
+pub fn unconfirmed(location: &Location) -> Result<Vec<String>> {
+    Ok(location
+        .list("")?
+        .into_iter()
+        .map(|file| file.name)
+        .filter(|it| it.starts_with(UNCONFIRMED))
+        .collect())
+}
+
+/// Removes manifest `id`, and then its note if it is among the `notes`. That of a manifest which is yet to come stays.
+pub fn remove(location: &Location, id: u64, notes: &[String]) -> Result<()> {
+    let text = notes.iter().any(|note| is_note_of(note, id)).then(|| location.read_small(&name(id)));
+    location.remove(&name(id))?;
+    text.and_then(Result::ok).map_or(Ok(()), |text| location.remove(&note(id, &text)))
+}
+
+fn note(id: u64, text: &[u8]) -> String {
+    format!("{UNCONFIRMED}{id:06}-{:08x}", frame::checksum(text))
+}
+
+fn is_note_of(note: &str, id: u64) -> bool {
+    note.starts_with(&format!("{UNCONFIRMED}{id:06}-"))
 }
 
 /// The file name of checkpoint `id`'s manifest.

@@ -107,6 +107,11 @@ pub fn read(
     Ok(())
 }
 
+/// Checks every byte of `files`.
+pub fn verify(location: &Location, files: &[RowFile], on_progress: OnProgress<'_>) -> Result<()> {
+    read(location, files, |_, _, _, _| Ok(()), on_progress)
+}
+
 /// Passes the rows in the plan's files that belong to `shard`, and were not removed later, to `load`, from several threads.
 ///
 /// Their order is of no account, because a shard keeps whichever copy of a row has the highest version.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_admin::{Checkpoint, Location, SaveOptions, Transfers};
+use embank_admin::{Checkpoint, Location, Operator, SaveOptions, Transfers};
 use embank_wire::size;
 use serde_json::{Value, json};
 
@@ -51,13 +51,33 @@ pub(crate) struct TransferArgs {
 impl TransferArgs {
     /// Runs `transfer`, which Ctrl-C ends cleanly, and prints the sentence or the JSON that it returns.
     pub(crate) fn run(&self, transfer: impl FnOnce(&Transfers) -> Result<(String, Value)>) -> Result<()> {
-        let (transfers, began) = (self.connect()?, Instant::now());
+        self.run_as(&self.cluster.operator()?.interrupted_by(catch_interrupts()?)?, transfer)
+    }
+
+    /// As [`Self::run`], for a `transfer` to or from the location at `url`.
+    pub(crate) fn run_at(
+        &self,
+        url: &str,
+        transfer: impl FnOnce(&Transfers, &Location) -> Result<(String, Value)>,
+    ) -> Result<()> {
+        let (operator, location) = self.open(url)?;
+        self.run_as(&operator, |transfers| transfer(transfers, &location))
+    }
+
+    fn run_as(
+        &self,
+        operator: &Operator,
+        transfer: impl FnOnce(&Transfers) -> Result<(String, Value)>,
+    ) -> Result<()> {
+        let (transfers, began) = (operator.transfers(true)?, Instant::now());
         print_line(self.report(transfer(&transfers)?, began.elapsed(), |json| format!("{json:#}")));
         Ok(())
     }
 
-    pub(crate) fn connect(&self) -> Result<Transfers> {
-        Ok(self.cluster.operator()?.interrupted_by(catch_interrupts()?)?.transfers(true)?)
+    /// An operator whose calls Ctrl-C ends, and the location at `url`, whose waits it ends too.
+    pub(crate) fn open(&self, url: &str) -> Result<(Operator, Location)> {
+        let (location, interrupted) = (Location::open(url)?, catch_interrupts()?);
+        Ok((self.cluster.operator()?.interrupted_by(interrupted)?, location.interrupted_by(interrupted)))
     }
 
     /// The sentence, or the JSON as `show` lays it out, with the time that a transfer `took`.
@@ -74,11 +94,10 @@ impl TransferArgs {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let location = Location::open(&args.url)?;
-    args.transfer.run(|transfers| {
-        let saved = transfers.checkpoint(&location, SaveOptions { full: args.full, relay: args.relay })?;
+    args.transfer.run_at(&args.url, |transfers, location| {
+        let saved = transfers.checkpoint(location, SaveOptions { full: args.full, relay: args.relay })?;
         if let Some(keep) = args.keep {
-            transfers.prune(&location, keep as usize)?;
+            transfers.prune(location, keep as usize)?;
         }
         let written = size::show(saved.bytes_written);
         Ok((format!("saved {} to {location}, writing {written}", describe(&saved)), json!(saved.summary())))

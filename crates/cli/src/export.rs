@@ -46,12 +46,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { since, follow, every, dtype, transfer, table, url }: Args) -> Result<()> {
-    let (location, options) = (Location::open(&url)?, ExportOptions { since, dtype });
+    let options = ExportOptions { since, dtype };
     if !follow {
-        return transfer
-            .run(|transfers| Ok(describe(&transfers.export(&table, &location, &options)?, &location)));
+        return transfer.run_at(&url, |transfers, location| {
+            Ok(describe(&transfers.export(&table, location, &options)?, location))
+        });
     }
-    let Err(error) = transfer.connect()?.follow(&table, &location, &options, every, |exported, took| {
+    let (operator, location) = transfer.open(&url)?;
+    let Err(error) = operator.follow(&table, &location, &options, every, |exported, took| {
         print_line(transfer.report(describe(exported, &location), took, Value::to_string));
     });
     if error == Error::Interrupted { Ok(()) } else { Err(error.into()) }

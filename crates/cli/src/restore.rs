@@ -1,7 +1,7 @@
 //! `embank restore`.
 
 use anyhow::Result;
-use embank_admin::{Location, RestoreOptions};
+use embank_admin::RestoreOptions;
 use serde_json::json;
 
 use crate::checkpoint::{TransferArgs, describe};
@@ -37,10 +37,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay }: Args) -> Result<()> {
-    let location = Location::open(&url)?;
-    transfer.run(|transfers| {
-        let restored =
-            transfers.restore(&location, RestoreOptions { checkpoint, tables, overwrite, relay })?;
+    transfer.run_at(&url, |transfers, location| {
+        let restored = transfers.restore(
+            location,
+            RestoreOptions { checkpoint, tables, overwrite, relay, ..Default::default() },
+        )?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })
 }

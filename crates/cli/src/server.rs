@@ -39,6 +39,9 @@ pub(crate) struct Args {
     /// How long SIGTERM waits for other servers to take over
     #[arg(long, env = "EMBANK_HANDOVER_TIMEOUT", default_value = "25", value_name = "SECONDS", value_parser = seconds)]
     handover_timeout: Duration,
+    /// For tests: how long the caller of a checkpoint or a restore may be silent
+    #[arg(long, hide = true, default_value = "60", value_parser = seconds)]
+    transfer_timeout: Duration,
     /// Read all files back about this often, and write any damaged one anew from memory
     #[arg(long, env = "EMBANK_SCRUB_PERIOD", default_value = "86400", value_name = "SECONDS", value_parser = seconds)]
     scrub_period: Duration,
@@ -95,6 +98,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         memory_budget_bytes: args.resources.memory(1),
         disk_reserve_bytes: args.resources.disk_reserve,
         checkpoint_roots: CheckpointRoots::new(&args.resources.checkpoint_root)?,
+        transfer_timeout: args.transfer_timeout,
         copy_bytes_per_s: args.resources.copy_rate,
         scrub_period: args.scrub_period,
         threads: args.resources.threads(1),

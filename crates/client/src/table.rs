@@ -27,6 +27,11 @@ impl Table {
         &self.description
     }
 
+    /// The history in which it was opened.
+    pub fn history(&self) -> embank_wire::History {
+        self.key.1
+    }
+
     /// Announces a batch that will be looked up later, and returns at once.
     ///
     /// In a job the lookup will be so many `steps_ahead` of the current step, and two hide the network best. Otherwise

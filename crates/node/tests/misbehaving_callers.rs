@@ -49,6 +49,7 @@ async fn start_server(folder: &TempDir, coordinator: String) -> String {
         memory_budget_bytes: 1 << 30,
         disk_reserve_bytes: 0,
         checkpoint_roots: Default::default(),
+        transfer_timeout: Duration::from_secs(60),
         copy_bytes_per_s: 1 << 30,
         scrub_period: Duration::from_secs(3600),
         threads: 1,

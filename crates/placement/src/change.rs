@@ -1,6 +1,8 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 //! [`crate::Coordinator::change_asked_at`] keeps an earlier attempt that comes late from undoing what has followed.
 
+use std::collections::BTreeSet;
+
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
@@ -8,7 +10,8 @@ use crate::map::{ClusterMap, GivenUp, Incarnation, Member, Pair, RetentionChange
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
 
-/// Keeps the map far below the size of value that etcd accepts.
+/// Keeps the map far below the size of value that etcd accepts. One that is being loaded and the one that it will
+/// replace count once.
 const MAX_TABLES: usize = 4096;
 
 /// A change to the map that does not follow from the servers' reports.
@@ -92,7 +95,7 @@ fn open_table(
             return Ok(());
         }
     } else {
-        if catalog.tables.len() >= MAX_TABLES || catalog.last_table >= TableId::MAX {
+        if count_names(catalog) >= MAX_TABLES || catalog.last_table >= TableId::MAX {
             return Err(Full::Tables.into());
         }
         catalog.last_table = catalog.last_table.next();
@@ -124,16 +127,23 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
     };
     let is_valid = next.history >= catalog.history
         && (catalog.last_table..=TableId::MAX).contains(&next.last_table)
-        && next.tables.len() <= MAX_TABLES
         && next.tables.is_sorted_by(|one, other| one.id < other.id)
         && next.tables.iter().all(keeps_its_spec);
     ensure(is_valid, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
+    if count_names(next) > MAX_TABLES || next.tables.len() > 2 * MAX_TABLES {
+        return Err(Cause::Full(Full::Tables));
+    }
     for table in &next.tables {
         let checked = table.spec.check().and(table.staleness.check()).and(table.retention.check());
         checked.map_err(|invalid| Cause::Other(invalid.0))?;
     }
     catalog.clone_from(next);
     Ok(())
+}
+
+/// A hidden table's name is the one that it will have, a space and a token.
+fn count_names(catalog: &Catalog) -> usize {
+    catalog.tables.iter().map(|table| table.name.split(' ').next()).collect::<BTreeSet<_>>().len()
 }
 
 fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Cause> {

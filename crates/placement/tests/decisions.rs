@@ -317,6 +317,32 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
 }
 
 #[test]
+fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = |name: &str| Change::OpenTable { name: name.into(), spec, staleness: None, retention: None };
+    let with = |cluster: &Cluster, names: Vec<String>| {
+        let mut next = cluster.map().catalog.clone();
+        next.revision += 1;
+        for name in names {
+            next.last_table = next.last_table.next();
+            let (id, loading) = (next.last_table, name.contains(' '));
+            next.tables.push(embank_wire::TableInfo { id, name, loading, ..next.tables[0].clone() });
+        }
+        Change::ReplaceCatalog(next)
+    };
+    assert_eq!(cluster.change(open("t0")), Ok(true));
+    for ending in ["", " (loading 1)"] {
+        let names = (1..4095).map(|number| format!("t{number}{ending}")).collect();
+        assert_eq!(cluster.change(with(&cluster, names)), Ok(true));
+    }
+    assert_eq!(cluster.change(open("last")), Ok(true));
+    for one_more in [open("more"), with(&cluster, vec!["more (loading 1)".into()])] {
+        assert!(cluster.change(one_more).unwrap_err().contains("as many tables as it can hold"));
+    }
+}
+
+#[test]
 fn nothing_is_decided_on_a_map_that_is_older_than_the_servers() {
     let mut cluster = Cluster::new(2, 3, 1);
     let mut report = cluster.report(0);

@@ -1,10 +1,12 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
 use embank_admin::{
-    Checkpoint, ExportOptions, ImportOptions, Location, Operator, RestoreOptions, SaveOptions, TaskPool,
+    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
+    TaskPool,
 };
 use embank_client::Error;
-use embank_rows::RowId;
+use embank_rows::{RowId, TableId};
+use embank_wire::History;
 use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use serde_json::json;
@@ -32,12 +34,13 @@ impl Transfers {
         py: Python<'_>,
         url: &str,
         full: bool,
-        needed: Option<Vec<String>>,
+        needed: Option<Vec<(String, u32, u64)>>,
     ) -> PyResult<String> {
         let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false });
+        let typed = |(name, id, history)| (name, TableId(id), History(history));
+        let needed = needed.map(|tables| Needed(tables.into_iter().map(typed).collect()));
         detached(py, || {
-            Ok(json!(transfers.checkpoint_for(&Location::open(url)?, options, needed.as_deref())?.summary())
-                .to_string())
+            Ok(json!(transfers.checkpoint_for(&open(url)?, options, needed.as_ref())?.summary()).to_string())
         })
     }
 
@@ -48,10 +51,13 @@ impl Transfers {
         checkpoint: Option<u64>,
         tables: Option<Vec<String>>,
         overwrite: bool,
+        new_history_if_alone: bool,
     ) -> PyResult<String> {
-        let (transfers, options) =
-            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false });
-        detached(py, || Ok(json!(transfers.restore(&Location::open(url)?, options)?.summary()).to_string()))
+        let (transfers, options) = (
+            self.0.get()?,
+            RestoreOptions { checkpoint, tables, overwrite, relay: false, new_history_if_alone },
+        );
+        detached(py, || Ok(json!(transfers.restore(&open(url)?, options)?.summary()).to_string()))
     }
 
     fn export(
@@ -66,7 +72,7 @@ impl Transfers {
         detached(py, || {
             let options =
                 ExportOptions { since, dtype: dtype.map(str::parse).transpose().map_err(Error::Invalid)? };
-            Ok(transfers.export(name, &Location::open(url)?, &options)?.rows)
+            Ok(transfers.export(name, &open(url)?, &options)?.rows)
         })
     }
 
@@ -119,6 +125,10 @@ impl Transfers {
     }
 }
 
+fn open(url: &str) -> Result<Location, Error> {
+    Ok(Location::open(url)?.interrupted_by(interrupted))
+}
+
 /// The optimizer, the initialiser, the tensor's name, and whether to overwrite.
 type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
 
@@ -138,7 +148,7 @@ fn import_options(
 #[pyfunction]
 pub(crate) fn list_checkpoints(py: Python<'_>, url: &str) -> PyResult<Vec<String>> {
     detached(py, || {
-        let listed = embank_admin::list(&Location::open(url)?)?.into_iter();
+        let listed = embank_admin::list(&open(url)?)?.into_iter();
         listed
             .map(|(_, checkpoint)| Ok(json!(checkpoint?.summary()).to_string()))
             .collect::<Result<_, Error>>()
@@ -152,7 +162,7 @@ pub(crate) fn checkpoint_tables<'py>(
     url: &str,
     checkpoint: u64,
 ) -> PyResult<(String, Vec<Any<'py>>)> {
-    let found = detached(py, || Checkpoint::load(&Location::open(url)?, Some(checkpoint)))?;
+    let found = detached(py, || Checkpoint::load(&open(url)?, Some(checkpoint)))?;
     let tables =
         found.tables.iter().map(|it| config::describe(py, &it.name, it.spec, it.staleness, it.retention));
     Ok((json!(found.summary()).to_string(), tables.collect::<PyResult<_>>()?))
@@ -166,14 +176,12 @@ pub(crate) fn verify_checkpoint(
     progress: bool,
 ) -> PyResult<String> {
     let pool = TaskPool { show_progress: progress, interrupted };
-    detached(py, || {
-        Ok(json!(embank_admin::verify(&Location::open(url)?, checkpoint, pool)?.summary()).to_string())
-    })
+    detached(py, || Ok(json!(embank_admin::verify(&open(url)?, checkpoint, pool)?.summary()).to_string()))
 }
 
 #[pyfunction]
 pub(crate) fn verify_added(py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
-    detached(py, || embank_admin::verify_added(&Location::open(url)?, checkpoint, interrupted))
+    detached(py, || embank_admin::verify_added(&open(url)?, checkpoint, interrupted))
 }
 
 #[pyfunction]
@@ -183,7 +191,5 @@ pub(crate) fn prune_checkpoints(
     keep: usize,
     verified: Option<u64>,
 ) -> PyResult<Vec<u64>> {
-    detached(py, || {
-        Ok(embank_admin::prune_after(&Location::open(url)?, keep, verified, interrupted)?.checkpoints)
-    })
+    detached(py, || Ok(embank_admin::prune_after(&open(url)?, keep, verified, interrupted)?.checkpoints))
 }

@@ -8,6 +8,7 @@ mod checkpoints;
 mod client;
 mod config;
 mod errors;
+mod fork_gate;
 mod job;
 mod pooling;
 mod serving;
@@ -48,6 +49,7 @@ mod _native {
         },
         client::Client,
         config::{check_lr, default_table, defaults},
+        fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
         job::Job,
         pooling::{gather, sum_by_row},
         run_command,

@@ -5,6 +5,7 @@ use numpy::{PyArray1, PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
 use crate::errors::{detached, interrupted};
+use crate::fork_gate::{Work, between_forks};
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Reader(embank_serving::Reader);
@@ -25,7 +26,7 @@ impl Reader {
     }
 
     fn count(&self, py: Python<'_>) -> u64 {
-        py.detach(|| self.0.count())
+        py.detach(|| between_forks(Work::Lookup, || self.0.count()))
     }
 
     fn latest(&self) -> (String, f64) {
@@ -41,7 +42,7 @@ impl Reader {
     ) -> PyResult<()> {
         let (ids, values): (&[RowId], _) =
             (zerocopy::transmute_ref!(ids.as_slice()?), values.as_slice_mut()?);
-        py.detach(|| self.0.lookup(ids, values));
+        py.detach(|| between_forks(Work::Lookup, || self.0.lookup(ids, values)));
         Ok(())
     }
 
@@ -51,14 +52,14 @@ impl Reader {
         ids: PyReadonlyArray1<'_, u64>,
     ) -> PyResult<Bound<'py, PyArray1<bool>>> {
         let ids: &[RowId] = zerocopy::transmute_ref!(ids.as_slice()?);
-        Ok(PyArray1::from_vec(py, py.detach(|| self.0.contains(ids))))
+        Ok(PyArray1::from_vec(py, py.detach(|| between_forks(Work::Lookup, || self.0.contains(ids)))))
     }
 
     fn refresh(&self, py: Python<'_>) -> PyResult<usize> {
-        detached(py, || self.0.refresh(interrupted))
+        detached(py, || between_forks(Work::Delta, || self.0.refresh(interrupted)))
     }
 
     fn apply(&self, py: Python<'_>, url: &str) -> PyResult<()> {
-        detached(py, || self.0.apply(url))
+        detached(py, || between_forks(Work::Delta, || self.0.apply(url, interrupted)))
     }
 }

@@ -34,6 +34,11 @@ impl Table {
         config::info(py, self.0.get()?.description())
     }
 
+    /// Its id, and the history in which it was opened.
+    fn identity(&self) -> PyResult<(u32, u64)> {
+        self.0.get().map(|table| (table.description().id.0, table.history().0))
+    }
+
     fn overwrite(&self, py: Python<'_>, batch: &Batch, values: PyReadonlyArray1<'_, f32>) -> PyResult<()> {
         let (table, values) = (self.0.get()?, values.as_slice()?);
         detached(py, || table.overwrite(&batch.0, values))

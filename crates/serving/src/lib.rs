@@ -11,6 +11,7 @@ mod rows;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::thread;
 
 use bytes::Bytes;
@@ -18,10 +19,12 @@ use embank_checkpoint::Location;
 use embank_checkpoint::export::{
     Cursor, Dtype, ExportIndex, ExportPart, INDEX, Part, delta_index, delta_numbers, split_index_url,
 };
+use embank_checkpoint::interrupt::INTERRUPT_CHECK_INTERVAL;
+use embank_planted::planted;
 use embank_rows::{RowId, ShardSalt, TableSpec};
 use embank_wire::{Cause, DeltaFault, Error, LogIndex, Result};
 use hashbrown::HashSet;
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockWriteGuard};
 
 use crate::rows::Rows;
 
@@ -51,21 +54,18 @@ pub struct Latest {
 }
 
 impl Reader {
-    /// Maps and checks the full export at `url`, and applies no delta yet. From S3 it reads the rows into memory.
+    /// Maps and checks the full export at `url`, and applies no delta yet. From S3 or a network's folder it reads the rows into memory.
     ///
     /// Deltas will be looked for at `deltas_url`.
     pub fn open(url: &str, deltas_url: &str, interrupted: fn() -> bool) -> Result<Self> {
-        let location = Location::open(url)?;
+        let location = Location::open(url)?.interrupted_by(interrupted);
         let index = ExportIndex::read(&location, INDEX)?;
         if index.since.is_some() {
             return Err(location.damaged(INDEX, "it is the index of a delta"));
         }
-        let (count, caller) = (index.cursor.positions.len(), thread::current().id());
-        let map = |name: &str| match thread::current().id() == caller && interrupted() {
-            true => Err(Error::Interrupted),
-            false => location.map(name),
-        };
-        let shards = for_each_shard(count, |shard| {
+        let count = index.cursor.positions.len();
+        let map = |name: &str| location.check_interrupt().and_then(|()| location.map(name));
+        let shards = for_each_shard(&location, count, |shard| {
             let parts = parts_of(&location, &index, shard, map)?;
             Ok(RwLock::new(Rows::new(index.spec, index.dtype, count, parts)))
         })?;
@@ -115,10 +115,12 @@ impl Reader {
 
     /// Applies the deltas that are new in its folder, and returns how many. It stops at the first that is bad.
     pub fn refresh(&self, interrupted: fn() -> bool) -> Result<usize> {
-        let (location, cursor) = (Location::open(&self.deltas_url)?, &mut *self.cursor.lock());
+        let location = Location::open(&self.deltas_url)?.interrupted_by(interrupted);
+        let cursor = &mut *self.take_turn(&location)?;
         // Walking back from the latest never meets the old ones, which may have been deleted.
         let mut due = Vec::new();
         for name in delta_numbers(&location)?.into_iter().rev().map(delta_index) {
+            location.check_interrupt()?;
             match ExportIndex::read(&location, &name).map(|delta| self.fault(cursor, &delta)) {
                 Ok(Some((DeltaFault::Repeated, _))) => break,
                 Ok(None) => {
@@ -130,19 +132,26 @@ impl Reader {
             }
         }
         for name in due.iter().rev() {
-            if interrupted() {
-                return Err(Error::Interrupted);
-            }
+            location.check_interrupt()?;
             self.advance(cursor, &location, name)?;
         }
         Ok(due.len())
     }
 
     /// Applies the delta whose index is at `url`. If that fails, nothing has changed.
-    pub fn apply(&self, url: &str) -> Result<()> {
-        match split_index_url(url)? {
-            (location, Some(name)) => self.advance(&mut self.cursor.lock(), &location, name),
+    pub fn apply(&self, url: &str, interrupted: fn() -> bool) -> Result<()> {
+        match split_index_url(url, interrupted)? {
+            (location, Some(name)) => self.advance(&mut *self.take_turn(&location)?, &location, name),
             _ => Err(Error::Invalid(format!("name a delta's index, such as {}; got {url}", delta_index(1)))),
+        }
+    }
+
+    fn take_turn(&self, location: &Location) -> Result<MutexGuard<'_, Cursor>> {
+        loop {
+            match self.cursor.try_lock_for(INTERRUPT_CHECK_INTERVAL) {
+                Some(cursor) => return Ok(cursor),
+                None => location.check_interrupt()?,
+            }
         }
     }
 
@@ -157,13 +166,13 @@ impl Reader {
         // The reader may be past the delta's end on some shards, if its full export was taken at the same time.
         let is_ahead = |shard: usize| delta.cursor.positions[shard] > cursor.positions[shard];
         let read = |name: &str| location.read(name, 0..location.size(name)?);
-        let checked = for_each_shard(self.shards.len(), |shard| {
+        let checked = for_each_shard(location, self.shards.len(), |shard| {
             is_ahead(shard).then(|| parts_of(location, &delta, shard, read)).transpose()
         })
         .map_err(advise)?;
 
         let since = &delta.since.as_ref().expect("it fits, so it is a delta").positions;
-        for_each_shard(self.shards.len(), |shard| {
+        for_each_shard(location, self.shards.len(), |shard| {
             if let Some(parts) = &checked[shard] {
                 change_rows(&self.shards[shard], parts, since[shard] == LogIndex(0));
             }
@@ -243,6 +252,7 @@ fn change_rows(rows: &RwLock<Rows>, parts: &[Part], is_whole: bool) {
             RwLockWriteGuard::bump(&mut rows);
         }
     }
+    planted!(Bug::ReaderKeepsRemovedRows, return);
     for ids in Vec::from_iter(removed).chunks(ROWS_PER_TURN) {
         ids.iter().for_each(|&id| rows.remove(id));
         RwLockWriteGuard::bump(&mut rows);
@@ -252,7 +262,11 @@ fn change_rows(rows: &RwLock<Rows>, parts: &[Part], is_whole: bool) {
 /// Runs `work` for each of so many `shards` on half of the cores, which leaves the others to lookups.
 ///
 /// The caller's thread takes part, and the first failure ends the work.
-fn for_each_shard<T: Send>(shards: usize, work: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
+fn for_each_shard<T: Send>(
+    location: &Location,
+    shards: usize,
+    work: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
     let (next, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
     let take_shards = || {
         for shard in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&it| it < shards) {
@@ -260,12 +274,23 @@ fn for_each_shard<T: Send>(shards: usize, work: impl Fn(usize) -> Result<T> + Sy
             done.lock().insert(shard, outcome);
         }
     };
+    let (at_work, workers) = channel::<()>();
     thread::scope(|scope| {
         for _ in 1..shards.min(thread::available_parallelism().map_or(1, |cores| cores.get() / 2)) {
+            let (at_work, take_shards) = (at_work.clone(), &take_shards);
+            let help = move || {
+                let _until_done = at_work;
+                take_shards();
+            };
             // Without another thread, the work only takes longer.
-            let _ = thread::Builder::new().name("embank-reader".into()).spawn_scoped(scope, take_shards);
+            let _ = thread::Builder::new().name("embank-reader".into()).spawn_scoped(scope, help);
         }
         take_shards();
+        drop(at_work);
+        // Only this thread can hear of an interrupt, which ends the others' waits for `location`.
+        while workers.recv_timeout(INTERRUPT_CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let _ = location.check_interrupt();
+        }
     });
     done.into_inner().into_values().collect()
 }

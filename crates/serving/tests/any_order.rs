@@ -89,7 +89,7 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
         let count_ahead =
             |positions: Positions| (0..SHARDS).filter(|&shard| positions[shard] > at[shard]).count();
         let (starts_ahead, ends_ahead) = (count_ahead(since), count_ahead(until));
-        match reader.apply(&logs.export(&location, Some((number, since)), until)) {
+        match reader.apply(&logs.export(&location, Some((number, since)), until), || false) {
             Err(Error::Refused(Cause::Delta { fault: DeltaFault::Gap, .. })) if starts_ahead > 0 => {
                 outcomes.insert("gap")
             }

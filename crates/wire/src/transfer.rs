@@ -44,6 +44,8 @@ pub enum TransferRequest {
     Resume(Vec<ResumedTable>),
     /// Says that a job's caller is still there, though its destination takes nothing: [`TransferReply::Done`].
     KeepAlive { job: JobId },
+    /// Reads and checks files that a checkpoint would build on: [`TransferReply::Working`] until [`TransferReply::Done`].
+    Verify { job: JobId, url: String, files: Vec<RowFile> },
 }
 
 /// How fast a snapshot is read while its shard is being trained.

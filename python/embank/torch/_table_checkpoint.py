@@ -43,10 +43,13 @@ def save_tables(
     if "://" not in location:
         location = os.path.abspath(location)
     drain_declared_jobs(tables)
-    names = sorted(_names_on_any_rank(tables, ranks))
+    # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
+    own: set[tuple[str, int, int]] = set()
+    ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
+    needed = sorted(set().union(*ranks.gather(own)))
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
-        checkpoint = ranks.on_first(lambda: client._checkpoint(location, names))
+        checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed))
     assert checkpoint is not None
     step = first_step_of(modules)
     return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint), "step": step}
@@ -83,11 +86,6 @@ def restore_tables(
         for table in tables:
             changes[table.name] = _named_changes(table, now.get(table.name, table.info), found[table.name])
 
-    def restore() -> None:
-        # With nobody else to spare, a new history is the surest way to shut out the old workers.
-        is_alone = names == found.keys() | {it.name for it in client.tables()}
-        client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
-
     def keep_named_settings() -> None:
         for name, settings in changes.items():
             if settings:
@@ -98,7 +96,7 @@ def restore_tables(
 
     ranks.on_all(check)
     with between_jobs(modules, rolls_back=True):
-        ranks.on_first(restore)
+        ranks.on_first(lambda: client._roll_back(url, wanted, sorted(names)))
         ranks.on_all(keep_named_settings)
         ranks.on_all(lambda: reopen(modules, saved))
 

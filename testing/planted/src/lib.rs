@@ -60,6 +60,8 @@ bugs! {
     CopyOutlivesRow = "copy-outlives-row",
     /// A lookup that has waited for a while returns a row's initial value.
     DefaultRowOnTimeout = "default-row-on-timeout",
+    /// An exporter leaves some changed rows out of its deltas.
+    DeltaMissesRows = "delta-misses-rows",
     /// A failover empties the workers' caches, so that they all read everything again.
     FailoverForgetsCopies = "failover-forgets-copies",
     /// A cache sends all its old gradients at one moment, instead of spreading them out.
@@ -102,6 +104,8 @@ bugs! {
     PeekSeesLastParts = "peek-sees-last-parts",
     /// A part that has come again as a plain push stays in its open round.
     PlainPushLeavesTwin = "plain-push-leaves-twin",
+    /// A reader of deltas goes on serving the rows that they remove.
+    ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
     /// A row that was removed reads as being at version 0 again.
     RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.

@@ -193,10 +193,10 @@ pub fn delta_numbers(location: &Location) -> Result<Vec<u64>> {
 }
 
 /// The folder and the name of an index's `url`. Any other URL is taken for a folder.
-pub fn split_index_url(url: &str) -> Result<(Location, Option<&str>)> {
+pub fn split_index_url(url: &str, interrupted: fn() -> bool) -> Result<(Location, Option<&str>)> {
     if !url.ends_with(".json") {
-        return Ok((Location::open(url)?, None));
+        return Ok((Location::open(url)?.interrupted_by(interrupted), None));
     }
     let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
-    Ok((Location::open(&format!("{folder}/"))?, Some(name)))
+    Ok((Location::open(&format!("{folder}/"))?.interrupted_by(interrupted), Some(name)))
 }

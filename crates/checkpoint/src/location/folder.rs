@@ -53,9 +53,13 @@ impl Backend for Folder {
 
     #[allow(unsafe_code, reason = "an export can be larger than memory, and processes share its pages")]
     fn map(&self, name: &str) -> io::Result<Bytes> {
-        // SAFETY: embank never changes a file that it has finished, and deleting one leaves its mapping intact. As with
-        // any mapped model, users are told not to write to it.
-        unsafe { memmap2::Mmap::map(&File::open(self.0.join(name))?) }.map(Bytes::from_owner)
+        let file = File::open(self.0.join(name))?;
+        if !is_local(&file) {
+            return self.read(name, 0..file.metadata()?.len());
+        }
+        // SAFETY: embank never changes a file that it has finished, and deleting a local one leaves its mapping intact. As
+        // with any mapped model, users are told not to write to it.
+        unsafe { memmap2::Mmap::map(&file) }.map(Bytes::from_owner)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
@@ -140,6 +144,38 @@ impl Drop for NewFile {
             let _ = fs::remove_file(&self.path);
         }
     }
+}
+
+/// Whether `file` is known to outlive its name. On NFS or FUSE another machine can delete it for good, and the next use
+/// of a page of its mapping would end the process with SIGBUS.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the standard library does not tell a file system's type")]
+fn is_local(file: &File) -> bool {
+    use std::os::fd::AsRawFd;
+    const LOCAL: [(&str, u32); 11] = [
+        ("bcachefs", 0xca45_1a4e),
+        ("btrfs", 0x9123_683e),
+        ("erofs", 0xe0f5_e1e2),
+        ("ext4", 0xef53),
+        ("f2fs", 0xf2f5_2010),
+        ("overlay", 0x794c_7630),
+        ("ramfs", 0x8584_58f6),
+        ("squashfs", 0x7371_7368),
+        ("tmpfs", 0x0102_1994),
+        ("xfs", 0x5846_5342),
+        ("zfs", 0x2fc1_2fc1),
+    ];
+    // SAFETY: zeros are a valid `statfs`, and the call writes only to that.
+    let (status, found) = unsafe {
+        let mut found: libc::statfs = std::mem::zeroed();
+        (libc::fstatfs(file.as_raw_fd(), &raw mut found), found)
+    };
+    status == 0 && LOCAL.iter().any(|&(_, magic)| magic == found.f_type as u32)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_local(_: &File) -> bool {
+    false
 }
 
 fn sync_name(path: &Path) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! Where files are kept: a folder, or a prefix in an S3 bucket.
 
 mod folder;
+pub mod interrupt;
 mod roots;
 mod s3;
 
@@ -8,11 +9,13 @@ use std::fmt;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use embank_wire::{Cause, FileFault};
 
+use self::interrupt::Interrupt;
 pub use self::roots::CheckpointRoots;
 use crate::{Error, Result};
 
@@ -24,6 +27,7 @@ const MAX_SMALL_BYTES: u64 = 1 << 30;
 pub struct Location {
     url: Url,
     backend: Box<dyn Backend>,
+    interrupt: Arc<Interrupt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,14 +78,33 @@ impl Location {
     ///
     /// S3's endpoint, region and credentials come from the usual `AWS_` variables, never from the URL.
     pub fn open(url: &str) -> Result<Self> {
-        let url = Url::parse(url)?;
+        let (url, interrupt) = (Url::parse(url)?, Arc::<Interrupt>::default());
         let backend: Box<dyn Backend> = match &url {
             Url::Folder(path) => Box::new(folder::Folder(path.clone())),
-            Url::S3 { bucket, prefix } => {
-                Box::new(s3::S3::new(bucket, prefix).map_err(|cause| failed("open", &url, cause))?)
-            }
+            Url::S3 { bucket, prefix } => Box::new(
+                s3::S3::new(bucket, prefix, interrupt.clone())
+                    .map_err(|cause| failed("open", &url, cause))?,
+            ),
         };
-        Ok(Self { url, backend })
+        Ok(Self { url, backend, interrupt })
+    }
+
+    /// Has this thread ask `interrupted` while it waits for S3. After a yes, no thread waits long for this location again.
+    pub fn interrupted_by(self, interrupted: fn() -> bool) -> Self {
+        self.interrupt.ask_on_this_thread(interrupted);
+        self
+    }
+
+    /// Fails if the caller has been interrupted, now or earlier.
+    pub fn check_interrupt(&self) -> Result<()> {
+        if self.interrupt.has_come() { Err(Error::Interrupted) } else { Ok(()) }
+    }
+
+    /// Keeps the cleanup after `error` short, if that is an interrupt which some other wait has met.
+    pub fn note_interrupt(&self, error: &Error) {
+        if *error == Error::Interrupted {
+            self.interrupt.note();
+        }
     }
 
     /// Starts writing a new file.
@@ -133,7 +156,7 @@ impl Location {
         if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is truncated")) }
     }
 
-    /// Maps a whole file, which nobody may write to from now on. From S3 it is read into memory.
+    /// Maps a whole file, which nobody may write to from now on. From S3 or a network's folder it is read into memory.
     pub fn map(&self, name: &str) -> Result<Bytes> {
         self.attempt("read", name, |backend| backend.map(name))
     }
@@ -302,6 +325,9 @@ fn check_name(name: &str) -> Result<()> {
 }
 
 fn failed(verb: &str, what: impl fmt::Display, cause: io::Error) -> Error {
+    if cause.get_ref().and_then(|it| it.downcast_ref()) == Some(&Error::Interrupted) {
+        return Error::Interrupted;
+    }
     let (fault, detail) = match cause.kind() {
         io::ErrorKind::NotFound if verb == "read" => (FileFault::Missing, format!("{what} is missing")),
         _ => (FileFault::Inaccessible, format!("cannot {verb} {what}: {cause}")),

@@ -14,7 +14,9 @@ use object_store::{
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
+use super::interrupt::{INTERRUPT_CHECK_INTERVAL, Interrupt};
 use super::{Backend, FileInfo, FileWriter};
+use crate::Error;
 
 const FIRST_PART_BYTES: usize = 8 << 20;
 /// S3 takes 10,000 parts. Growing by the first's size this often, they hold over a terabyte.
@@ -39,11 +41,11 @@ pub(super) struct S3 {
     uploads: OnceLock<AmazonS3>,
     uploads_builder: AmazonS3Builder,
     prefix: String,
-    runtime: Arc<Runtime>,
+    waiter: Arc<Waiter>,
 }
 
 impl S3 {
-    pub fn new(bucket: &str, prefix: &str) -> io::Result<Self> {
+    pub fn new(bucket: &str, prefix: &str, interrupt: Arc<Interrupt>) -> io::Result<Self> {
         // It is an error only if some other part of the process has chosen already.
         let _ = Arc::unwrap_or_clone(embank_link::crypto_provider()).install_default();
         let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
@@ -72,7 +74,7 @@ impl S3 {
             uploads: OnceLock::new(),
             uploads_builder,
             prefix: prefix.into(),
-            runtime: Arc::new(runtime),
+            waiter: Arc::new(Waiter { runtime, interrupt }),
         })
     }
 
@@ -81,7 +83,7 @@ impl S3 {
     }
 
     fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-        self.runtime.block_on(call).map_err(io_error)
+        self.waiter.wait(call)?.map_err(io_error)
     }
 
     /// It is made when it is first needed, since readers open a location again and again.
@@ -95,6 +97,29 @@ impl S3 {
 
     fn watch(&self, name: &str) -> io::Result<Watch> {
         Ok(Watch { store: self.store.clone(), path: self.path(name)? })
+    }
+}
+
+/// Blocks on requests, until they end or the caller is interrupted.
+struct Waiter {
+    runtime: Runtime,
+    interrupt: Arc<Interrupt>,
+}
+
+impl Waiter {
+    fn wait<T>(&self, request: impl Future<Output = T>) -> io::Result<T> {
+        let (mut request, mut grace) = (std::pin::pin!(request), None);
+        loop {
+            // Asked outside the runtime, since a signal handler may make calls of its own.
+            let slice = async { tokio::time::timeout(INTERRUPT_CHECK_INTERVAL, &mut request).await };
+            match self.runtime.block_on(slice) {
+                Ok(answer) => return Ok(answer),
+                Err(_) if self.interrupt.ends(&mut grace) => {
+                    return Err(io::Error::other(Error::Interrupted));
+                }
+                Err(_) => {}
+            }
+        }
     }
 }
 
@@ -135,23 +160,21 @@ impl Backend for S3 {
     fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
         let watch = self.watch(name)?;
         Ok(Box::new(Multipart {
-            upload: self
-                .runtime
-                .block_on(watch.clone().send(0, self.uploads()?.put_multipart(&watch.path)))?,
+            upload: self.waiter.wait(watch.clone().send(0, self.uploads()?.put_multipart(&watch.path)))??,
             watch,
             bytes: 0,
             part: PutPayloadMut::new(),
             parts_sent: 0,
             in_flight: JoinSet::new(),
             is_finished: false,
-            runtime: self.runtime.clone(),
+            waiter: self.waiter.clone(),
         }))
     }
 
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()> {
         let (path, bytes) = (self.path(name)?, contents.len());
         let put = self.uploads()?.put_opts(&path, contents.into(), PutMode::Create.into());
-        self.runtime.block_on(self.watch(name)?.send(bytes, put)).map(drop)
+        self.waiter.wait(self.watch(name)?.send(bytes, put))?.map(drop)
     }
 
     fn size(&self, name: &str) -> io::Result<u64> {
@@ -188,7 +211,7 @@ struct Multipart {
     parts_sent: usize,
     in_flight: JoinSet<io::Result<()>>,
     is_finished: bool,
-    runtime: Arc<Runtime>,
+    waiter: Arc<Waiter>,
 }
 
 impl Multipart {
@@ -197,11 +220,11 @@ impl Multipart {
         if !self.part.is_empty() {
             let part = std::mem::take(&mut self.part).freeze();
             let sending = self.watch.clone().send(part.content_length(), self.upload.put_part(part));
-            self.in_flight.spawn_on(sending, self.runtime.handle());
+            self.in_flight.spawn_on(sending, self.waiter.runtime.handle());
             self.parts_sent += 1;
         }
         while self.in_flight.len() > in_flight
-            && let Some(sent) = self.runtime.block_on(self.in_flight.join_next())
+            && let Some(sent) = self.waiter.wait(self.in_flight.join_next())?
         {
             sent??;
         }
@@ -224,9 +247,9 @@ impl FileWriter for Multipart {
         // S3 may take minutes to join the parts. If its answer is lost, the repeat finds no upload, but the file is there.
         let Watch { store, path } = &self.watch;
         if let Err(error) =
-            self.runtime.block_on(self.watch.clone().send(FIRST_PART_BYTES, self.upload.complete()))
+            self.waiter.wait(self.watch.clone().send(FIRST_PART_BYTES, self.upload.complete()))?
             && (error.kind() != io::ErrorKind::NotFound
-                || !self.runtime.block_on(store.head(path)).is_ok_and(|found| found.size == self.bytes))
+                || !self.waiter.wait(store.head(path))?.is_ok_and(|found| found.size == self.bytes))
         {
             return Err(error);
         }
@@ -240,7 +263,7 @@ impl Drop for Multipart {
         if !self.is_finished {
             self.in_flight.abort_all();
             // Parts that are left behind cost money and cannot be listed as files.
-            let _ = self.runtime.block_on(self.watch.clone().send(0, self.upload.abort()));
+            let _ = self.waiter.wait(self.watch.clone().send(0, self.upload.abort()));
         }
     }
 }

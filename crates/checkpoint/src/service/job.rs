@@ -1,5 +1,6 @@
 //! One transfer that outlasts a call: its snapshot, its pace, and its thread.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -26,8 +27,6 @@ const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// How long a call waits for its job to finish before it reports progress instead.
 const LONG_POLL: Duration = Duration::from_millis(100);
-/// A job ends when its caller has been silent for this long.
-const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -51,6 +50,33 @@ pub(super) struct SnapshotReader {
     taken_at: Instant,
     position: LogIndex,
     trained_until: Instant,
+}
+
+/// Keeps work that has no snapshot as gentle as that which has.
+pub(super) struct Pacer<'a> {
+    primary: &'a dyn PrimaryReplica,
+    /// When it last rested, and where the log stood then.
+    last: Cell<(Instant, Option<LogIndex>)>,
+    trained_until: Cell<Instant>,
+}
+
+impl<'a> Pacer<'a> {
+    pub fn new(primary: &'a dyn PrimaryReplica) -> Self {
+        let (now, position) = (Instant::now(), visit(primary, |shard| Ok(shard.applied())).ok());
+        Self { primary, last: Cell::new((now, position)), trained_until: Cell::new(now) }
+    }
+
+    pub fn rest(&self) {
+        let (rested_at, before) = self.last.get();
+        let (now, position) = (Instant::now(), visit(self.primary, |shard| Ok(shard.applied())).ok());
+        if position != before {
+            self.trained_until.set(now + TRAINED_FOR);
+        }
+        if now < self.trained_until.get() {
+            std::thread::sleep(((now - rested_at) * REST_PER_WORK).min(LONGEST_REST));
+        }
+        self.last.set((Instant::now(), position));
+    }
 }
 
 struct JobState {
@@ -128,8 +154,8 @@ impl Job {
         self.state.lock().heard_at = Instant::now();
     }
 
-    pub fn is_abandoned(&self) -> bool {
-        self.state.lock().heard_at.elapsed() > CALLER_TIMEOUT
+    pub fn is_abandoned(&self, caller_timeout: Duration) -> bool {
+        self.state.lock().heard_at.elapsed() > caller_timeout
     }
 
     /// Keeps a caller or a destination that has gone quiet from holding up training.

@@ -16,7 +16,7 @@ use embank_wire::transfer::{JobId, SnapshotInfo, TransferReply, TransferRequest}
 use embank_wire::{Cause, History, LogIndex, Mark, Refusal};
 use parking_lot::Mutex;
 
-use self::job::{Job, SnapshotReader};
+use self::job::{Job, Pacer, SnapshotReader};
 use crate::location::CheckpointRoots;
 use crate::row_file;
 use crate::{Error, Result};
@@ -42,13 +42,14 @@ pub trait PrimaryReplica: Send + Sync + 'static {
 /// Answers [`TransferRequest`] calls for all of a server's shards.
 pub struct TransferService {
     roots: CheckpointRoots,
+    caller_timeout: Duration,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
 }
 
 impl TransferService {
-    /// Starts a service that uses files only under `roots`.
-    pub fn start(roots: CheckpointRoots) -> std::io::Result<Arc<Self>> {
-        let service = Arc::new(Self { roots, jobs: Mutex::default() });
+    /// Starts a service that uses files only under `roots`, and ends a job whose caller is silent for `caller_timeout`.
+    pub fn start(roots: CheckpointRoots, caller_timeout: Duration) -> std::io::Result<Arc<Self>> {
+        let service = Arc::new(Self { roots, caller_timeout, jobs: Mutex::default() });
         let watched = Arc::downgrade(&service);
         std::thread::Builder::new().name("transfer-watch".into()).spawn(move || watch(&watched))?;
         Ok(service)
@@ -108,12 +109,26 @@ impl TransferService {
                 })
             }
             TransferRequest::Restore { job: id, url, plan } => {
+                // `Working` starts the caller's timeout anew, so only a shard that can commit may say it.
+                primary.submit(LogEntry::Epoch).map_err(refused)?;
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let outcome = job.in_background(move |on_progress| {
                     let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
                     let load = |table, rows| submit(&*primary, LogEntry::Load { table, rows });
                     row_file::restore(&location, &plan, shard, &load, on_progress)
                         .map(|()| TransferReply::Done)
+                });
+                outcome.inspect_err(|_| self.end(id))
+            }
+            TransferRequest::Verify { job: id, url, files } => {
+                let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
+                let outcome = job.in_background(move |on_progress| {
+                    let location = roots.open(&url, files.iter().map(|file| file.name.as_str()))?;
+                    let pacer = Pacer::new(&*primary);
+                    row_file::verify(&location, &files, &|progress| {
+                        on_progress(progress).map(|()| pacer.rest())
+                    })
+                    .map(|()| TransferReply::Done)
                 });
                 outcome.inspect_err(|_| self.end(id))
             }
@@ -164,7 +179,7 @@ fn watch(service: &Weak<TransferService>) {
         let jobs = service.jobs.lock().clone();
         for (id, job) in jobs {
             job.drop_snapshot_if_stalled();
-            if job.is_abandoned() {
+            if job.is_abandoned(service.caller_timeout) {
                 service.end(id);
             }
         }

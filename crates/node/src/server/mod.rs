@@ -72,6 +72,8 @@ pub struct ServerConfig {
     pub disk_reserve_bytes: u64,
     /// Where it may write and read checkpoints.
     pub checkpoint_roots: CheckpointRoots,
+    /// How long a checkpoint's or a restore's caller may be silent.
+    pub transfer_timeout: Duration,
     /// How fast one shard's rows are copied to another server, at most.
     pub copy_bytes_per_s: u64,
     /// About how often all files are read back, to find damage.
@@ -184,7 +186,7 @@ pub async fn run(
         report_due: Notify::new(),
         workers: ReplyQueues::new(buffers.clone()),
         buffers,
-        transfers: TransferService::start(settings.checkpoint_roots)?,
+        transfers: TransferService::start(settings.checkpoint_roots, settings.transfer_timeout)?,
         metrics: ServerMetrics::default(),
     });
     endpoints.show(server.clone());

@@ -1,0 +1,21 @@
+# More than 2,048 tables could not be restored over themselves
+
+## How it showed
+
+The restore was refused with "the new catalog reuses a table's id", so such a model could not be rolled back.
+
+## The cause
+
+The hidden tables of a restore counted against the limit of 4,096.
+
+## The fix
+
+The limit counts names, so a hidden table and the one that it will replace count once. Too many are refused before any row is loaded, and the error says why.
+
+## What it cost
+
+During a restore the map can list twice as many tables.
+
+## The test
+
+The first test in `tests/checkpoints/test_tables_restored.py`, and `a_table_and_the_hidden_one_that_will_replace_it_count_once` in `crates/placement/tests/decisions.rs`.

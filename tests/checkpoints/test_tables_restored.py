@@ -1,0 +1,40 @@
+"""A restore takes every set of tables that a cluster can have, and no other."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+import embank
+from harness import Cluster
+from known_issues import many_tables
+from known_issues.wire import crc32c
+
+
+def test_as_many_tables_as_a_cluster_takes_can_be_restored_over_themselves(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        many_tables(client, 2049)
+        client.checkpoint(tmp_path / "saved")
+        assert len(client.restore(tmp_path / "saved", overwrite=True).tables) == len(client.tables()) == 2049
+
+
+@pytest.mark.parametrize("bad", ["../.hidden", "red\x1b[31m", "b (loading 0)", "", "b"])
+def test_a_restore_refuses_a_name_that_no_table_may_have(tmp_path: Path, bad: str) -> None:
+    with embank.local(shards=1) as client:
+        for name in "ab":
+            client.table(name, dim=1).update([1], [[1.0]])
+        client.checkpoint(tmp_path)
+        manifest = tmp_path / "checkpoint-000001.json"
+        contents = json.loads(manifest.read_text())
+
+        def restore_as(name: str) -> None:
+            contents["checkpoint"]["tables"][0]["name"] = name
+            contents["checksum"] = crc32c(json.dumps(contents["checkpoint"]).encode())
+            manifest.write_text(json.dumps(contents))
+            client.restore(tmp_path, overwrite=True)
+
+        restore_as("renamed")
+        with pytest.raises(embank.FileDamaged) as raised:
+            restore_as(bad)
+        assert "\x1b" not in str(raised.value)
+        assert {table.name for table in client.tables()} == {"a", "b", "renamed"}
