@@ -7,8 +7,8 @@ import pytest
 
 import embank
 from harness import Cluster
+from harness.wire import crc32c
 from known_issues import many_tables
-from known_issues.wire import crc32c
 
 
 def test_as_many_tables_as_a_cluster_takes_can_be_restored_over_themselves(tmp_path: Path) -> None:

@@ -58,6 +58,7 @@ impl Transfers {
                 spec: table.spec,
                 staleness: table.staleness,
                 retention: table.retention,
+                is_imported: true,
             })
             .collect();
         let new_history = match options.tables {

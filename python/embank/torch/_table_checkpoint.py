@@ -86,17 +86,24 @@ def restore_tables(
         for table in tables:
             changes[table.name] = _named_changes(table, now.get(table.name, table.info), found[table.name])
 
-    def keep_named_settings() -> None:
+    def restore() -> None:
+        client._roll_back(url, wanted, sorted(names))
+        set_named()  # Before the other ranks, since a retention may need the operator's token too.
+
+    def set_named() -> None:
         for name, settings in changes.items():
             if settings:
                 client.table(name, **settings)
+
+    def keep_named_settings() -> None:
+        set_named()
         for table in tables:
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
             past_of(table).note_restore()
 
     ranks.on_all(check)
     with between_jobs(modules, rolls_back=True):
-        ranks.on_first(lambda: client._roll_back(url, wanted, sorted(names)))
+        ranks.on_first(restore)
         ranks.on_all(keep_named_settings)
         ranks.on_all(lambda: reopen(modules, saved))
 
