@@ -145,7 +145,8 @@ class Client:
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
             init: The values of a row that was never updated. By default `Normal(std=0.01)`.
             staleness: How stale cached rows may get. By default `Staleness()`.
-            retention: Which rows the table keeps. By default all of them, for ever.
+            retention: Which rows the table keeps. By default all of them, for ever. Once it has been trained
+                or imported, a new or lower `ttl` or `max_rows` needs the operator's token.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
@@ -217,6 +218,8 @@ class Client:
         makes this call, which does not wait for the others. Until the job is closed, all calls on its tables
         use the host's cache, and their gradients count only once `Job.step` has handed them over.
 
+        If this raises, as after a timeout or Ctrl-C, the trainer has not joined, and may make the call again.
+
         Args:
             name: The same for all trainers, and new for each attempt, restarts included.
             tables: The tables to train. Each can be in only one of this client's open jobs.
@@ -243,8 +246,14 @@ class Client:
             first_step=first_step,
         )
         by_table = {table.name: job for table in job.tables}
-        job._connection.open_steps += [job._step]
-        self._jobs |= by_table
+        try:
+            job._declare(first_step)
+            job._connection.open_steps += [job._step]
+            self._jobs |= by_table
+            job._native.is_confirmed = True  # No signal handler runs between this and the return.
+        except BaseException as error:
+            job._withdraw(error)
+            raise
         return job
 
     def tables(self) -> list[TableInfo]:
@@ -281,7 +290,12 @@ class Client:
         return self._checkpoint(url, None, full=full, progress=progress)
 
     def _checkpoint(
-        self, url: Url, needed: Sequence[str] | None, *, full: bool = False, progress: bool = True
+        self,
+        url: Url,
+        needed: Sequence[tuple[str, int, int]] | None,
+        *,
+        full: bool = False,
+        progress: bool = True,
     ) -> Checkpoint:
         """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
@@ -310,8 +324,12 @@ class Client:
         """
         checkpoint = _checkpoints.check_id(checkpoint)
         return _checkpoints.parse(
-            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite)
+            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite, False)
         )
+
+    def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
+        """With nobody else to spare when the tables are switched, a new history shuts out the old workers."""
+        self._transfers(True).restore(url, checkpoint, tables, True, True)
 
     def export(
         self,

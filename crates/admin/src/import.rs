@@ -16,7 +16,7 @@ use embank_wire::Staleness;
 use embank_wire::transfer::Progress;
 use zerocopy::IntoBytes;
 
-use crate::staging::{NewTable, SwapOptions};
+use crate::staging::{NewHistory, NewTable, SwapOptions};
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
@@ -38,7 +38,7 @@ pub struct ImportOptions {
 
 /// Weights in memory, and the table that they are to become.
 #[derive(Clone, Debug)]
-#[allow(missing_docs, reason = "all but the last are the arguments of `Transfers::import_rows`")]
+#[allow(missing_docs, reason = "all but the last two are the arguments of `Transfers::import_rows`")]
 pub struct Matrix<'a> {
     pub name: &'a str,
     pub ids: Option<&'a [RowId]>,
@@ -46,6 +46,8 @@ pub struct Matrix<'a> {
     pub dim: usize,
     pub options: ImportOptions,
     pub staleness: Staleness,
+    /// Whether it is a weight of a model that is being converted, whose workers may then give it a retention.
+    pub is_converted: bool,
 }
 
 /// What an import made.
@@ -62,7 +64,7 @@ impl Transfers {
     ///
     /// A file without a tensor `ids` gives rows 0, 1, 2 and so on, as in an `nn.Embedding`.
     pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
-        let (location, exported, names) = find_files(url)?;
+        let (location, exported, names) = find_files(self, url)?;
         let files: Vec<_> =
             names.into_iter().map(|name| File::open(&location, name, options)).collect::<Result<_>>()?;
         let dim = exported.as_ref().map_or_else(|| files[0].dim(), |exported| exported.spec.dim);
@@ -100,8 +102,15 @@ impl Transfers {
         dim: usize,
         options: &ImportOptions,
     ) -> Result<ImportSummary> {
-        let matrix =
-            Matrix { name, ids, weights, dim, options: options.clone(), staleness: Staleness::default() };
+        let matrix = Matrix {
+            name,
+            ids,
+            weights,
+            dim,
+            options: options.clone(),
+            staleness: Staleness::default(),
+            is_converted: false,
+        };
         Ok(self.import_matrices(&[matrix])?[0])
     }
 
@@ -132,7 +141,7 @@ impl Transfers {
         read: impl Fn(usize) -> Result<(Vec<RowId>, Vec<f32>)> + Sync,
         check: impl FnOnce(&[u64]) -> Result<()>,
     ) -> Result<Vec<ImportSummary>> {
-        self.load_tables(tables, SwapOptions { overwrite, begins_history: false }, |staged| {
+        self.load_tables(tables, SwapOptions { overwrite, new_history: NewHistory::Never }, |staged| {
             let loaded =
                 self.pool.run("import", owners.len(), MAX_RELAYED_SHARDS, |chunk, on_progress| {
                     let ((ids, weights), owner) = (read(chunk)?, owners[chunk]);
@@ -196,7 +205,7 @@ impl Matrix<'_> {
             let (ids, rows) = (self.rows(), self.weights.len() / self.dim);
             return Err(Error::Invalid(format!("there are {ids} ids for {rows} rows of weights")));
         }
-        Ok(NewTable { staleness: self.staleness, ..table })
+        Ok(NewTable { staleness: self.staleness, is_imported: !self.is_converted, ..table })
     }
 
     fn rows(&self) -> usize {
@@ -291,12 +300,12 @@ impl File {
     }
 }
 
-fn find_files(url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)> {
+fn find_files(transfers: &Transfers, url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)> {
     if url.ends_with(".safetensors") {
         let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
-        return Ok((Location::open(&format!("{folder}/"))?, None, vec![name.into()]));
+        return Ok((transfers.open(&format!("{folder}/"))?, None, vec![name.into()]));
     }
-    let location = Location::open(url)?;
+    let location = transfers.open(url)?;
     let exported = ExportIndex::read(&location, INDEX)?;
     let names = exported.parts.iter().map(|part| part.name.clone()).collect();
     Ok((location, Some(exported), names))
@@ -322,6 +331,7 @@ fn new_table<'a>(
     embank_wire::TableInfo::check_name(name)?;
     Ok(NewTable {
         retention: Default::default(),
+        is_imported: true,
         name,
         spec,
         staleness: exported.map_or_else(Staleness::default, |exported| exported.staleness),

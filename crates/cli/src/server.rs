@@ -39,6 +39,9 @@ pub(crate) struct Args {
     /// How long SIGTERM waits for other servers to take over
     #[arg(long, env = "EMBANK_HANDOVER_TIMEOUT", default_value = "25", value_name = "SECONDS", value_parser = seconds)]
     handover_timeout: Duration,
+    /// For tests: how long the caller of a checkpoint or a restore may be silent
+    #[arg(long, hide = true, default_value = "60", value_parser = seconds)]
+    transfer_timeout: Duration,
     /// Read all files back about this often, and write any damaged one anew from memory
     #[arg(long, env = "EMBANK_SCRUB_PERIOD", default_value = "86400", value_name = "SECONDS", value_parser = seconds)]
     scrub_period: Duration,
@@ -63,7 +66,7 @@ pub(crate) struct ResourceArgs {
     #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = size::parse)]
     pub disk_reserve: u64,
     /// The most of one shard to copy to another server each second. A copy slows down by itself for training
-    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = size::parse)]
+    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = copy_rate)]
     pub copy_rate: u64,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
@@ -87,6 +90,13 @@ impl ResourceArgs {
     }
 }
 
+/// Below a kilobyte no shard would ever get its second copy back. Such a figure has lost its unit, or means "no limit".
+fn copy_rate(text: &str) -> Result<u64, String> {
+    Some(size::parse(text)?)
+        .filter(|&rate| rate >= 1000)
+        .ok_or_else(|| "expected at least 1kB, with a unit as in 100MiB; for no limit, give 1TiB".into())
+}
+
 pub(crate) fn run(args: Args) -> Result<()> {
     let settings = ServerConfig {
         data: args.data,
@@ -95,6 +105,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         memory_budget_bytes: args.resources.memory(1),
         disk_reserve_bytes: args.resources.disk_reserve,
         checkpoint_roots: CheckpointRoots::new(&args.resources.checkpoint_root)?,
+        transfer_timeout: args.transfer_timeout,
         copy_bytes_per_s: args.resources.copy_rate,
         scrub_period: args.scrub_period,
         threads: args.resources.threads(1),

@@ -21,6 +21,15 @@ impl Job {
         detached(py, || job.check_dense_step(&tables))
     }
 
+    /// An attribute, since Python may run a signal handler after any call, but runs none after an assignment.
+    #[setter]
+    fn set_is_confirmed(&self, is_confirmed: bool) -> PyResult<()> {
+        if is_confirmed {
+            self.0.get()?.confirm();
+        }
+        Ok(())
+    }
+
     fn next_step(&self) -> PyResult<u64> {
         Ok(self.0.get()?.next_step().0)
     }

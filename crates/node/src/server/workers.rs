@@ -15,6 +15,7 @@ use super::Server;
 use super::buffers::{Frame, Pace};
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
+use crate::seats::Seat;
 
 /// How long one frame may keep its thread, which also has other connections' handshakes and heartbeats to see to.
 const LONGEST_TURN: Duration = Duration::from_millis(5);
@@ -22,13 +23,14 @@ const LONGEST_TURN: Duration = Duration::from_millis(5);
 pub(super) async fn serve_connection(
     server: &Server,
     Link { sender, receiver, .. }: Link,
+    seat: &Seat,
 ) -> Result<(), Error> {
     let Some((id, replies)) = server.workers.open() else {
-        server.metrics.count_refused_connection();
+        server.metrics.count_refused_connection(server.open_files);
         return Err(Error::Closed);
     };
-    let ended =
-        Connection { server, id, sender, replies, sending_bytes: 0, expander: None }.serve(receiver).await;
+    let connection = Connection { server, id, sender, replies, sending_bytes: 0, expander: None };
+    let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
     for hosted in server.all_replicas() {
         hosted.drive(|replica, _| replica.handle_disconnect(id));
