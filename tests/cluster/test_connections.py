@@ -14,11 +14,11 @@ import pytest
 import embank
 from harness import NO_CACHE, Cluster, Node, wait_until
 from harness.process import PATIENCE_S
-from harness.wire import RawWorker, Variant
+from harness.wire import RawWorker
 
 OPEN_FILES = 256
 WORKER, OPERATOR, COUNTER = 0, 1, 3
-WATCH = Variant(0, ())
+WATCH = 0
 STEADY = ("--failure-timeout", 10)
 IDS = np.arange(4096)
 
@@ -58,11 +58,10 @@ def crowd(node: Node, role: int, first_call: object = None, limit: int = OPEN_FI
     with contextlib.ExitStack() as callers:
         for _ in range(limit + 50):
             assert len(os.listdir(f"/proc/{node.pid}/fd")) < limit, "it has no file left for itself"
-            with contextlib.suppress(ConnectionError):
-                caller = callers.enter_context(RawWorker(node.address, role=role))
-                if first_call:
-                    caller.send(first_call)
-                    caller.receive()
+            caller = callers.enter_context(RawWorker(node.address, role=role))
+            if first_call is not None:
+                caller.send(first_call)
+                assert caller.receive()
         yield
 
 
@@ -117,11 +116,13 @@ def test_a_crowded_coordinator_stores_a_failover_and_tells_late_workers(
     ):
         table = client.table("ads", dim=1)
         write(table)
+        cluster.wait_until_redundant()
         primary = cluster.holders()[0]
         primary.kill()
         write(table)
         cluster.id_of(primary.start())
         assert (table.read(IDS)[1] == 2).all()
+        assert ("must poll" in coordinator.log.read_text()) == (first_call == WATCH)
 
 
 @pytest.mark.parametrize("first", ["", "e"], ids=["silent", "stalled"])

@@ -420,10 +420,11 @@ def test_an_operators_call_follows_the_failover_of_a_paused_primary(
     tmp_path: Path, has_called_before: bool
 ) -> None:
     """The timeout is shorter than the 10 s for which a handshake or a call would wait by itself."""
-    with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 2]) as cluster:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
         with embank.connect(cluster.address) as client:
             open_table(client).update(IDS, np.ones((len(IDS), 1), np.float32))
         with embank.connect(cluster.address, timeout=9.5) as operator:
+            cluster.wait_until_redundant()
             if has_called_before:
                 operator.table_stats("ads")
             cluster.holders()[0].pause()
