@@ -26,7 +26,7 @@ pub(crate) struct Reads {
     /// In order of arrival.
     held: VecDeque<HeldRead>,
     /// For each kind of [`Awaited`].
-    held_bytes: [usize; 4],
+    held_bytes: [usize; 5],
     /// The [`Rounds::stalls`] that the kinds are up to date with.
     stalls: u64,
     /// The last read that needed the backup's word.
@@ -58,7 +58,7 @@ struct HeldRead {
     last_free_round: LogIndex,
 }
 
-/// What a read had to wait for when it came. Each kind has a bound of its own, since one host's read of an earlier kind
+/// What a read has to wait for. Each kind has a bound of its own, since one host's read of an earlier kind
 /// may be all that other hosts' reads of a later kind are waiting for.
 #[derive(Clone, Copy, PartialEq)]
 enum Awaited {
@@ -67,6 +67,21 @@ enum Awaited {
     Commit,
     /// A slow or dead host. Other jobs' reads must not find their room taken by these.
     StalledRound,
+    /// Room for its reply, which a slow reader may lack for long.
+    ReplyRoom,
+}
+
+impl Awaited {
+    /// Moves a read's `bytes` to another `kind`. If that is over its `limit`, they are given back, and this returns false.
+    fn change_to(&mut self, kind: Self, bytes: usize, held_bytes: &mut [usize], limit: usize) -> bool {
+        held_bytes[*self as usize] -= bytes;
+        let has_room = *self == kind || held_bytes[kind as usize] <= limit;
+        if has_room {
+            held_bytes[kind as usize] += bytes;
+            *self = kind;
+        }
+        has_room
+    }
 }
 
 enum Readiness<'a> {
@@ -126,7 +141,8 @@ impl Reads {
             unchanged.map_or((0, None), |pass| (pass.last_read, pass.first_unconfirmed));
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
-        reads.retain(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
+        let limit = core.queue_limit(core.config.held_bytes);
+        reads.retain_mut(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
             let Caller::Worker { connection, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
@@ -137,7 +153,7 @@ impl Reads {
                 Readiness::Wait => return true,
                 Readiness::Never => {
                     caller.refuse(Refusal::Busy, &mut core.out);
-                    self.held_bytes[*awaited as usize] -= bytes;
+                    self.held_bytes[*awaited as usize] -= *bytes;
                     return false;
                 }
                 Readiness::Now(open_round) => open_round,
@@ -145,7 +161,11 @@ impl Reads {
             if !reserve_reply(connection, shard.max_reply_bytes(read)) {
                 core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                 lacks_room = true;
-                return true;
+                let is_kept = awaited.change_to(Awaited::ReplyRoom, *bytes, &mut self.held_bytes, limit);
+                if !is_kept {
+                    caller.refuse(Refusal::Busy, &mut core.out);
+                }
+                return is_kept;
             }
             match shard.check_history(history).and_then(|()| shard.read(read, open_round)) {
                 // The worker has seen a newer catalog, which is on its way here.
@@ -157,7 +177,7 @@ impl Reads {
                     caller.answer(ReplyBody::Rows(rows), &mut core.out);
                 }
             }
-            self.held_bytes[*awaited as usize] -= bytes;
+            self.held_bytes[*awaited as usize] -= *bytes;
             false
         });
         self.held.append(&mut reads);
@@ -176,18 +196,16 @@ impl Reads {
         if std::mem::replace(&mut self.stalls, rounds.stalls) == rounds.stalls {
             return;
         }
-        let (stalled, limit) = (Awaited::StalledRound, core.queue_limit(core.config.held_bytes));
+        let limit = core.queue_limit(core.config.held_bytes);
         self.held.retain_mut(|HeldRead { caller, read, bytes, awaited, .. }| {
-            if matches!(awaited, Awaited::FirstParts | Awaited::Commit) && is_stalled(read, rounds) {
-                self.held_bytes[*awaited as usize] -= *bytes;
-                if self.held_bytes[stalled as usize] > limit {
-                    caller.refuse(Refusal::Busy, &mut core.out);
-                    return false;
-                }
-                self.held_bytes[stalled as usize] += *bytes;
-                *awaited = stalled;
+            let has_stalled =
+                matches!(awaited, Awaited::FirstParts | Awaited::Commit) && is_stalled(read, rounds);
+            let is_kept =
+                !has_stalled || awaited.change_to(Awaited::StalledRound, *bytes, &mut self.held_bytes, limit);
+            if !is_kept {
+                caller.refuse(Refusal::Busy, &mut core.out);
             }
-            true
+            is_kept
         });
     }
 
@@ -237,8 +255,8 @@ impl Reads {
         self.held_bytes.iter().sum()
     }
 
-    fn count_bytes(&self) -> [usize; 4] {
-        let mut bytes = [0; 4];
+    fn count_bytes(&self) -> [usize; 5] {
+        let mut bytes = [0; 5];
         self.held.iter().for_each(|read| bytes[read.awaited as usize] += read.bytes);
         bytes
     }

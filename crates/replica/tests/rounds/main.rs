@@ -37,6 +37,8 @@ struct Cluster {
     submitted: Vec<Result<(), Refusal>>,
     /// Whether the two cannot reach each other.
     is_cut: bool,
+    /// A connection that has no room for the answers to reads.
+    backed_up: Option<ConnectionId>,
     /// While the disks do nothing, what waits for each.
     stalled_disk: Option<Vec<(usize, Command)>>,
 }
@@ -90,6 +92,7 @@ impl Cluster {
             replies,
             submitted,
             is_cut,
+            backed_up: None,
             stalled_disk,
         };
         cluster.fail_over();
@@ -134,7 +137,7 @@ impl Cluster {
     }
 
     fn turn(&mut self, at: usize) -> bool {
-        self.replicas[at].0.advance(self.now, &mut |_, _| true);
+        self.replicas[at].0.advance(self.now, &mut |to, _| Some(to) != self.backed_up);
         let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
         let was_busy = !outputs.is_empty();
         if was_busy {

@@ -125,3 +125,20 @@ fn the_reads_that_wait_for_a_stalled_round_leave_room_for_other_jobs() {
         assert!(cluster.told(a).iter().any(|it| matches!(it, ReplyBody::Rows(_))));
     }
 }
+
+#[test]
+fn the_reads_of_a_host_that_takes_no_replies_leave_room_for_other_jobs() {
+    let config = ReplicaConfig { held_bytes: 1 << 16, ..ReplicaConfig::default() };
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), config);
+    let ([slow], [healthy]) = (cluster.job(1), cluster.job(2));
+    cluster.backed_up = Some(slow.connection);
+    for _ in 0..6 {
+        let read = slow.read(ReadKind::Plain, 0, Format::F32, 0..5000);
+        cluster.deliver(slow.connection, RequestBody::Read(read));
+    }
+    assert!(matches!(cluster.read(healthy, ReadKind::Plain, 0)[..], [ReplyBody::Rows(_)]));
+    assert_eq!(refusals(cluster.told(slow)), vec![Refusal::Busy; 4]);
+    cluster.backed_up = None;
+    cluster.wait(SECOND / 10);
+    assert!(matches!(cluster.told(slow)[..], [ReplyBody::Rows(_), ReplyBody::Rows(_)]));
+}
