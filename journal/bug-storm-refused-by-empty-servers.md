@@ -12,6 +12,6 @@ gradient of an id without a row still counts, because admission does decode them
 
 **A corner, fixed later.** Under a `min_count` each new id counted as a row and a sum, though few may be admitted. So 60 hosts with 10,000 new ids each were refused by servers that
 used 96 of 512 MiB. Now an id counts as a row only if its occurrences, in the table of candidates, in the log and in the round, reach `min_count`. Otherwise it counts as a candidate and its decoded gradients.
-Other entries may raise those counts while the round is open, so it is counted again before it is logged.
+Other entries may raise those counts while the round is open, so it is counted again before it is logged. Those 60 hosts now take the servers to 200 MiB.
 
 **The tests.** `a_row_that_every_host_pushes_counts_once_against_the_memory` and the five after it, in `crates/replica/tests/rounds/sizes.rs`.

@@ -52,3 +52,15 @@ Their references came from the old build, with `--peer synchronous` in place of 
 - Real data (MovieLens, Frappe), and so every DeepFM line and anything through PyTorch. Lines of 64 or 500 hosts, `clicks` at its full length or free, the default rate, and a release build.
 - Any warm-up line, and `search` and `news`. Warm-up and decay on `shop`, `search` and `news` passed with 3 seeds when the fix to held gradients was made, but were not repeated on this commit.
 - The cost in quality of a drain in mid-run, a late `min_count`, `ttl`, `max_rows`, `step_all_rows`, or two updates in a step.
+
+## Corrected `int8` rows
+
+Later, `int8` lookups [got corrections](bug-int8-errs-on-a-dominant-column.md). These runs compare `3db7a96` (old) with `788aaab` (new), on `shop` with 1M samples and `--wire int8`,
+with the flags above and seeds 0 to 2. The gate itself has no `int8` line. The figures are means.
+
+| Line | Rate | Rise, old | Rise, new | Bytes a sample, old and new |
+|---|--:|--:|--:|--:|
+| solo Adagrad, 16 floats | 0.05 | 0.000% | 0.000% | 122, 122 |
+| solo Adagrad, 64 floats | 0.05 | 0.000% | 0.000% | 347, 355 |
+| 8 hosts, 16 floats | 0.04 | -0.007% | -0.006% | 435, 477 |
+| 8 hosts, 64 floats | 0.04 | +0.012% | +0.012% | 1,002, 1,231 |
