@@ -203,3 +203,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [A shard stayed lost after `rewrite-map`](bug-shard-lost-after-rewrite-map.md)
+- [A shard waited for ever when a server from before an accepted loss returned](bug-shard-waited-after-a-second-loss.md)
+- [An empty server that started first after a lost map was shut out](bug-empty-server-shut-out-after-a-lost-map.md)
+- [A primary whose TCP port was blocked was never replaced](bug-primary-with-a-blocked-port-stayed.md)
+- [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
+- [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)

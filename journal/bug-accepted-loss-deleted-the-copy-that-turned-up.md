@@ -16,6 +16,8 @@ The map keeps, for each shard, the part of the log that accepted losses went on 
 damaged, is renamed to `orphan-N` where it would have been deleted or reset. Until then it stays in use, should the shard be lost again.
 The runbook says how to get the rows out of it.
 
+The command itself is now [refused while a holder is unheard](bug-old-pair-served-after-accept-loss.md), unless the operator names it.
+
 ## What it cost
 
 A new field in the map. Such a copy takes up its disk space until an operator deletes it.

@@ -15,15 +15,20 @@ from a new one.
 While it waits it hangs up. A call whose caller has gone is dropped, as is one that is 15 s old. And the map records the last revision in
 which a caller amended anything: a change is refused if that is newer than the call's connection. A caller that is still there asks again.
 
-A known issue remains: a later call that changes nothing writes nothing, so it does not shut out an earlier one that is still on its way.
-A write for each such call would have every trainer that starts change the map, and none could start while etcd is full.
+That left a gap: a later call that confirms the old setting writes nothing, so it did not shut out an earlier change that was still on its way.
+A write for each such call would have every trainer that starts change the map, and none could start while etcd is full. So the rare side pays. A change
+of settings, a drop, a drain or a `forget` first notes an intent in the map, and is made only when its caller asks again after that. A call that confirms
+the old state removes the intent, and writes only if there is one. A late first message then leaves only an intent, and a late second one finds none.
 
 ## What it cost
 
-A new field in the map. Of two changes at the same moment, one takes a second attempt.
+A new field in the map. Of two changes at the same moment, one takes a second attempt. Those changes take two writes and two round trips.
+A call that confirms the old state waits up to 0.25 s for a change that is under way, and needs the store if one was left unfinished.
 
 ## The test
 
 `test_a_coordinator_that_waited_for_etcd_replays_no_old_call` and `test_an_attempt_that_arrives_late_undoes_no_later_change` in
 `tests/cluster/test_control_calls.py`. `a_late_duplicate_undoes_no_later_change` in `testing/sim/tests/operator.rs`, and the `operator`
 mode.
+`test_a_late_change_does_not_outlive_a_call_that_takes_it_back`, and
+`a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state` in `crates/placement/tests/decisions.rs`.

@@ -12,16 +12,23 @@ did not wait for the other shards to switch.
 
 ## The fix
 
-The command is refused while both holders are only silent. One must have restarted, refuse a connection, or have been declared gone with
-`embank forget`. It then waits until every shard that runs has the new history.
+The command is refused while any holder does not report, unless the operator names it with `--without` or has forgotten it, or another server runs in its
+place. It then waits until every shard that runs has the new history.
 
-A firewall that rejects connections cannot be told from a machine with no such process. That case remains, and `docs/replication.md` lists
-it.
+At first a refused connection counted as proof too. But a firewall that rejects connections gives the same, and so the pair served on behind one, and a change
+of retention did not wait for it. One stopped holder was also enough, so a loss was accepted while the other was starting unheard, with a whole copy.
+Nothing that comes over a network tells these cases from a dead process. Only a coordinator that shares a kernel, process ids and files with the server can
+know: it looks whether the process has ended, and whether the folder is locked (`node/src/coordinator/neighbours.rs`).
+
+`--without` is not `forget`, which would vouch for the other holder's disk and so keep the history, even if the operator knows that disk to be old.
 
 ## What it cost
 
-If both machines are off, the operator has to run `embank forget` first.
+Across machines, the operator has to name the holders that are off, also if only their processes were killed. A change of retention raises `Unavailable`
+while such a primary is neither replaced, back nor forgotten. The map has a new field for each server.
 
 ## The test
 
-`test_no_loss_is_accepted_while_its_holders_may_be_serving_unheard` in `tests/cluster/test_control_calls.py`.
+In `tests/cluster/test_control_calls.py`: `test_no_loss_is_accepted_while_its_holders_may_be_serving_unheard`,
+`test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted_loss`, and for a holder that starts unheard,
+`test_a_copy_that_turns_up_after_an_accepted_loss_is_set_aside`. `a_primary_that_refuses_connections_is_not_taken_for_stopped` in `crates/placement/tests/decisions.rs`.

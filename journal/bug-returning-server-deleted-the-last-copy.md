@@ -19,6 +19,10 @@ to 2 once every shard has two whole copies, and one copy is `redundant` only in 
 The other places that delete rows were looked at too. A folder that had lost its identity a second time had its earlier `orphan-N` deleted,
 and now keeps both.
 
+A former holder that is made backup does drop rows that are too old to catch up, before the new ones have come. That loses no update: the primary has them all,
+and should it be lost, the new backup's log and the last backup's rows make up the shard. The old rows matter only if both of those are gone for good. They
+are better than none then, so such a server is now the last choice for a backup.
+
 ## What it cost
 
 An old copy goes about one heartbeat later, and a move takes two more changes of the map. The map has a new field. A grown cluster no longer
@@ -26,5 +30,6 @@ takes writes with one machine.
 
 ## The test
 
-The first three in `testing/sim/tests/operator.rs`, and the simulator's `operator` mode.
+The first four in `testing/sim/tests/operator.rs`, and the simulator's `operator` mode.
 `a_replica_that_is_set_aside_never_replaces_an_earlier_one` in `crates/node`.
+`rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_can_be_the_backup` in `crates/placement/tests/decisions.rs`.

@@ -15,10 +15,15 @@ A cache now ends its tables with an error if the shard closes a writer with fewe
 earlier in the log or with fewer pushes than were known when the read was sent, or names a new writer by an earlier entry than the last. If
 the shard keeps finding a gap before the oldest push, the cache closes its writer to learn the count.
 
-A client with no such proof cannot know. That is so of a new one, and of one whose writer is newer than the snapshot, once the log has grown
-past its last position. The second is a known issue: to close it, answers would have to name the mark of the epoch that logged that position.
+A trainer whose writer is newer than the snapshot, or that only reads, had no such proof once the log had grown past its last position. So every reply now
+names the shard's last applied entry, with the random mark of the primary that logged it, and every request shows the latest of those. A primary whose log
+has another mark there refuses the request before it applies or reads anything. A client that is new cannot know.
+
+## What it cost
+
+About 15 bytes in each request and each reply.
 
 ## The test
 
-`a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`.
-The test after it shows what is open.
+`a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`, and the test after it.
+`test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back` in `tests/cluster/test_control_calls.py`.

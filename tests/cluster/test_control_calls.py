@@ -1,6 +1,7 @@
 """What a command or a change of a table confirms is true, whatever befalls the call or one coordinator."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -38,6 +39,11 @@ def add_one(address: str, ids: np.ndarray = IDS, dim: int = 1) -> None:
 def total(address: str) -> float:
     with embank.connect(address) as client:
         return float(client.table("ads").read(IDS)[0].sum())
+
+
+def counts(cluster: Cluster) -> set[float]:
+    with embank.connect(cluster.address) as client:
+        return set(client.table("ads").read(IDS)[0].flat)
 
 
 def states(cluster: Cluster) -> list[str]:
@@ -127,7 +133,7 @@ def test_a_copy_that_turns_up_after_an_accepted_loss_is_set_aside(tmp_path: Path
     with tapped(cluster) as links:
         add_one(cluster.address)
         (unheard, gone), (coordinator,) = cluster.servers, cluster.coordinators
-        others = [cluster.id_of(gone)]
+        others, unheard_id = [cluster.id_of(gone)], cluster.id_of(unheard)
         cluster.kill_all()
         links[unheard].cut()
         new = [cluster.new_server(), cluster.new_server()]
@@ -135,7 +141,11 @@ def test_a_copy_that_turns_up_after_an_accepted_loss_is_set_aside(tmp_path: Path
             node.start()
         others += map(cluster.id_of, new)
         wait_until(lambda: states(cluster) == ["lost"], "the shard is lost")
-        wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        accept = ["accept-loss", cluster.address, 0]
+        refusal = f"pass --without {unheard_id}\n"
+        wait_until(lambda: refusal in run_embank(*accept).stderr, "it is refused", patience_s=30)
+        assert cluster.status()["history"] == 0
+        wait_until(lambda: "EMPTY" in run_embank(*accept, "--without", unheard_id).stdout, "it is accepted")
         cluster.wait_until_redundant(without=[unheard])
         if role == "backup":
             new[0].kill()
@@ -413,3 +423,178 @@ def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path)
         for address in both, f"127.0.0.1:{free_port()},{cluster.address}":
             with pytest.raises(embank.Denied):
                 embank.connect(address, token="wrong", tls_ca=ours.certificate)
+
+
+def test_rewrite_map_mends_a_shard_whose_last_epoch_no_server_had_saved(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        add_one(cluster.address)
+        drafts = [server.data / "map.new" for server in cluster.servers]
+
+        def stalls(draft: Path) -> bool:
+            with contextlib.suppress(FileExistsError):
+                os.mkfifo(draft)  # The next save of the map waits here until the power goes.
+            return draft.is_fifo()
+
+        wait_until(lambda: all(map(stalls, drafts)), "no server can save a map")
+        cluster.holders()[0].kill()
+        add_one(cluster.address)
+        cluster.kill_all()
+        for draft in drafts:
+            draft.unlink()
+        shutil.rmtree(cluster.coordinators[0].data)
+        for node in [node.spawn() for node in cluster.coordinators + cluster.servers]:
+            node.wait_until_ready()
+        wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is rewritten")
+        wait_until(lambda: all(map(cluster.describe, cluster.servers)), "every server has reported")
+        wait_until(lambda: set(states(cluster)) == {"healthy"}, "the shards serve", patience_s=30)
+        assert counts(cluster) == {2}
+        assert cluster.status()["history"] == 0
+
+
+def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        add_one(cluster.address)
+        (coordinator,), (old, new) = cluster.coordinators, cluster.servers
+        gone = cluster.id_of(new)
+        cluster.kill_all()
+        for node in coordinator, new:
+            shutil.rmtree(node.data)
+            node.start()
+        wait_until((new.data / "identity").exists, "the new server has been given an id")
+        cluster.id_of(new)
+        old.start()
+        for command in ["rewrite-map", "--without", gone], ["forget", gone]:
+            words = [command[0], cluster.address, *command[1:]]
+            wait_until(lambda words=words: run_embank(*words).returncode == 0, f"{command[0]} succeeds")
+        wait_until(lambda: not new.running, "it has found that its cluster is no more")
+        assert "start this server again" in new.log.read_text()
+        new.wait()
+        new.start()
+        wait_until(lambda: set(states(cluster)) == {"healthy"}, "the shards serve", patience_s=30)
+        assert counts(cluster) == {1}
+
+
+def test_a_shard_that_is_lost_again_recovers_from_a_holder_of_the_earlier_history(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1, server_flags=["--copy-rate", "64KiB"]) as cluster:
+        returning, old = cluster.servers
+
+        def is_log_trimmed() -> bool:
+            add_one(cluster.address, np.arange(25_000), dim=256)
+            return not any((it.data / "shard-0/log-000000000000").exists() for it in cluster.servers)
+
+        wait_until(is_log_trimmed, "a new backup would need a copy of the rows")
+        old.pause()
+        shutil.copytree(old.data, tmp_path / "backup")
+        old.resume()
+        for _ in range(2):
+            add_one(cluster.address, dim=256)
+        (steps,) = counts(cluster)
+        returning.pause()
+        old.destroy()
+        returning.kill()
+        (tmp_path / "backup").rename(old.data)
+        for server in old, cluster.new_server():
+            cluster.id_of(server.start())
+        wait_until(lambda: run_embank("accept-loss", cluster.address, 0).returncode == 0, "it is accepted")
+        wait_until(lambda: states(cluster) == ["rebuilding"], "the shard serves again")
+        old.destroy()
+        wait_until(lambda: states(cluster) == ["lost"], "it is lost again")
+        cluster.id_of(returning.start())
+
+        def serves() -> bool:
+            run_embank("accept-loss", cluster.address, 0)
+            return states(cluster)[0] not in ("waiting", "lost")
+
+        wait_until(serves, "the shards serve", patience_s=30)
+        assert counts(cluster) == {steps}
+
+
+def test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted_loss(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=1)
+    with contextlib.ExitStack() as stack:
+        way_out, ways_in = stack.enter_context(WireTap(cluster.address)), []
+        for server in cluster.servers:
+            listen = f"127.0.0.1:{free_port()}"
+            ways_in.append(stack.enter_context(WireTap(listen)))
+            server.args[server.args.index(cluster.address)] = way_out.address
+            server.args += ["--listen", listen, "--advertise", ways_in[-1].address]
+        stack.enter_context(cluster)
+        client = stack.enter_context(embank.connect(way_out.address, cache=NO_CACHE))
+        table = client.table("counts", dim=1)
+        table.read(IDS)
+        for way_in in ways_in:
+            way_in.reject_new_connections()
+        way_out.cut()
+        for _ in range(2):
+            cluster.id_of(cluster.new_server().start())
+        wait_until(lambda: states(cluster) == ["lost"], "the shard is lost")
+
+        def is_refused() -> bool:
+            done = run_embank("accept-loss", cluster.address, 0)
+            assert done.returncode != 0
+            return "--without" in done.stderr
+
+        wait_until(is_refused, "the holders are named")
+        table.update(IDS, np.ones((len(IDS), 1), np.float32))
+        table.flush()
+        with pytest.raises(embank.Unavailable), embank.connect(cluster.address, timeout=2) as impatient:
+            impatient.table("counts", retention=AN_HOUR)
+
+        client.close()
+        for server in cluster.servers[:2]:
+            server.kill()
+        assert "EMPTY" in cluster.run("accept-loss", 0)
+
+
+def test_a_late_change_does_not_outlive_a_call_that_takes_it_back(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, WireTap(cluster.address) as tap:
+        add_one(cluster.address)
+
+        def connects() -> embank.Client | None:
+            with contextlib.suppress(embank.Unavailable):
+                return embank.connect(tap.address, timeout=1)
+            return None
+
+        with wait_until(connects, "it is connected") as late, embank.connect(cluster.address) as client:
+            info = client.tables()[0]
+            tap.hold_next(b"ads", then_cuts=True)
+            while not tap.is_holding():
+                with contextlib.suppress(embank.Unavailable):
+                    late._open_table(info, "ads", 1, retention=AN_HOUR)
+            client.table("ads", retention=FOREVER)
+            tap.release()
+            assert client.tables()[0].retention == FOREVER
+
+
+@pytest.mark.parametrize("call", ["read", "update"])
+def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
+    tmp_path: Path, call: str
+) -> None:
+    cluster = Cluster(tmp_path / "cluster", servers=1, shards=1)
+    cluster.servers[0].args += ["--listen", f"127.0.0.1:{free_port()}"]
+    with cluster:
+        nodes = cluster.coordinators + cluster.servers
+        add_one(cluster.address)
+        cluster.kill_all()
+        for number, node in enumerate(nodes):
+            shutil.copytree(node.data, tmp_path / f"snapshot-{number}")
+            node.start()
+        add_one(cluster.address)
+        with embank.connect(cluster.address, cache=NO_CACHE) as client:
+            table = client.table("ads")
+            assert (table.read(IDS)[0] == 2).all()
+            cluster.kill_all()
+            for number, node in enumerate(nodes):
+                shutil.rmtree(node.data)
+                (tmp_path / f"snapshot-{number}").rename(node.data)
+                node.start()
+            # The log grows past all that the trainer has seen.
+            for _ in range(10):
+                add_one(cluster.address, IDS + 1000)
+            if call == "update":
+                table.update(IDS, np.ones((len(IDS), 1), np.float32))
+            with pytest.raises(embank.Error, match="lost updates that it had acknowledged"):
+                table.flush() if call == "update" else table.read(IDS)
+            with pytest.raises(embank.UpdatesLost) if call == "update" else contextlib.nullcontext():
+                client.close()
+            assert counts(cluster) == {1}

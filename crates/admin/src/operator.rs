@@ -101,9 +101,10 @@ impl Operator {
         self.control.call(Call::Forget { server }).map(drop)
     }
 
-    /// Restarts a lost shard from its best remaining copy, in a new history.
-    pub fn accept_loss(&self, shard: ShardId) -> Result<AcceptedLoss> {
-        match self.control.call(Call::AcceptLoss { shard, token: embank_link::random() })? {
+    /// Restarts a lost shard from its best remaining copy, in a new history. Each of its holders must report, be
+    /// known to have stopped, or be named in `without`.
+    pub fn accept_loss(&self, shard: ShardId, without: Vec<ServerId>) -> Result<AcceptedLoss> {
+        match self.control.call(Call::AcceptLoss { shard, token: embank_link::random(), without })? {
             Answer::LossAccepted(loss) => Ok(loss),
             other => Err(unexpected(other)),
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::ShardId;
-use embank_wire::{History, Reply, RequestBody, Time};
+use embank_wire::{Landmark, Reply, RequestBody, Time};
 
 use crate::command::{Command, Event};
 use crate::config::HostConfig;
@@ -16,7 +16,7 @@ use crate::shard::ShardCache;
 /// [`Self::advance`] and then [`Self::finish_a_step`], each until it returns false. It passes on the requests and events.
 pub struct Partition {
     shards: BTreeMap<ShardId, ShardCache>,
-    requests: Vec<(ShardId, History, RequestBody, bool)>,
+    requests: Vec<(ShardId, Landmark, RequestBody, bool)>,
     events: Vec<Event>,
 }
 
@@ -36,9 +36,9 @@ impl Partition {
     }
 
     /// Takes a reply that has come on the shard's current connection.
-    pub fn handle_reply(&mut self, now: Time, Reply { shard, body }: Reply) {
+    pub fn handle_reply(&mut self, now: Time, Reply { shard, body, at }: Reply) {
         if let Some(shard) = self.shards.get_mut(&shard) {
-            shard.handle_reply(now, body);
+            shard.handle_reply(now, body, at);
         }
     }
 
@@ -81,11 +81,10 @@ impl Partition {
         finished.map(|shard| shard.take_output(&mut self.requests, &mut self.events)).is_some()
     }
 
-    /// Hands over the requests to send, each with its history and whether it is a retry. Only connected shards have any.
-    pub fn take_requests(&mut self, mut send: impl FnMut(ShardId, History, RequestBody, bool)) {
-        self.requests
-            .drain(..)
-            .for_each(|(shard, history, body, is_retry)| send(shard, history, body, is_retry));
+    /// Hands over the requests to send, each with what has been seen of its shard, in its history, and whether it is a
+    /// retry. Only connected shards have any.
+    pub fn take_requests(&mut self, mut send: impl FnMut(ShardId, Landmark, RequestBody, bool)) {
+        self.requests.drain(..).for_each(|(shard, seen, body, is_retry)| send(shard, seen, body, is_retry));
     }
 
     /// What the group must be told, in order.

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use embank_rows::ShardId;
+use embank_wire::ServerId;
 use embank_wire::control::AcceptedLoss;
 
 use crate::flags::ClusterArgs;
@@ -14,8 +15,8 @@ use crate::print_line;
 /// use `embank forget` on the other instead: that needs no new history.
 /// If no copy remains, the shard starts empty.
 ///
-/// It is refused while a server with a copy is still starting. If the machines of both holders are silent, they
-/// may still be serving trainers: make sure that they are off, and say so with `embank forget` first.
+/// It is refused while a server with a copy is still starting. A holder that does not report may only be cut off,
+/// with all of its rows and still serving trainers: make sure that it is stopped, and say so with --without.
 ///
 /// This begins a new history: every running worker gets an error and has to be started again. If you have
 /// a checkpoint, restore it afterwards, so that all shards are from the same moment.
@@ -23,19 +24,24 @@ use crate::print_line;
 #[command(after_help = "\
 Examples:
   embank status 127.0.0.1:7400              says which shards are lost
-  embank accept-loss 127.0.0.1:7400 5 17")]
+  embank accept-loss 127.0.0.1:7400 5 17
+  embank accept-loss 127.0.0.1:7400 5 --without 2,3    if their machines are off")]
 pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// The shards' ids. One that is not lost is refused
     #[arg(required = true, help_heading = None)]
     shards: Vec<u32>,
+    /// You know that these servers are stopped. One that runs may go on acknowledging updates, which are then lost
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    without: Vec<u32>,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let operator = args.cluster.operator()?;
     for shard in args.shards {
-        let loss = operator.accept_loss(ShardId(shard))?;
+        let loss =
+            operator.accept_loss(ShardId(shard), args.without.iter().copied().map(ServerId).collect())?;
         print_line(format_args!("shard {shard} starts again, in a new history, {}", describe(loss)));
     }
     Ok(())

@@ -287,7 +287,12 @@ impl ControlClient {
         }
         let mut link = link.map_err(|error| link_error(address, error))?;
         self.was_admitted.store(true, Relaxed);
-        exchange(address, &mut link, call).await
+        loop {
+            match exchange(address, &mut link, call).await? {
+                Answer::AskAgain => {}
+                answer => return Ok(answer),
+            }
+        }
     }
 
     fn silence(&self) -> String {

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use embank_wire::Time;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Leases must run out while a machine is suspended too, and Linux's usual clock stands still then.
@@ -22,6 +23,32 @@ pub(crate) fn now() -> Time {
 /// The host name.
 pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// The same for processes that see the same process ids and files, or 0 where the system does not tell.
+pub(crate) fn fingerprint() -> u64 {
+    static FINGERPRINT: LazyLock<Option<u64>> = LazyLock::new(|| {
+        let mut bytes = std::fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|it| !it.is_empty())?;
+        for link in ["/proc/self/ns/pid", "/proc/self/ns/mnt", "/proc/self/root"] {
+            bytes.extend(std::fs::read_link(link).ok()?.as_os_str().as_encoded_bytes());
+        }
+        // Machines that were cloned while they ran have the same boot id.
+        bytes.extend(name().bytes());
+        Some(bytes.into_iter().fold(0, |hash, byte| embank_rows::mix(hash ^ u64::from(byte))))
+    });
+    FINGERPRINT.unwrap_or(0)
+}
+
+/// Whether no process runs under that id.
+pub(crate) fn has_exited(pid: u32) -> bool {
+    let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw) else { return false };
+    // One that its parent has not waited for keeps its id.
+    #[cfg(target_os = "linux")]
+    if let Ok(process) = rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty()) {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        return poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1);
+    }
+    rustix::process::test_kill_process(pid) == Err(rustix::io::Errno::SRCH)
 }
 
 /// The memory that one server on this machine may take when it is told no other figure.

@@ -71,6 +71,14 @@ impl LockedDir {
         }
     }
 
+    /// Whether it is certain that no process has the folder at `path`.
+    pub(crate) fn is_free(path: &Path) -> bool {
+        match File::open(path.join(LOCK)) {
+            Ok(lock) => lock.try_lock_shared().is_ok(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
     /// The folder's absolute path.
     pub fn path(&self) -> &Path {
         &self.path

@@ -29,6 +29,9 @@ pub(crate) struct Join {
     /// If there are any, this asks for nothing. It says that the server is still reading its copies of these shards,
     /// and is repeated for as long as it is answered with `true`.
     pub opening: Vec<ShardId>,
+    /// It has just started, with no replica and no map that has shards. If its cluster is not the coordinator's, it takes
+    /// a new identity: that may have been the blank one which stood in for a lost map.
+    pub is_unused: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -80,7 +80,7 @@ async fn a_worker_that_makes_an_operators_call_is_denied() {
         Call::DropTable { table: TableId(1) },
         Call::Drain { server: ServerId(1), drained: true },
         Call::Forget { server: ServerId(1) },
-        Call::AcceptLoss { shard: ShardId(0), token: 1 },
+        Call::AcceptLoss { shard: ShardId(0), token: 1, without: Vec::new() },
     ] {
         link.sender.send(&call).await.unwrap();
         assert!(matches!(link.receiver.receive().await, Ok(Answer::Denied(_))), "{call:?}");

@@ -18,42 +18,50 @@ use crate::slow_disks::SlowDisk;
 const COPIES_AT_ONCE: usize = 2;
 
 /// What each server will hold once the moves under way have ended.
-pub(crate) struct Load(BTreeMap<ServerId, Counts>);
+pub(crate) struct Load {
+    servers: BTreeMap<ServerId, Counts>,
+    /// The copies and primaries on each machine.
+    machines: Vec<usize>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
     copies: usize,
     primaries: usize,
     copying: usize,
-    on_machine: usize,
+    machine: usize,
 }
 
 impl Load {
     pub fn of(map: &ClusterMap) -> Self {
-        let mut load = BTreeMap::<ServerId, Counts>::new();
-        for placement in &map.shards {
-            let Some(pair) = placement.newest() else { continue };
-            load.entry(pair.primary.server).or_default().primaries += 1;
-            let replaced = placement.learner.map(|learner| learner.replaces);
-            for member in placement.members().filter(|member| Some(member.server) != replaced) {
-                load.entry(member.server).or_default().copies += 1;
-            }
-            let learner = placement.learner.map(|learner| learner.member);
-            let backup = pair.backup.filter(|_| !placement.fully_replicated && !placement.lacks_room);
-            for target in learner.into_iter().chain(backup) {
-                load.entry(pair.primary.server).or_default().copying += 1;
-                load.entry(target.server).or_default().copying += 1;
-            }
+        let (mut servers, mut numbers) = (BTreeMap::new(), BTreeMap::new());
+        for (&server, entry) in &map.servers {
+            let next = numbers.len();
+            let machine = *numbers.entry(&entry.contact.machine).or_insert(next);
+            servers.insert(server, Counts { machine, ..Counts::default() });
         }
-        let mut machines = BTreeMap::<&str, usize>::new();
-        for (server, entry) in &map.servers {
-            let Counts { copies, primaries, .. } = *load.entry(*server).or_default();
-            *machines.entry(&entry.contact.machine).or_default() += copies + primaries;
+        let mut load = Self { servers, machines: vec![0; numbers.len()] };
+        map.shards.iter().for_each(|placement| load.count(placement, 1));
+        load
+    }
+
+    /// Counts one shard or, if `sign` is -1, takes it out again.
+    pub fn count(&mut self, placement: &Placement, sign: isize) {
+        let Some(pair) = placement.newest() else { return };
+        let add = |count: &mut usize, times: usize| *count = count.wrapping_add_signed(sign * times as isize);
+        let replaced = placement.learner.map(|learner| learner.replaces);
+        let learner = placement.learner.map(|learner| learner.member);
+        let backup = pair.backup.filter(|_| !placement.fully_replicated && !placement.lacks_room);
+        let targets = || learner.into_iter().chain(backup);
+        for member in placement.members() {
+            let Some(counts) = self.servers.get_mut(&member.server) else { continue };
+            let (leads, stays) =
+                (usize::from(member == pair.primary), usize::from(Some(member.server) != replaced));
+            add(&mut counts.primaries, leads);
+            add(&mut counts.copies, stays);
+            add(&mut counts.copying, targets().filter(|&target| leads > 0 || target == member).count());
+            add(&mut self.machines[counts.machine], leads + stays);
         }
-        for (server, entry) in &map.servers {
-            load.entry(*server).or_default().on_machine = machines[entry.contact.machine.as_str()];
-        }
-        Self(load)
     }
 
     pub fn copies(&self, server: ServerId) -> usize {
@@ -62,11 +70,11 @@ impl Load {
 
     /// The copies and primaries on all the servers of its machine.
     pub fn on_machine(&self, server: ServerId) -> usize {
-        self.get(server).on_machine
+        self.servers.get(&server).map_or(0, |counts| self.machines[counts.machine])
     }
 
     fn get(&self, server: ServerId) -> Counts {
-        self.0.get(&server).copied().unwrap_or_default()
+        self.servers.get(&server).copied().unwrap_or_default()
     }
 }
 
@@ -153,9 +161,7 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
         return;
     };
     let retiring = monitor.reports().map(|report| report.member).find(|&member| {
-        monitor
-            .replica(member, shard)
-            .is_some_and(|kept| kept.rows != RowsHeld::Missing && kept.tip >= log.base)
+        monitor.replica(member, shard).is_some_and(|kept| map.has_rows_for(kept, log))
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
             && !monitor.is_unfit(member)

@@ -2,14 +2,21 @@
 //! [`crate::Coordinator::change_asked_at`] keeps an earlier attempt that comes late from undoing what has followed.
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo, frame};
 
-use crate::map::{ClusterMap, GivenUp, Incarnation, Member, Pair, RetentionChange, ServerState};
+use crate::map::{
+    ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState,
+};
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
 
-/// Keeps the map far below the size of value that etcd accepts.
 const MAX_TABLES: usize = 4096;
+/// The tables must leave the map room for failovers. This is the most that a shard takes, while it changes hands.
+const BYTES_PER_SHARD: usize = 128;
+/// And this is for more servers, and the map's other lists.
+const RESERVED_BYTES: usize = 96 << 10;
+/// New tables leave this much more, so that those that exist can still be renamed or given other settings.
+const SETTINGS_BYTES: usize = 32 << 10;
 
 /// A change to the map that does not follow from the servers' reports.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +37,8 @@ pub enum Change {
 }
 
 pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Error> {
+    let changes_tables = matches!(change, Change::OpenTable { .. } | Change::ReplaceCatalog(_));
+    let before = changes_tables.then(|| map.catalog.clone());
     let made = match change {
         Change::OpenTable { name, spec, staleness, retention } => {
             let before = map.catalog.named(name).map(|table| table.retention);
@@ -56,7 +65,24 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
             accept_loss(map, monitor, *shard)
         }
     };
-    Ok(made?)
+    made?;
+    Ok(before.filter(|before| *before != map.catalog).map_or(Ok(()), |before| check_room(map, &before))?)
+}
+
+/// Fails if the catalog has grown from `before` into the room that the rest of the map may need.
+fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
+    fn stored_bytes(value: &impl serde::Serialize) -> usize {
+        let mut bytes = Vec::new();
+        frame::serialize(value, &mut bytes);
+        bytes.len()
+    }
+    let tables = stored_bytes(&map.catalog);
+    let rest = stored_bytes(&(&map.servers,)) + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
+    let spare = if map.catalog.last_table > before.last_table { SETTINGS_BYTES } else { 0 };
+    match tables + rest + spare > MAX_MAP_BYTES && tables > stored_bytes(before) {
+        true => Err(Full::Tables.into()),
+        false => Ok(()),
+    }
 }
 
 fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Cause> {
@@ -179,7 +205,7 @@ fn forget(map: &mut ClusterMap, monitor: &Monitor, server: ServerId) -> Result<(
 /// Whether the shard has no primary, and no running server could become one and get the rows.
 pub(crate) fn is_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> bool {
     let can_get_rows =
-        |member| monitor.reports().any(|other| has_rows_for(monitor, shard, other.member, member));
+        |member| monitor.reports().any(|other| has_rows_for(map, monitor, shard, other.member, member));
     map.placement(shard)
         .active
         .is_some_and(|pair| !pair.members().any(|member| monitor.is_server_overdue(map, member.server)))
@@ -219,10 +245,18 @@ fn check_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(),
 }
 
 /// Whether `retiring` has rows that `primary`'s log carries on from. They may be the same server.
-fn has_rows_for(monitor: &Monitor, shard: ShardId, retiring: Member, primary: Member) -> bool {
-    let base = monitor.replica(primary, shard).map(|log| log.base).unwrap_or_default();
-    let kept = monitor.replica(retiring, shard);
-    kept.map_or(retiring == primary, |kept| kept.rows != RowsHeld::Missing && kept.tip >= base)
+fn has_rows_for(
+    map: &ClusterMap,
+    monitor: &Monitor,
+    shard: ShardId,
+    retiring: Member,
+    primary: Member,
+) -> bool {
+    match (monitor.replica(retiring, shard), monitor.replica(primary, shard)) {
+        (Some(kept), Some(log)) => map.has_rows_for(kept, log),
+        (Some(kept), None) => kept.rows != RowsHeld::Missing,
+        (None, _) => retiring == primary,
+    }
 }
 
 fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Cause> {
@@ -232,12 +266,12 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
 
     // The newest log that has rows to go with it, its own or a partner's.
     let pair_up = |primary: Member| {
-        let has_rows = has_rows_for(monitor, shard, primary, primary);
+        let has_rows = has_rows_for(map, monitor, shard, primary, primary);
         let backup = members.iter().copied().find(|&other| {
             if has_rows {
                 map.are_apart(primary.server, other.server)
             } else {
-                has_rows_for(monitor, shard, other, primary)
+                has_rows_for(map, monitor, shard, other, primary)
             }
         });
         (has_rows || backup.is_some()).then_some((primary, backup))

@@ -16,13 +16,14 @@ use embank_wire::{Error, ServerId, Time};
 
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
+use crate::intents::{Intent, KnownIntents};
 use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Member, Pair, Placement, ServerState};
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::slow_disks::SlowDisk;
 use crate::spare_copies::SpareCopies;
-use crate::{balance, repair};
+use crate::{balance, lost_epochs, repair};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
 const MINORITY_TIMEOUTS: u32 = 10;
@@ -36,6 +37,15 @@ const COMMITTED_TIMEOUTS: u32 = 60;
 /// How many accepted losses the map remembers, for calls that are repeated.
 const MAX_ACCEPTED_LOSSES: usize = 64;
 
+/// What to do about a call.
+#[derive(Debug, PartialEq)]
+pub struct Decision {
+    /// The map to store first, if any.
+    pub next: Option<ClusterMap>,
+    /// Whether the change then holds. If not, only its [`Intent`] does, and the caller has to ask again.
+    pub is_made: bool,
+}
+
 /// Turns servers' reports and operators' changes into the next map.
 #[derive(Debug)]
 pub struct Coordinator {
@@ -46,6 +56,7 @@ pub struct Coordinator {
     spare_copies: SpareCopies,
     /// When we first had a map with the present [`ClusterMap::amended`].
     amended_at: Time,
+    intents: KnownIntents,
     /// When that record is next worth a change of the map by itself.
     committed_due: Time,
     /// Enough servers have reported, none with a newer map, that ours is taken for the newest.
@@ -57,8 +68,11 @@ pub struct Coordinator {
 impl Coordinator {
     /// A coordinator that has just loaded `map`.
     pub fn new(id: CoordinatorId, map: Arc<ClusterMap>, now: Time) -> Self {
+        let mut intents = KnownIntents::default();
+        intents.handle_map(now, &map);
         Self {
             id,
+            intents,
             monitor: Monitor::new(map.settings.failure_timeout, now),
             committed_due: now + map.settings.failure_timeout * COMMITTED_TIMEOUTS,
             map,
@@ -110,6 +124,16 @@ impl Coordinator {
         self.monitor.handle_refused(member);
     }
 
+    /// Notes that the operating system says that this run's process has ended.
+    pub fn handle_exited(&mut self, member: Member) {
+        self.monitor.handle_exited(&self.map, member);
+    }
+
+    /// Whether that run neither reports nor is known to have ended.
+    pub fn may_run_unheard(&self, member: Member) -> bool {
+        self.monitor.report(member).is_none() && !self.monitor.has_exited(member)
+    }
+
     /// Takes the result of every load or swap that succeeded. An older map than ours is ignored.
     pub fn handle_stored(&mut self, now: Time, map: Arc<ClusterMap>) {
         if map == self.map || self.handle_offered(now, map) {
@@ -126,6 +150,7 @@ impl Coordinator {
             if map.amended != self.map.amended {
                 self.amended_at = now;
             }
+            self.intents.handle_map(now, &map);
             self.map = map;
         }
         is_newer
@@ -154,6 +179,7 @@ impl Coordinator {
         next.leader = Some(self.id);
         self.monitor.update_servers(&mut next);
         balance::place_initial_shards(&mut next, &self.monitor);
+        lost_epochs::recall(&mut next, &self.monitor);
         if self.confirm(&next) {
             repair::repair(&mut next, &self.monitor);
             balance::balance(&mut next, &self.monitor);
@@ -177,6 +203,7 @@ impl Coordinator {
         if next != *self.map && !is_creation {
             next.amended = self.map.revision + 1;
         }
+        next.intents.retain(|(intent, _)| !intent.is_settled_by(change, &self.map));
         if next.changes_shards_or_tables_of(&self.map) {
             // A loss is accepted exactly when the servers that could confirm the map are gone.
             let is_forced = matches!(change, Change::AcceptLoss { .. });
@@ -191,18 +218,28 @@ impl Coordinator {
     /// As [`Self::change`], for a call that its caller is known to have been waiting for at the time `asked`.
     ///
     /// It may since have given up, succeeded with another attempt, and had the change undone. So nothing is changed
-    /// if anything was amended after that time. A caller that is still there just asks again.
-    pub fn change_asked_at(
-        &mut self,
-        now: Time,
-        asked: Time,
-        change: &Change,
-    ) -> Result<Option<ClusterMap>, Error> {
-        match self.change(now, change)? {
-            Some(_) if asked < self.amended_at => {
+    /// if anything was amended after that time. A caller that is still there just asks again. Nor is anything
+    /// changed unless its [`Intent`] was in the map by then, since a later call may have confirmed the old state.
+    pub fn change_asked_at(&mut self, now: Time, asked: Time, change: &Change) -> Result<Decision, Error> {
+        let Some(next) = self.change(now, change)? else { return Ok(Decision { next: None, is_made: true }) };
+        if next.amended == self.map.amended && next.catalog == self.map.catalog {
+            let mut settled = self.map.intents.iter().filter(|(it, _)| it.is_settled_by(change, &self.map));
+            if settled.any(|&(intent, _)| self.intents.is_fresh(now, intent)) {
+                return Err(Error::unavailable("someone else is about to change that"));
+            }
+            return Ok(Decision { next: Some(next), is_made: true });
+        }
+        match Intent::of(change, &self.map).map(|intent| (intent, self.intents.since(intent))) {
+            Some((intent, None)) => {
+                let mut next = ClusterMap::clone(&self.map);
+                intent.note(&mut next);
+                Ok(Decision { next: self.propose(next), is_made: false })
+            }
+            Some((_, Some(noted))) if asked < noted => Ok(Decision { next: None, is_made: false }),
+            _ if asked < self.amended_at => {
                 Err(Error::unavailable("someone else changed the cluster while this call was on its way"))
             }
-            next => Ok(next),
+            _ => Ok(Decision { next: Some(next), is_made: true }),
         }
     }
 
@@ -217,7 +254,7 @@ impl Coordinator {
         if let Some(loss) = self.map.accepted_loss(token) {
             return Ok((None, loss));
         }
-        let next = self.change_asked_at(now, asked, &Change::AcceptLoss { shard })?;
+        let Decision { next, .. } = self.change_asked_at(now, asked, &Change::AcceptLoss { shard })?;
         let mut next = next.expect("an accepted loss starts a new history");
         let loss = self.describe_loss(&next, shard);
         next.accepted_losses.insert(0, (token, loss));
@@ -225,10 +262,17 @@ impl Coordinator {
         Ok((Some(next), loss))
     }
 
-    /// The holders of `shard`, if all that is known of them is their silence. They may be serving workers even now.
-    pub fn silent_holders(&self, shard: ShardId) -> Option<Pair> {
-        let pair = self.monitor.pair_that_may_serve(&self.map, shard)?;
-        pair.members().all(|holder| self.monitor.report(holder).is_none()).then_some(pair)
+    /// The servers that hold `shard` and do not report, unless they are forgotten or another has their place.
+    /// They may be serving workers even now, or be starting with a whole copy.
+    pub fn unheard_holders(&self, shard: ShardId) -> Vec<ServerId> {
+        let is_unheard = |&server: &ServerId| {
+            let entry = &self.map.servers[&server];
+            self.monitor.reports().all(|report| report.member.server != server)
+                && !entry.forgotten
+                && !self.monitor.is_displaced(server, entry)
+        };
+        let holders = self.map.placement(shard).active.iter().flat_map(Pair::members);
+        holders.map(|holder| holder.server).filter(is_unheard).collect()
     }
 
     /// A shard that may still be taking updates under a retention that has been changed.

@@ -9,7 +9,7 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 
-use crate::map::{ClusterMap, Member};
+use crate::map::{ClusterMap, Member, Placement};
 use crate::monitor::Monitor;
 use crate::report::{RowsHeld, Space};
 
@@ -50,12 +50,15 @@ impl<'a> FreeSpace<'a> {
                 *size = replica.memory_bytes.max(*size);
             }
         }
-        for (shard, placement) in map.placements() {
-            for member in placement.members().filter(|&member| Some(member) != placement.log_only_backup()) {
-                space.reserve(shard, member, 1);
-            }
-        }
+        map.placements().for_each(|(shard, placement)| space.count(shard, placement, 1));
         space
+    }
+
+    /// Reserves the room for all of a shard's copies or, if `sign` is -1, gives it back.
+    pub fn count(&mut self, shard: ShardId, placement: &Placement, sign: i128) {
+        for member in placement.members().filter(|&member| Some(member) != placement.log_only_backup()) {
+            self.reserve(shard, member, sign);
+        }
     }
 
     /// The memory that a whole copy of `shard` takes.

@@ -14,7 +14,9 @@ mod change;
 mod coordinator;
 pub mod eligibility;
 mod free_space;
+mod intents;
 mod lineage;
+mod lost_epochs;
 mod map;
 mod monitor;
 mod reachability;
@@ -26,11 +28,12 @@ mod slow_disks;
 mod spare_copies;
 
 pub use change::Change;
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, Decision};
+pub use intents::Intent;
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
-    ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner, Member,
-    Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
+    ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
+    MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;

@@ -9,7 +9,12 @@ use embank_wire::control::AcceptedLoss;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::intents::Intent;
 use crate::lineage::{Lineage, MapVersion, Relation};
+use crate::report::{ReplicaReport, RowsHeld};
+
+/// The most that a map may take when it is stored. etcd refuses requests of over 1.5 MiB unless told otherwise.
+pub const MAX_MAP_BYTES: usize = 1 << 20;
 
 /// Everything that the cluster agrees on. It changes only by compare-and-swap on `revision`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +50,8 @@ pub struct ClusterMap {
     pub rewritten_by: u64,
     /// The shards whose loss has ever been accepted.
     pub given_up: BTreeMap<ShardId, GivenUp>,
+    /// What callers are about to change, newest first, each with the revision that noted it.
+    pub intents: Vec<(Intent, u64)>,
 }
 
 /// The part of a shard's log that accepted losses went on without. A server that was away may turn up with it.
@@ -154,6 +161,8 @@ pub struct Contact {
     pub pid: u32,
     /// Its data folder.
     pub data: String,
+    /// The same for processes that see the same process ids and files. 0 if that is not known.
+    pub host: u64,
 }
 
 /// Whether a server can be counted on.
@@ -253,6 +262,7 @@ impl ClusterMap {
             accepted_losses: Vec::new(),
             rewritten_by: 0,
             given_up: BTreeMap::new(),
+            intents: Vec::new(),
         }
     }
 
@@ -438,6 +448,18 @@ impl ClusterMap {
         if self.changes_shards_or_tables_of(previous) {
             self.lineage.record(&(&self.shards, &self.catalog));
         }
+    }
+
+    /// Whether the replica that is `kept` has rows that another's `log` carries on from.
+    pub(crate) fn has_rows_for(&self, kept: &ReplicaReport, log: &ReplicaReport) -> bool {
+        // It has applied entries that an accepted loss went on without, and that cannot be undone.
+        let has_forked = self.given_up.get(&kept.shard).is_some_and(|given_up| {
+            given_up.includes(kept.tip)
+                && kept.committed.index > given_up.after.index
+                && log.tip.epoch >= given_up.before
+                && self.placement(kept.shard).active.is_some_and(|pair| pair.epoch >= given_up.before)
+        });
+        kept.rows != RowsHeld::Missing && kept.tip >= log.base && !has_forked
     }
 
     /// Whether two servers are on different machines.

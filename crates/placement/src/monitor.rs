@@ -1,13 +1,13 @@
 //! What one coordinator has heard lately, and so whom it takes for dead. None of it is stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
-use crate::map::{ClusterMap, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
+use crate::map::{ClusterMap, Contact, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report};
 use crate::slow_disks::{SlowDisk, SlowDisks};
@@ -30,6 +30,8 @@ const PROBATION_TIMEOUTS: u32 = 2;
 const DISK_FULL_TIMEOUTS: u32 = 2;
 /// How long two servers are kept apart after one could not replicate to the other.
 const BROKEN_LINK_TIMEOUTS: u32 = 10;
+/// How long that counts against both. It must outlast the excuses of the next follower, whose pings may pass too.
+const BLAME_TIMEOUTS: u32 = EXCUSED_TIMEOUTS * 3 / 2;
 
 #[derive(Debug)]
 pub(crate) struct Monitor {
@@ -37,6 +39,8 @@ pub(crate) struct Monitor {
     servers: BTreeMap<ServerId, LastReport>,
     /// The runs that are reading their disks and cannot report yet: when each last said so, and of which shards.
     starting: BTreeMap<Member, (Time, Vec<ShardId>)>,
+    /// The runs that are known to have ended, by better proof than a network can give.
+    exited: BTreeSet<Member>,
     /// When a primary last complained of a follower that we could hear. The lower member comes first.
     broken_links: BTreeMap<(Member, Member), Time>,
     /// The highest commit reported for each shard.
@@ -69,11 +73,12 @@ struct LastReport {
 
 impl Monitor {
     pub fn new(timeout: Duration, now: Time) -> Self {
-        let (servers, starting, broken_links, known_committed) = Default::default();
+        let (servers, starting, exited, broken_links, known_committed) = Default::default();
         Self {
             timeout,
             servers,
             starting,
+            exited,
             broken_links,
             known_committed,
             slow_disks: SlowDisks::new(timeout),
@@ -89,7 +94,7 @@ impl Monitor {
             self.listening_since = now;
         }
         self.now = now;
-        self.broken_links.retain(|_, at| now < *at + self.timeout * BROKEN_LINK_TIMEOUTS);
+        self.broken_links.retain(|_, at| now < *at + self.timeout * BLAME_TIMEOUTS);
         let silence = self.timeout.max(STARTING_SILENCE);
         self.starting.retain(|_, (at, _)| now < self.listening_since.max(*at) + silence);
     }
@@ -121,6 +126,7 @@ impl Monitor {
         let had_disk_space =
             previous.filter(|_| report.disk_full).map_or(self.now, |heard| heard.had_disk_space);
         report.replicas.retain(|replica| replica.shard.0 < map.settings.shards);
+        report.replicas.sort_by_key(|replica| replica.shard);
         for replica in &report.replicas {
             let known_committed = self.known_committed.entry(replica.shard).or_default();
             *known_committed = replica.committed.max(*known_committed);
@@ -148,6 +154,17 @@ impl Monitor {
         if let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) {
             heard.refused.get_or_insert(self.now);
         }
+    }
+
+    pub fn handle_exited(&mut self, map: &ClusterMap, member: Member) {
+        self.exited.retain(|it| {
+            map.servers.get(&it.server).is_some_and(|entry| entry.incarnation == it.incarnation)
+        });
+        self.exited.insert(member);
+    }
+
+    pub fn has_exited(&self, member: Member) -> bool {
+        self.exited.contains(&member)
     }
 
     fn note_complaints(&mut self, map: &ClusterMap, primary: Member, replica: &ReplicaReport) {
@@ -236,8 +253,8 @@ impl Monitor {
         self.report(member).is_none() && self.is_silent_for(member.server, self.timeout * timeouts)
     }
 
-    /// The active pair of `shard`, unless something shows that it can commit no more. Silence does not: a pair that
-    /// is cut off from the coordinators serves on.
+    /// The active pair of `shard`, unless something shows that it can commit no more. Neither silence nor a
+    /// refused connection does: a pair that a firewall cuts off from the coordinators serves on.
     pub fn pair_that_may_serve(&self, map: &ClusterMap, shard: ShardId) -> Option<Pair> {
         let pair = map.placement(shard).active?;
         (!pair.members().any(|holder| self.has_left(map, shard, pair, holder))).then_some(pair)
@@ -245,14 +262,22 @@ impl Monitor {
 
     /// Whether something shows that `holder` takes no more part in `pair`.
     pub fn has_left(&self, map: &ClusterMap, shard: ShardId, pair: Pair, holder: Member) -> bool {
-        let (entry, heard) = (&map.servers[&holder.server], self.servers.get(&holder.server));
-        let has_its_address =
-            |it: &Report| it.member != holder && it.contact.address == entry.contact.address;
+        let entry = &map.servers[&holder.server];
         entry.forgotten
             || entry.incarnation != holder.incarnation
-            || heard.is_some_and(|it| it.report.member == holder && self.has_crashed(it))
+            || self.has_exited(holder)
             || self.replica(holder, shard).is_some_and(|it| it.epoch > pair.epoch)
-            || (entry.state == ServerState::Dead && self.reports().any(has_its_address))
+            || self.is_displaced(holder.server, entry)
+    }
+
+    /// Whether `server` is dead, and another one runs at its address or in its folder.
+    pub fn is_displaced(&self, server: ServerId, entry: &ServerEntry) -> bool {
+        let Contact { address, data, host, .. } = &entry.contact;
+        let has_its_place =
+            |it: &Contact| it.address == *address || (*host != 0 && (it.host, &it.data) == (*host, data));
+        let run = Member { server, incarnation: entry.incarnation };
+        entry.state == ServerState::Dead
+            && self.reports().any(|it| it.member != run && has_its_place(&it.contact))
     }
 
     /// Whether it is neither heard nor declared dead: we have just started, or the silence is suspect.
@@ -267,7 +292,8 @@ impl Monitor {
     }
 
     pub fn replica(&self, member: Member, shard: ShardId) -> Option<&ReplicaReport> {
-        self.report(member)?.replicas.iter().find(|replica| replica.shard == shard)
+        let replicas = &self.report(member)?.replicas;
+        Some(&replicas[replicas.binary_search_by_key(&shard, |replica| replica.shard).ok()?])
     }
 
     /// The latest position of `shard` that is known to be committed.
@@ -341,21 +367,25 @@ impl Monitor {
     pub fn is_steady(&self, member: Member) -> bool {
         self.report(member).is_some()
             && !self.is_unfit(member)
-            && self.broken_links_of(member) == 0
+            && !self.failed_partners(member).any(|other| self.is_link_broken(member, other))
             && self.now >= self.servers[&member.server].since + self.timeout * PROBATION_TIMEOUTS
     }
 
     pub fn is_link_broken(&self, one: Member, other: Member) -> bool {
-        self.broken_links.contains_key(&(one.min(other), one.max(other)))
+        let complained = self.broken_links.get(&(one.min(other), one.max(other)));
+        complained.is_some_and(|&at| self.now < at + self.timeout * BROKEN_LINK_TIMEOUTS)
     }
 
     /// With how many running servers it has lately failed to replicate.
     pub fn broken_links_of(&self, member: Member) -> usize {
-        let others = self
-            .broken_links
-            .keys()
-            .filter_map(|&(low, high)| (low == member).then_some(high).or((high == member).then_some(low)));
-        others.filter(|&other| self.report(other).is_some()).count()
+        self.failed_partners(member).count()
+    }
+
+    fn failed_partners(&self, member: Member) -> impl Iterator<Item = Member> {
+        let others = self.broken_links.keys().filter_map(move |&(low, high)| {
+            (low == member).then_some(high).or((high == member).then_some(low))
+        });
+        others.filter(|&other| self.report(other).is_some())
     }
 
     fn is_fresh(&self, heard: &LastReport) -> bool {

@@ -17,6 +17,7 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
     for shard in (0..map.settings.shards).map(ShardId) {
         let index = shard.0 as usize;
         let Some(pair) = map.shards[index].newest() else { continue };
+        let before = map.shards[index].clone();
         let primary_report = monitor.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
         if primary_report.is_some_and(|report| report.backup == Some(FollowerStatus::CaughtUp)) {
             map.shards[index].activate();
@@ -36,7 +37,12 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
             let lacks_room = backup.is_some_and(|backup| !space.has_room(map, shard, backup));
             map.shards[index].form(primary, backup);
             map.shards[index].lacks_room = lacks_room;
-            (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
+        }
+        if map.shards[index] != before {
+            load.count(&before, -1);
+            load.count(&map.shards[index], 1);
+            space.count(shard, &before, -1);
+            space.count(shard, &map.shards[index], 1);
         }
     }
     // A cluster that began with one server acknowledges nothing with one copy, once it has had two.
@@ -107,6 +113,8 @@ enum Needs {
     Log,
     Rows,
     Everything,
+    /// Its rows are too old to catch up. Should both holders be lost meanwhile, they are still better than none.
+    Overwriting,
 }
 
 fn cheapest_pair(
@@ -123,9 +131,12 @@ fn cheapest_pair(
         let base = log.map(|report| report.base).unwrap_or_default();
         let copy = backup.and_then(|backup| monitor.replica(backup, shard));
         let backup_needs = match copy.filter(|copy| copy.tip >= base && copy.tip.index.0 > 0) {
-            Some(copy) if copy.rows != RowsHeld::Missing => Needs::Log,
-            Some(_) => Needs::Rows,
-            None => Needs::Everything,
+            Some(copy) if copy.rows == RowsHeld::Missing => Needs::Rows,
+            Some(copy) if log.is_none_or(|log| map.has_rows_for(copy, log)) => Needs::Log,
+            _ if copy.is_some_and(|it| it.rows != RowsHeld::Missing && it.tip.index.0 > 0) => {
+                Needs::Overwriting
+            }
+            _ => Needs::Everything,
         };
         let is_possible = match backup {
             // It acknowledges nothing, so it may share a machine with the retiring replica that it needs.

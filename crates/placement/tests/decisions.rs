@@ -1,17 +1,15 @@
 //! A coordinator among servers that do at once whatever the map says. Faults are the simulator's job.
 
-mod known_issues;
-
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use embank_placement::{
     Change, ClusterMap, ClusterSettings, Contact, Coordinator, CoordinatorId, FollowerStatus, Incarnation,
-    Member, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, SlowDisk, Space,
+    Member, Pair, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, SlowDisk, Space,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableSpec};
-use embank_wire::{ClusterId, LogIndex, ServerId, Staleness, Time};
+use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, Time, frame};
 
 const SHARD_BYTES: u64 = 1000;
 
@@ -95,7 +93,11 @@ impl Cluster {
         Report {
             member: member(server),
             sequence: self.now.0,
-            contact: Contact { machine: self.servers[&server].to_string(), ..Contact::default() },
+            contact: Contact {
+                address: server.to_string(),
+                machine: self.servers[&server].to_string(),
+                ..Contact::default()
+            },
             revision: self.map().revision,
             newest_map: self.map().version(),
             silent_leader: None,
@@ -388,4 +390,172 @@ fn a_primary_vouches_for_a_map_only_together_with_its_backup() {
         cluster.coordinator.handle_report(cluster.now, cluster.report(holder.0));
         assert_eq!(cluster.coordinator.is_vouched_for_since(asked), vouches);
     }
+}
+
+#[test]
+fn a_failover_of_the_most_shards_is_decided_before_callers_give_up() {
+    let mut cluster = Cluster::new(4096, 3, 1);
+    let (decided, is_decided) = mpsc::channel();
+    cluster.servers.remove(&0);
+    std::thread::spawn(move || {
+        while cluster.copies_on(0) > 0 {
+            cluster.run(1);
+            let _ = decided.send(());
+        }
+    });
+    let outcome =
+        std::iter::repeat_with(|| is_decided.recv_timeout(Duration::from_secs(3))).find_map(Result::err);
+    assert!(outcome == Some(mpsc::RecvTimeoutError::Disconnected), "the coordinator is frozen");
+}
+
+#[test]
+fn a_primary_that_fails_one_backup_after_another_is_replaced() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let (blocked, timeout) = (cluster.map().primary(ShardId(0)), cluster.map().settings.failure_timeout);
+    let first_backup = cluster.map().shards[0].active.unwrap().backup.unwrap().server.0;
+    let its_copy = cluster.report(first_backup).replicas;
+    let (began, mut paired) = (cluster.now, (cluster.map().shards[0].epoch(), cluster.now));
+    while cluster.map().primary(ShardId(0)) == blocked {
+        assert!(cluster.now < began + timeout * 160, "the primary stays");
+        cluster.now = cluster.now + timeout / 10;
+        // Its backups answer pings, so it complains of each only after 30 failure timeouts.
+        let is_overdue = cluster.now > paired.1 + timeout * 30;
+        let status = if is_overdue { FollowerStatus::Stalled } else { FollowerStatus::Behind };
+        for server in 0..3 {
+            let mut report = cluster.report(server);
+            // No entry reaches anybody, so the first backup keeps the copy that it had, and the spare gets none.
+            match report.replicas.first_mut().and_then(|replica| replica.backup.as_mut()) {
+                Some(backup) => *backup = status,
+                None if server == first_backup => report.replicas.clone_from(&its_copy),
+                None => report.replicas.clear(),
+            }
+            cluster.coordinator.handle_report(cluster.now, report);
+        }
+        if let Some(next) = cluster.coordinator.decide(cluster.now) {
+            if next.shards[0].epoch() != paired.0 {
+                paired = (next.shards[0].epoch(), cluster.now);
+            }
+            cluster.coordinator.handle_stored(cluster.now, Arc::new(next));
+        }
+    }
+}
+
+#[test]
+fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
+    /// What a coordinator stores at most. A map that has reached it cannot name a new pair.
+    const MAX_STORED_BYTES: usize = 1 << 20;
+
+    let mut cluster = Cluster::new(4096, 120, 1);
+    let optimizer = Optimizer::Adam {
+        lr: 0.1,
+        beta1: 0.9,
+        beta2: 0.99,
+        eps: 0.1,
+        weight_decay: 0.1,
+        corrects_eps: false,
+    };
+    let spec = TableSpec { dim: 1, optimizer, init: Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX } };
+    let staleness = Some(Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true });
+    let retention = Some(Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() });
+    let open = |number| Change::OpenTable { name: format!("{number:x>128}"), spec, staleness, retention };
+    let opened = (0..).take_while(|&number| cluster.change(open(number)).is_ok()).count();
+    assert!(opened > 1000);
+    // Every shard changes hands, among runs with numbers of the usual length.
+    let (mut map, mut stored) = (cluster.map().clone(), Vec::new());
+    let run = Member { server: ServerId(1000), incarnation: Incarnation(u64::MAX) };
+    for placement in &mut map.shards {
+        placement.active = Some(Pair { epoch: Epoch(1 << 20), primary: run, backup: Some(run) });
+        placement.form(run, Some(run));
+    }
+    map.committed.fill(Position { epoch: Epoch(1 << 20), index: LogIndex(1 << 40) });
+    frame::serialize(&map, &mut stored);
+    assert!(stored.len() < MAX_STORED_BYTES, "the map is full");
+}
+
+#[test]
+fn a_primary_that_refuses_connections_is_not_taken_for_stopped() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = |retention| Change::OpenTable { name: "ads".into(), spec, staleness: None, retention };
+    cluster.change(open(None)).unwrap();
+    cluster.run(1);
+    let pair = cluster.map().shards[0].active.unwrap();
+    for holder in pair.members() {
+        cluster.servers.remove(&holder.server.0);
+        cluster.coordinator.handle_refused(cluster.now, holder);
+    }
+    cluster.run(3);
+    cluster.change(open(Some(Retention { ttl: Some(60.0), ..Retention::default() }))).unwrap();
+    cluster.run(1);
+    assert_eq!(cluster.coordinator.shard_with_old_retention(), Some(ShardId(0)));
+    assert_eq!(cluster.coordinator.unheard_holders(ShardId(0)).len(), 2);
+    cluster.coordinator.handle_exited(pair.primary);
+    assert_eq!(cluster.coordinator.shard_with_old_retention(), None);
+}
+
+#[test]
+fn a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state() {
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = |staleness, retention| Change::OpenTable { name: "ads".into(), spec, staleness, retention };
+    let drain = |drained| Change::Drain { server: ServerId(2), drained };
+    let (ttl, bounds) = (Retention { ttl: Some(60.0), ..Retention::default() }, Staleness::default());
+    let calls = [
+        (open(None, Some(ttl)), open(None, Some(Retention::default()))),
+        (open(Some(Staleness { write_bound: 1, ..bounds }), None), open(Some(bounds), None)),
+        (Change::DropTable { name: "ads".into() }, open(None, None)),
+        (drain(true), drain(false)),
+    ];
+    let ask = |cluster: &mut Cluster, asked, change: &Change| {
+        let decision = cluster.coordinator.change_asked_at(cluster.now, asked, change).ok()?;
+        decision
+            .next
+            .into_iter()
+            .for_each(|next| cluster.coordinator.handle_stored(cluster.now, Arc::new(next)));
+        Some(decision.is_made)
+    };
+    // Either of its two messages may be the late one, and may come more than once.
+    for ((late, confirmation), is_second) in calls.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::new(1, 3, 1);
+        cluster.change(open(None, None)).unwrap();
+        let (catalog, asked) = (cluster.map().catalog.clone(), cluster.now);
+        if is_second {
+            assert_eq!(ask(&mut cluster, asked, late), Some(false));
+            assert_eq!(ask(&mut cluster, asked, confirmation), None, "a caller that is there gets its turn");
+        }
+        cluster.run(1);
+        let (now, revision) = (cluster.now, cluster.map().revision);
+        assert_eq!(ask(&mut cluster, now, confirmation), Some(true));
+        assert_eq!(cluster.map().revision, revision + u64::from(is_second));
+        assert_eq!([(); 2].map(|()| ask(&mut cluster, asked, late)), [Some(false); 2]);
+        assert!(cluster.map().catalog == catalog && !cluster.map().servers[&ServerId(2)].drained);
+        assert_eq!(ask(&mut cluster, now, late), Some(true));
+        assert_eq!(cluster.map().intents, []);
+    }
+}
+
+#[test]
+fn rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_can_be_the_backup() {
+    let mut cluster = Cluster::new(1, 4, 1);
+    let pair = cluster.map().shards[0].active.unwrap();
+    let backup = pair.backup.unwrap().server.0;
+    let old_copy = cluster.report(backup).replicas;
+    cluster.servers.remove(&backup);
+    // It would be the first choice.
+    let stale = *cluster.servers.keys().find(|&&server| member(server) != pair.primary).unwrap();
+    while cluster.map().shards[0].forming.is_none() {
+        cluster.now = cluster.now + Duration::from_millis(100);
+        for server in Vec::from_iter(cluster.servers.keys().copied()) {
+            let mut report = cluster.report(server);
+            for log in &mut report.replicas {
+                (log.base.epoch, log.base.index, log.tip.index) = (pair.epoch, LogIndex(50), LogIndex(60));
+            }
+            if server == stale {
+                report.replicas.clone_from(&old_copy);
+            }
+            cluster.coordinator.handle_report(cluster.now, report);
+        }
+        let next = cluster.coordinator.decide(cluster.now);
+        next.into_iter().for_each(|next| cluster.coordinator.handle_stored(cluster.now, Arc::new(next)));
+    }
+    assert!(!cluster.map().names(ShardId(0), ServerId(stale)));
 }

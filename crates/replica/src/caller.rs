@@ -1,6 +1,6 @@
 //! Who waits for an answer, and how it reaches them.
 
-use embank_wire::{History, Refusal, Reply, ReplyBody, Subject};
+use embank_wire::{History, Landmark, Refusal, Reply, ReplyBody, Subject};
 
 use crate::interface::{ConnectionId, Outbox, Output};
 
@@ -10,7 +10,7 @@ pub(crate) const HOLD_TIMEOUTS: u32 = 2;
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Caller {
-    Worker { connection: ConnectionId, history: History, subject: Subject },
+    Worker { connection: ConnectionId, history: History, seen: Landmark, subject: Subject },
     Operator { ticket: u64 },
 }
 
@@ -25,7 +25,7 @@ impl Caller {
 
     pub fn answer(self, answer: ReplyBody, out: &mut Outbox) {
         if let Self::Worker { connection, .. } = self {
-            out.push(Output::Reply(connection, Reply { shard: out.shard, body: answer }));
+            out.push(Output::Reply(connection, Reply::new(out.shard, answer)));
         }
     }
 

@@ -102,6 +102,8 @@ struct Core {
     is_set_aside: bool,
     /// The files could not be read, so the log only seems to be empty.
     was_damaged: bool,
+    /// As a primary, it had its lease at the start of this turn: no later one can have committed anything.
+    is_current: bool,
     /// How many reads have arrived.
     reads: u64,
     /// Numbers sessions and copies.
@@ -137,6 +139,7 @@ impl Replica {
             given_up: None,
             is_set_aside: false,
             was_damaged: found.damage.is_some(),
+            is_current: false,
             reads: 0,
             serial: 0,
             now,
@@ -309,6 +312,7 @@ impl Replica {
             Role::Primary(primary, service) => {
                 primary.commit(core);
                 core.apply();
+                core.is_current = primary.has_lease(core);
                 service.advance(primary, reserve_reply, core);
                 primary.replicate(service.reads_waiting(), core);
                 let saved = core.log.saved;
@@ -331,7 +335,13 @@ impl Replica {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.core.out.outputs.pop_front()
+        let mut output = self.core.out.outputs.pop_front()?;
+        if let (Output::Reply(_, reply), Role::Primary(..)) = (&mut output, &self.role)
+            && self.core.state.held() == RowsHeld::Ready
+        {
+            reply.at = self.shard().map(Shard::landmark).unwrap_or_default();
+        }
+        Some(output)
     }
 
     /// Whether [`Self::poll_output`] has anything.

@@ -197,7 +197,12 @@ impl OpenRound {
     /// Whom to answer about a member's part `sequence`.
     pub fn caller(&self, member: &Member, sequence: Sequence) -> Caller {
         let subject = Subject::Push(member.writer, sequence);
-        Caller::Worker { connection: member.connection, history: self.history, subject }
+        Caller::Worker {
+            connection: member.connection,
+            history: self.history,
+            seen: Default::default(),
+            subject,
+        }
     }
 
     /// Whom to answer about each of the parts.

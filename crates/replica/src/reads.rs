@@ -122,7 +122,7 @@ impl Reads {
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
         reads.retain(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
-            let Caller::Worker { connection, history, .. } = *caller else { return false };
+            let Caller::Worker { connection, history, seen, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 first_unconfirmed.get_or_insert(*number);
@@ -142,7 +142,11 @@ impl Reads {
                 lacks_room = true;
                 return true;
             }
-            match shard.check_history(history).and_then(|()| shard.read(read, open_round)) {
+            match shard
+                .check_history(history)
+                .and_then(|()| shard.check_seen(seen, true))
+                .and_then(|()| shard.read(read, open_round))
+            {
                 // The worker has seen a newer catalog, which is on its way here.
                 Err(Refusal::Busy) => return true,
                 Err(refusal) => caller.refuse(refusal, &mut core.out),

@@ -68,8 +68,8 @@ impl WorkerService {
     }
 
     pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
-        let Request { cluster, history, body: ask, .. } = request;
-        let caller = Caller::Worker { connection, history, subject: ask.subject() };
+        let Request { cluster, history, body: ask, seen, .. } = request;
+        let caller = Caller::Worker { connection, history, seen, subject: ask.subject() };
         if cluster != self.cluster || history < self.catalog.history {
             return caller.refuse(Refusal::HistoryChanged, &mut core.out);
         }

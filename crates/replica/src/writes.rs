@@ -439,8 +439,9 @@ impl Writes {
 /// The applied state, if `caller` may write to it.
 fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
     let shard = core.state.shard().ok_or(Refusal::Busy)?;
-    if let Caller::Worker { history, .. } = caller {
+    if let Caller::Worker { history, seen, .. } = caller {
         shard.check_history(history)?;
+        shard.check_seen(seen, core.is_current)?;
     }
     Ok(shard)
 }

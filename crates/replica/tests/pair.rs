@@ -156,7 +156,13 @@ impl Pair {
     }
 
     fn ask(&mut self, ask: RequestBody) -> Option<ReplyBody> {
-        let request = Request { shard: ShardId(0), cluster: ClusterId(1), history: History(0), body: ask };
+        let request = Request {
+            seen: Default::default(),
+            shard: ShardId(0),
+            cluster: ClusterId(1),
+            history: History(0),
+            body: ask,
+        };
         self.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         self.settle();
         self.answers.pop()
@@ -320,6 +326,7 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
             tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
         };
         let request = Request {
+            seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),
             history: History(0),
@@ -529,6 +536,7 @@ fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
     let mut pair = Pair::new();
     for id in (0..DEAD as u64).map(RequestId) {
         let request = Request {
+            seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),
             history: History(0),

@@ -3,7 +3,7 @@
 use embank_rows::{Format, RowId, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Full, History, MAX_ROWS_BYTES, Part, Push, Refusal, TableInfo, TablePush};
+use embank_wire::{Full, History, Landmark, MAX_ROWS_BYTES, Part, Push, Refusal, TableInfo, TablePush};
 
 use crate::block::RowBlock;
 use crate::entry::LogEntry;
@@ -18,6 +18,23 @@ impl Shard {
             std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
             std::cmp::Ordering::Equal => Ok(()),
             std::cmp::Ordering::Greater => Err(Refusal::Busy),
+        }
+    }
+
+    /// The last entry that was applied.
+    pub fn landmark(&self) -> Landmark {
+        let (history, position) = (self.catalog.history, self.applied());
+        let known = self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark });
+        known.unwrap_or_default()
+    }
+
+    /// Refuses a worker that has `seen` an entry which this log lacks. If that is beyond the end, it may be a later
+    /// primary's, unless this one `is_current`.
+    pub fn check_seen(&self, seen: Landmark, is_current: bool) -> Result<(), Refusal> {
+        match self.lineage().contradicts(seen) {
+            false => Ok(()),
+            true if is_current || seen.position <= self.applied() => Err(Refusal::GoneBack),
+            true => Err(Refusal::Busy),
         }
     }
 

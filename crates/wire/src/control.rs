@@ -48,7 +48,8 @@ pub enum Call {
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history:
     /// [`Answer::LossAccepted`]. A repeat has the same random `token`, and gets the same answer.
-    AcceptLoss { shard: ShardId, token: u64 },
+    /// The operator knows that the servers in `without` are stopped.
+    AcceptLoss { shard: ShardId, token: u64, without: Vec<ServerId> },
     /// For [`Answer::Catalog`].
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
@@ -99,6 +100,8 @@ pub enum Answer {
     Unavailable(String),
     /// As [`Self::Table`], from a coordinator that cannot read the map. Take it only if no other can.
     OldTable(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
+    /// The change is not made until it is asked for once more, which shows that its caller is still waiting.
+    AskAgain,
 }
 
 /// What a lost shard starts again from.

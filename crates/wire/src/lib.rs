@@ -39,7 +39,7 @@ pub use found_values::{FoundValues, ValuesReader};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
 pub use limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES};
-pub use lineage::{Lineage, Mark};
+pub use lineage::{Landmark, Lineage, Mark};
 pub use malformed::Malformed;
 pub use protobuf::strict;
 pub use pulled::{Found, FoundRows, FoundRowsBuilder, RowLease, WantedRow, WantedRows, WantedRowsBuilder};

@@ -7,11 +7,23 @@
 use embank_rows::number;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::LogIndex;
+use crate::cluster::{History, LogIndex};
 
 number! {
     /// Stands for one primary's entries. Those of releases that drew no marks have 0.
     Mark(u64)
+}
+
+/// A committed entry of a shard's log. Every answer names one, and a worker shows the latest in its requests. So a shard
+/// whose disks were both put back learns that it is not the one that this worker knew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmark {
+    /// The history that it belongs to.
+    pub history: History,
+    /// Its place in the log. 0 stands for none.
+    pub position: LogIndex,
+    /// The mark of the primary that logged it.
+    pub mark: Mark,
 }
 
 /// The marks of a stretch of log, each with the position from which it holds, oldest first. A log that has never had a
@@ -38,6 +50,11 @@ impl Lineage {
     pub fn mark_at(&self, position: LogIndex) -> Option<Mark> {
         let known = self.marks.iter().rfind(|(from, _)| *from <= position).map(|&(_, mark)| mark);
         known.or(self.marks.is_empty().then_some(Mark(0)))
+    }
+
+    /// Whether the log is known to have another mark at that position, or to have one before it that would hold there.
+    pub fn contradicts(&self, seen: Landmark) -> bool {
+        seen.position > LogIndex(0) && self.mark_at(seen.position).is_some_and(|mark| mark != seen.mark)
     }
 
     /// The part of it that covers `position` and all later entries.

@@ -10,6 +10,7 @@ use crate::cluster::{ClusterId, History, JobId, LogIndex};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
 use crate::forecast::{Forecast, InForecast, Marks};
+use crate::lineage::Landmark;
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
@@ -45,6 +46,8 @@ pub struct Request {
     pub history: History,
     /// What it wants.
     pub body: RequestBody,
+    /// The latest [`Reply::at`] that the worker has had from this shard, in this history.
+    pub seen: Landmark,
 }
 
 /// What a worker can ask of a shard.
@@ -205,6 +208,8 @@ pub struct Reply {
     pub shard: ShardId,
     /// What the shard says.
     pub body: ReplyBody,
+    /// From a primary: the last entry that it has applied.
+    pub at: Landmark,
 }
 
 /// What a shard can tell a worker.
@@ -322,10 +327,17 @@ impl RequestBody {
     }
 }
 
+impl Reply {
+    /// A reply that names no entry.
+    pub fn new(shard: ShardId, body: ReplyBody) -> Self {
+        Self { shard, body, at: Landmark::default() }
+    }
+}
+
 impl Request {
     /// The reply that refuses this request.
     pub fn refuse(&self, refusal: Refusal) -> Reply {
-        Reply { shard: self.shard, body: ReplyBody::Refused { subject: self.body.subject(), refusal } }
+        Reply::new(self.shard, ReplyBody::Refused { subject: self.body.subject(), refusal })
     }
 }
 
@@ -356,6 +368,9 @@ pub enum Refusal {
     /// Give up: the request can never succeed.
     #[error("{0}")]
     Invalid(String),
+    /// Give up: the shard's log lacks the entry in [`Request::seen`].
+    #[error("the shard has lost updates that it had acknowledged")]
+    GoneBack,
 }
 
 impl Refusal {
@@ -369,6 +384,7 @@ impl Refusal {
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
+            Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
         }
     }

@@ -57,7 +57,13 @@ fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a
         tables: vec![TableRead { table: TableId(1), revision: 1, rows: rows.finish(Format::Int8) }],
     };
     let requests = [RequestBody::Read(read), RequestBody::Open(RequestId(0))]
-        .map(|body| Request { shard: ShardId(3), cluster: ClusterId(9), history: History(0), body })
+        .map(|body| Request {
+            seen: Default::default(),
+            shard: ShardId(3),
+            cluster: ClusterId(9),
+            history: History(0),
+            body,
+        })
         .to_vec();
     let newer = with_unknown_fields(&encoded(&requests));
     assert_eq!(frame::read_message(&newer), Ok(requests.clone()));

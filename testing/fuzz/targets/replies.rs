@@ -114,7 +114,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         }
         reply
             .into_iter()
-            .for_each(|body| host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body }));
+            .for_each(|body| host.partition.handle_reply(host.now, Reply::new(ShardId(0), body)));
         host.run();
     }
 });

@@ -133,7 +133,11 @@ impl Process {
             });
         }
         let requested = self.call.take().and_then(|(asked, change)| {
-            core.change_asked_at(now, asked.unwrap_or(now), &change).ok().flatten()
+            let decision = core.change_asked_at(now, asked.unwrap_or(now), &change).ok()?;
+            if !decision.is_made && asked.is_none() {
+                self.call = Some((None, change));
+            }
+            decision.next
         });
         let Some(next) = requested.or_else(|| core.decide(now)) else {
             return (now >= self.next_load).then_some(Message::Load);

@@ -52,6 +52,8 @@ pub enum Mode {
     Operator,
     /// As `retention`, but tables get theirs late and lose it again, also while their shards are out of service.
     LateRetention,
+    /// As `old-map`, but the power goes after failovers whose maps no server has saved.
+    LostEpochs,
 }
 
 impl Mode {
@@ -73,9 +75,12 @@ impl Mode {
         use Training::{FreeRunning, OneHostJobs, Synchronous, Undeclared};
         let one_of = |kinds: &[Training]| kinds[mix(seed) as usize % kinds.len()];
         match self {
-            Self::Undeclared | Self::Removals | Self::OldMap | Self::LittleMemory | Self::Operator => {
-                Plan::draw(seed)
-            }
+            Self::Undeclared
+            | Self::Removals
+            | Self::OldMap
+            | Self::LostEpochs
+            | Self::LittleMemory
+            | Self::Operator => Plan::draw(seed),
             Self::OneHostJobs => Plan { training: OneHostJobs, ..Plan::draw(seed) },
             Self::Compact => Plan::draw_compact(seed),
             Self::Exact => Plan::draw_scripted(seed, one_of(&[Undeclared, OneHostJobs])),
@@ -115,6 +120,7 @@ impl Mode {
             Self::Retention => nemesis::attack_with_retention(&mut world),
             Self::LateRetention => nemesis::attack_with_late_retention(&mut world),
             Self::OldMap => old_map::attack(&mut world),
+            Self::LostEpochs => old_map::attack_unsaved_epochs(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             Self::Operator => operator::attack(&mut world),
             _ => nemesis::attack(&mut world),

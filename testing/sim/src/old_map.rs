@@ -49,6 +49,33 @@ pub(crate) fn attack(world: &mut World) {
     assert!(world.map.catalog.named("before").is_some(), "stranded: a table is missing from the map");
 }
 
+pub(crate) fn attack_unsaved_epochs(world: &mut World) {
+    world.recover();
+    let backup = world.map.clone();
+    let saved: Vec<_> = world.servers.iter().map(|server| server.saved_map.clone()).collect();
+    let how = if backup.settings.durability == Durability::Disk { Stop::Kill } else { Stop::Clean };
+    for _ in 0..pick(&mut world.env.rng, &[1, 1, 2, 4]) {
+        let holders = world.holders(0);
+        let holder = pick(&mut world.env.rng, &holders);
+        world.inject(Fault::Stop(holder, how));
+        let longest = Duration::from_millis(pick(&mut world.env.rng, &[300, 3000]));
+        for fault in [None, Some(Fault::Start(Host::Server(holder)))] {
+            fault.into_iter().for_each(|fault| world.inject(fault));
+            let pause = world.env.up_to(longest);
+            world.run_for(pause);
+        }
+    }
+    cut_power(world);
+    world.servers.iter_mut().zip(saved).for_each(|(server, saved)| server.saved_map = saved);
+    let blank = ClusterMap::new(ClusterId(!world.env.plan.seed), backup.settings);
+    let found = if world.env.chance(0.5) { backup } else { Arc::new(blank) };
+    world.inject(Fault::SetMap(found));
+    for _ in 0..RETRIES {
+        world.inject(Fault::RewriteMap);
+        world.run_for(RETRY_INTERVAL);
+    }
+}
+
 fn create_table(world: &mut World, &TableInfo { spec, staleness, .. }: &TableInfo, name: &str) {
     world.inject(Fault::Change(Change::OpenTable {
         name: name.into(),

@@ -93,7 +93,11 @@ impl Removals {
             _ => RequestBody::Open(RequestId(0)),
         };
         let history = state.catalog().history;
-        replica.handle_request(now, CONNECTION, Request { shard, cluster: self.cluster, history, body });
+        replica.handle_request(
+            now,
+            CONNECTION,
+            Request { seen: Default::default(), shard, cluster: self.cluster, history, body },
+        );
         false
     }
 

@@ -92,7 +92,11 @@ impl Server {
         }
         let member = Member { server: self.id, incarnation: Incarnation(env.rng.random()) };
         let machine = host_number(self.id) / env.plan.servers_per_machine;
-        let contact = Contact { machine: machine.to_string(), ..Contact::default() };
+        let contact = Contact {
+            address: host_number(self.id).to_string(),
+            machine: machine.to_string(),
+            ..Contact::default()
+        };
         let reporter =
             Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly), self.saved_map.clone());
         let clock = Clock::new(env);

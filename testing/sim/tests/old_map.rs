@@ -10,6 +10,13 @@ fn forty_power_cuts_with_an_old_or_lost_map_keep_the_promises() {
 }
 
 #[test]
+fn epochs_that_no_saved_map_has_are_found_in_the_logs() {
+    for seed in 0..20 {
+        assert_eq!(Mode::LostEpochs.run(seed).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn each_of_the_three_defences_is_needed() {
     for bug in [Bug::ForgetsMap, Bug::ObeysUnsavedCatalog, Bug::TrustsStoredMap] {
         let is_caught = |seed: &u64| {

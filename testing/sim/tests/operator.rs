@@ -3,13 +3,13 @@
 #[allow(dead_code, reason = "other scenarios use the rest")]
 mod staging;
 
-use embank_placement::Change;
+use embank_placement::{Change, RowsHeld};
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Server};
 use embank_sim::{DiskFault, Fault, Mode, Stop, World};
 use embank_wire::Retention;
 
-use crate::staging::{as_is, seconds, stage, trains, wait};
+use crate::staging::{as_is, seconds, slow_copy, stage, trains, wait};
 
 const ACCEPT_LOSS: Fault = Fault::Change(Change::AcceptLoss { shard: ShardId(0) });
 
@@ -51,6 +51,27 @@ fn a_former_holder_that_was_only_cut_off_keeps_its_copy_too() {
         world.inject(Fault::Mend(links));
         assert!(!world.run_until(seconds(10.0), |world| world.replica(former, 0).is_none()));
     });
+}
+
+#[test]
+fn a_backup_that_has_given_up_its_old_rows_still_completes_the_shard_with_the_last_one() {
+    let counters = stage(3, slow_copy, |world, _, former| {
+        world.inject(Fault::Stop(former, Stop::Kill));
+        replace(world, former);
+        world.run_for(seconds(20.0));
+        let [primary, backup] = world.holders(0)[..] else { panic!("no pair") };
+        world.inject(Fault::Stop(backup, Stop::PowerCut));
+        world.inject(Fault::Start(Server(former)));
+        let has_no_rows =
+            |world: &World| world.replica(former, 0).unwrap().report().rows == RowsHeld::Missing;
+        wait(world, has_no_rows);
+        assert!(trains(world, 1.0) && has_no_rows(world));
+        world.inject(Fault::Harm(primary, DiskFault::Replace));
+        world.inject(Fault::Start(Server(backup)));
+        world.run_for(seconds(3.0));
+        assert!(trains(world, 3.0));
+    });
+    assert!(!counters.contains_key("losses accepted"));
 }
 
 #[test]

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Cause, Error, History, InForecast, ReadKind, ReplyBody, RequestBody, Time};
+use embank_wire::{Cause, Error, InForecast, Landmark, ReadKind, Refusal, ReplyBody, RequestBody, Time};
 
 use self::asking::{Occasion, Wanted};
 use self::flush_timer::FlushTimer;
@@ -72,7 +72,8 @@ pub(crate) struct ShardCache {
     leaves_at: Option<Time>,
     /// The tables whose copies may hold updates that were lost.
     spoiled: Vec<Handle>,
-    history: History,
+    /// The history of its tables, and the latest entry of that which the shard has named.
+    seen: Landmark,
     requests: Vec<(RequestBody, bool)>,
     /// When there is next something to do.
     wakes_at: Option<Time>,
@@ -96,7 +97,7 @@ impl ShardCache {
             flushes: Vec::new(),
             leaves_at: None,
             spoiled: Vec::new(),
-            history: History::default(),
+            seen: Landmark::default(),
             requests: Vec::new(),
             wakes_at: None,
         }
@@ -116,13 +117,19 @@ impl ShardCache {
         self.wake();
     }
 
-    pub fn handle_reply(&mut self, now: Time, reply: ReplyBody) {
+    pub fn handle_reply(&mut self, now: Time, reply: ReplyBody, at: Landmark) {
+        let is_ours = at.history == self.seen.history;
+        let is_disowned = is_ours && matches!(reply, ReplyBody::Refused { refusal: Refusal::GoneBack, .. });
+        // Whatever it refuses, a shard may not have compared its log with ours yet.
+        if is_ours && at.position > self.seen.position && !matches!(reply, ReplyBody::Refused { .. }) {
+            self.seen = at;
+        }
         let state = &mut self.state;
         state.now = now;
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
-        if state.stream.take_gone_back() {
-            state.reports.add(Report::GoneBack(self.history));
+        if state.stream.take_gone_back() || is_disowned {
+            state.reports.add(Report::GoneBack(self.seen.history));
         }
         // The other hosts may have closed that round or not, so a step that is queued must not begin another.
         if state.mode == Mode::Synchronous && state.stream.pushes.lost_part.is_some() {
@@ -158,7 +165,7 @@ impl ShardCache {
                     state.reports.add(Report::Dropped(known.table.handle));
                 }
             }
-            Some(News::HistoryOver) => state.reports.add(Report::HistoryOver(self.history)),
+            Some(News::HistoryOver) => state.reports.add(Report::HistoryOver(self.seen.history)),
             Some(News::Invalid(why)) => state.reports.add(Report::Broken(why)),
         }
         self.wake();
@@ -231,12 +238,11 @@ impl ShardCache {
     /// Hands over what it has to say to its shard and to the group. Returns whether there were any requests.
     pub fn take_output(
         &mut self,
-        requests: &mut Vec<(ShardId, History, RequestBody, bool)>,
+        requests: &mut Vec<(ShardId, Landmark, RequestBody, bool)>,
         events: &mut Vec<Event>,
     ) -> bool {
         let (shard, has_requests) = (self.state.shard, !self.requests.is_empty());
-        requests
-            .extend(self.requests.drain(..).map(|(body, is_retry)| (shard, self.history, body, is_retry)));
+        requests.extend(self.requests.drain(..).map(|(body, is_retry)| (shard, self.seen, body, is_retry)));
         events.extend(self.state.reports.take().map(|report| Event(shard, report)));
         has_requests
     }
@@ -339,7 +345,9 @@ impl ShardCache {
         let state = &mut self.state;
         match order {
             Order::Open(table) => {
-                self.history = table.history;
+                if self.seen.history != table.history {
+                    self.seen = Landmark { history: table.history, ..Landmark::default() };
+                }
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
                 }
@@ -354,6 +362,7 @@ impl ShardCache {
                 self.give_up(&Error::HistoryChanged);
                 self.state.stream.pushes.end_history();
                 self.state.stream.reads.end_history();
+                self.seen = Landmark { history: self.seen.history, ..Landmark::default() };
             }
             Order::Prefetch(batches) => {
                 self.reader

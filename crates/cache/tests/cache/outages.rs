@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_wire::{Error, Full, History, Lost, Refusal, ServerId, Staleness};
+use embank_shard::LogEntry;
+use embank_wire::{Error, Full, History, Lost, Mark, Refusal, ServerId, Staleness};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
@@ -364,9 +365,6 @@ fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A running trainer may not notice that both disks of a shard were put back"
-)]
 fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
     let row = batch([1]);
     let train = |rig: &mut Rig| {
@@ -384,6 +382,8 @@ fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
     rig.wait(Duration::from_secs(30));
     train(&mut rig);
     rig.shards = snapshot.shards;
+    // The restarted primaries open their epochs.
+    (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::Mark(Mark(7))).unwrap());
     for _ in 0..40 {
         rig.update(1, &batch([2]));
         rig.flush(1);
@@ -391,10 +391,7 @@ fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
     rig.try_update(0, &row);
     rig.wait(Duration::from_secs(10));
     let outcome = rig.try_lookup(0, &row).expect("the lookup ends");
-    assert!(
-        outcome.is_err(),
-        "known issue: A running trainer may not notice that both disks of a shard were put back"
-    );
+    assert!(outcome.is_err(), "the loss goes unnoticed");
 }
 
 #[test]

@@ -14,8 +14,8 @@ use embank_cache::{
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
-    Catalog, Error, Found, History, Read, ReadKind, Refusal, Reply, ReplyBody, RequestBody, RequestId,
-    Sequence, Staleness, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder,
+    Catalog, Error, Found, History, Landmark, Read, ReadKind, Refusal, Reply, ReplyBody, RequestBody,
+    RequestId, Sequence, Staleness, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder,
 };
 
 pub const SHARDS: u32 = 2;
@@ -47,6 +47,8 @@ pub struct Packet {
     pub worker: usize,
     pub shard: ShardId,
     pub message: Message,
+    /// What a request has seen, or where a reply was made.
+    pub landmark: Landmark,
 }
 
 #[derive(Clone)]
@@ -250,10 +252,15 @@ impl Rig {
                 partition.handle_commands(self.now, &group.take_commands());
                 has_worked = partition.advance(self.now) | partition.finish_a_step(self.now);
                 partition.check_invariants();
-                partition.take_requests(|shard, _, request, is_retry| {
+                partition.take_requests(|shard, landmark, request, is_retry| {
                     *retries += u64::from(is_retry);
                     self.sent.push(request.clone());
-                    self.network.push_back(Packet { worker, shard, message: Message::Request(request) });
+                    self.network.push_back(Packet {
+                        worker,
+                        shard,
+                        message: Message::Request(request),
+                        landmark,
+                    });
                 });
                 partition.take_events().into_iter().for_each(|event| group.handle_event(self.now, event));
             }
@@ -344,17 +351,18 @@ impl Rig {
         !is_held && !self.stalled.contains(&packet.shard)
     }
 
-    pub fn deliver(&mut self, Packet { worker, shard, message }: Packet) {
+    pub fn deliver(&mut self, Packet { worker, shard, message, landmark }: Packet) {
         match message {
             Message::Reply(body) => {
-                self.workers[worker].partition.handle_reply(self.now, Reply { shard, body })
+                self.workers[worker].partition.handle_reply(self.now, Reply { shard, body, at: landmark })
             }
             Message::Request(request) => {
                 let subject = request.subject();
-                let answer = self
-                    .answer(shard, request)
+                let answer = (self.shards[shard.0 as usize].check_seen(landmark, true))
+                    .and_then(|()| self.answer(shard, request))
                     .unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
-                self.network.push_back(Packet { worker, shard, message: Message::Reply(answer) });
+                let landmark = self.shards[shard.0 as usize].landmark();
+                self.network.push_back(Packet { worker, shard, message: Message::Reply(answer), landmark });
             }
         }
     }

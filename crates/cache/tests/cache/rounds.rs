@@ -36,7 +36,7 @@ fn a_new_primary_is_asked_again_who_is_missing() {
             && rig.sent[..i].contains(request)
         {
             let body = ReplyBody::Waiting { writer: push.writer, staged: push.sequence, hosts: vec![1] };
-            rig.workers[0].partition.handle_reply(rig.now, Reply { shard: ShardId(SHARDS - 1), body });
+            rig.workers[0].partition.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
         }
     }
     rig.settle();

@@ -119,7 +119,13 @@ impl Table {
     }
 
     pub fn request(&self, body: RequestBody) -> Request {
-        Request { shard: ShardId(0), cluster: self.routes.cluster, history: self.routes.history, body }
+        Request {
+            seen: Default::default(),
+            shard: ShardId(0),
+            cluster: self.routes.cluster,
+            history: self.routes.history,
+            body,
+        }
     }
 
     /// A coordinator may describe a new table before the primary has logged it. Until then the shard is `Busy`.

@@ -234,7 +234,13 @@ mod tests {
     use super::*;
 
     fn assert_frames_fit(body: RequestBody) {
-        let request = Request { shard: ShardId(4000), cluster: ClusterId(!0), history: History(9), body };
+        let request = Request {
+            seen: Default::default(),
+            shard: ShardId(4000),
+            cluster: ClusterId(!0),
+            history: History(9),
+            body,
+        };
         let mut requests = vec![request; 1500];
         let mut rest = &mut requests[..];
         while !rest.is_empty() {

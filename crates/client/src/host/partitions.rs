@@ -88,10 +88,10 @@ struct Frames(BTreeMap<ConnectionId, (Outbox, Vec<Request>)>);
 
 impl Frames {
     fn collect(&mut self, shared: &Shared, partition: &mut Partition, links: &BTreeMap<ShardId, Outbox>) {
-        partition.take_requests(|shard, history, body, is_retry| {
+        partition.take_requests(|shard, seen, body, is_retry| {
             let Some(outbox) = links.get(&shard) else { return };
             let (_, requests) = self.0.entry(outbox.id).or_insert_with(|| (outbox.clone(), Vec::new()));
-            requests.push(Request { shard, cluster: shared.cluster, history, body });
+            requests.push(Request { shard, cluster: shared.cluster, history: seen.history, body, seen });
             if is_retry {
                 shared.traffic.lock().retries += 1;
             }

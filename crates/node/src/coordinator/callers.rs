@@ -12,10 +12,10 @@ use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::{Cause, Error, Role, Routes, Time};
+use embank_wire::{Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
-use super::{Coordinator, servers};
+use super::{Coordinator, neighbours};
 use crate::host;
 
 /// The status is wanted most when the store is in trouble.
@@ -133,7 +133,10 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
             let old = opened_as_it_stands(coordinator, &call);
             let (is_old, map) = match old {
                 Some(map) => (true, map),
-                None => (false, coordinator.jobs.change(asked, planner(call.clone())).await?),
+                None => match coordinator.jobs.change(asked, planner(call.clone())).await? {
+                    Some(map) => (false, map),
+                    None => return Ok(Answer::AskAgain),
+                },
             };
             let table = map.catalog.named(name).expect("the change has just made it");
             if staleness.is_some() || retention.is_some() {
@@ -162,13 +165,15 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
             Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
         }
         Call::DropTable { .. } => {
-            coordinator.jobs.change(asked, planner(call)).await?;
+            if coordinator.jobs.change(asked, planner(call)).await?.is_none() {
+                return Ok(Answer::AskAgain);
+            }
             await_catalog(coordinator, "the table is dropped").await.map(|()| Answer::Done)
         }
-        Call::AcceptLoss { shard, token } => {
+        Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
             if coordinator.map().accepted_loss(token).is_none() {
-                check_stopped(coordinator, shard).await?;
+                check_stopped(coordinator, shard, &without).await?;
             }
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
             await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
@@ -176,30 +181,37 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
         Call::RewriteMap { without, token } => {
             coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
         }
-        call => coordinator.jobs.change(asked, planner(call)).await.map(|_| Answer::Done),
+        call => Ok(coordinator
+            .jobs
+            .change(asked, planner(call))
+            .await?
+            .map_or(Answer::AskAgain, |_| Answer::Done)),
     }
 }
 
-/// Fails if the holders of `shard` may be running where the coordinators cannot hear them. They would go on
-/// acknowledging the updates of the workers on their side, all of which a new history throws away.
-async fn check_stopped(coordinator: &Coordinator, shard: ShardId) -> Result<(), Error> {
+/// Fails if a holder of `shard` may be running where the coordinators cannot hear it. It may have the only copy, or go on
+/// acknowledging the updates of the workers on its side, all of which a new history throws away.
+async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[ServerId]) -> Result<(), Error> {
     let (map, holders) = {
         let mut placement = coordinator.placement.lock();
         // Or the shard could become lost between this check and the change.
         placement.change(host::now(), &Change::AcceptLoss { shard })?;
-        (placement.map().clone(), placement.silent_holders(shard))
+        (placement.map().clone(), placement.unheard_holders(shard))
     };
-    let Some(pair) = holders else { return Ok(()) };
-    for holder in pair.members() {
-        let refuses = servers::refuses_connections(&map.servers[&holder.server].contact.address);
-        if tokio::time::timeout(SERVERS_TIMEOUT / 3, refuses).await == Ok(true) {
-            return Ok(());
+    let mut doubtful = Vec::new();
+    for server in holders.into_iter().filter(|server| !without.contains(server)) {
+        let is_stopped = neighbours::is_stopped(map.servers[&server].contact.clone());
+        if tokio::time::timeout(SERVERS_TIMEOUT / 3, is_stopped).await != Ok(true) {
+            doubtful.push(server.to_string());
         }
     }
-    let servers = Vec::from_iter(pair.members().map(|holder| holder.server.to_string())).join(" and ");
+    if doubtful.is_empty() {
+        return Ok(());
+    }
     Err(Cause::Other(format!(
-        "the holders of shard {shard} (server {servers}) are silent, but may only be paused or cut off, and still be \
-         serving trainers: bring them back or, once you know that they are switched off, `embank forget` them and try again"
+        "server {0} held shard {shard} and does not report, but may only be paused or cut off, with all of its rows and still \
+         serving trainers: bring it back or, once you know that it is stopped or switched off, pass --without {0}",
+        doubtful.join(",")
     ))
     .into())
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use embank_placement::{ClusterMap, ClusterSettings, Relation};
+use embank_placement::{ClusterMap, ClusterSettings, MAX_MAP_BYTES, Relation};
 use embank_wire::{ClusterId, ServerId, frame};
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,6 @@ use super::etcd::Unreachable;
 use super::register::{Found, Register, Revision};
 
 const MAGIC: &[u8] = b"embank map 2\n";
-/// etcd refuses requests of over 1.5 MiB unless told otherwise.
-const MAX_BYTES: usize = 1 << 20;
 /// No register gets this far, so with it no swap succeeds before a read has.
 const UNKNOWN: Revision = i64::MAX as Revision;
 /// A copy is then an eighth of a server's rows, so one fits on a server that is at 80% of its memory.
@@ -197,8 +195,8 @@ fn encode(stored: &Stored) -> Result<Vec<u8>> {
     let mut body = Vec::new();
     frame::serialize(stored, &mut body);
     ensure!(
-        body.len() <= MAX_BYTES,
-        "the map would take {} bytes, over the limit of {MAX_BYTES}",
+        body.len() <= MAX_MAP_BYTES,
+        "the map would take {} bytes, over the limit of {MAX_MAP_BYTES}",
         body.len()
     );
     Ok([MAGIC, &frame::checksum(&body).to_le_bytes(), &body].concat())

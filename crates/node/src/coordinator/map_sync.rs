@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_placement::{Change, ClusterMap};
+use embank_placement::{Change, ClusterMap, Decision};
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
 use embank_wire::{Cause, Error, ServerId, Time};
@@ -48,12 +48,12 @@ impl Jobs {
     }
 
     /// Makes the change that `plan` finds for the newest map, if any, and returns a map that has it.
-    /// The caller is known to have been waiting at the time `asked`.
+    /// The caller is known to have been waiting at the time `asked`. With `None`, it has to ask again.
     pub async fn change(
         &self,
         asked: Time,
         plan: impl Fn(&ClusterMap) -> Option<Change> + Send + 'static,
-    ) -> Result<Arc<ClusterMap>, Error> {
+    ) -> Result<Option<Arc<ClusterMap>>, Error> {
         self.submit(move |map_sync| map_sync.if_usable()?.change(asked, &plan)).await
     }
 
@@ -161,11 +161,12 @@ impl MapSync {
         &mut self,
         asked: Time,
         plan: &impl Fn(&ClusterMap) -> Option<Change>,
-    ) -> Result<Option<Arc<ClusterMap>>, Error> {
-        let next = plan(self.store.map()).map_or(Ok(None), |change| {
-            self.coordinator.placement.lock().change_asked_at(host::now(), asked, &change)
-        })?;
-        Ok(self.store_change(asked, next)?.then(|| self.store.map().clone()))
+    ) -> Result<Option<Option<Arc<ClusterMap>>>, Error> {
+        let Decision { next, is_made } = match plan(self.store.map()) {
+            Some(change) => self.coordinator.placement.lock().change_asked_at(host::now(), asked, &change)?,
+            None => Decision { next: None, is_made: true },
+        };
+        Ok(self.store_change(asked, next)?.then(|| is_made.then(|| self.store.map().clone())))
     }
 
     /// Returns false if another change came first.

@@ -7,6 +7,7 @@ mod callers;
 pub(crate) mod etcd;
 pub(crate) mod map_store;
 mod map_sync;
+mod neighbours;
 mod register;
 mod servers;
 mod status;
@@ -150,6 +151,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
 
     loop {
         coordinator.placement.lock().tick(host::now());
+        neighbours::note_exits(&coordinator);
         tokio::select! {
             () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
             link = listeners.links.accept() => {

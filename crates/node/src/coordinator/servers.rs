@@ -63,7 +63,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         Ok(admitted) => admitted,
         Err(Error::Refused(why)) => {
             tracing::warn!(peer = %link.peer, %why, "refused a server");
-            join.identity.inspect(|&server| coordinator.refusals.add(server, &why));
+            let has_data = !join.newest_map.as_ref().is_some_and(|map| map.is_blank());
+            join.identity.filter(|_| has_data).inspect(|&server| coordinator.refusals.add(server, &why));
             return Ok(link.sender.send(&CoordinatorMessage::Refused(why.to_string())).await?);
         }
         Err(error) => return Err(error.into()),
@@ -98,7 +99,7 @@ async fn follow_start(
 }
 
 /// Whether the machine at `address` says that nothing listens there.
-pub(super) async fn refuses_connections(address: &str) -> bool {
+async fn refuses_connections(address: &str) -> bool {
     TcpStream::connect(address).await.is_err_and(|error| error.kind() == ConnectionRefused)
 }
 
@@ -166,9 +167,8 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
     let map = coordinator.map();
     join.newest_map.iter().try_for_each(|theirs| compare_maps(coordinator, &map, theirs))?;
     let identity = match join.identity {
-        None => Identity { cluster: map.cluster, server: coordinator.jobs.assign_server_id().await? },
         Some(identity) if identity.cluster == map.cluster => identity,
-        Some(Identity { cluster, .. }) => {
+        Some(Identity { cluster, .. }) if !join.is_unused => {
             return Err(Cause::Other(format!(
                 "the data folder belongs to another cluster ({cluster}) than the coordinator ({}): \
                  check --coordinator, or start this server on an empty folder",
@@ -176,6 +176,7 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
             ))
             .into());
         }
+        _ => Identity { cluster: map.cluster, server: coordinator.jobs.assign_server_id().await? },
     };
     // An earlier run on a machine that lost power keeps its registration until its silence is noticed.
     let deadline = Instant::now() + map.settings.failure_timeout * (SILENCE_TIMEOUTS + 1);

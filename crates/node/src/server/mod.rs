@@ -134,8 +134,13 @@ pub async fn run(
     let listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
     let endpoints = http::start(listeners.http)?;
     let incarnation = Incarnation(embank_link::random());
-    let starting =
-        Join { identity: data_dir.identity(), incarnation, newest_map: None, opening: data_dir.shards()? };
+    let starting = Join {
+        identity: data_dir.identity(),
+        incarnation,
+        newest_map: None,
+        opening: data_dir.shards()?,
+        is_unused: false,
+    };
     reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, starting).await;
     ready(&listeners.address);
 
@@ -146,11 +151,13 @@ pub async fn run(
         incarnation,
         newest_map: saved_map.clone(),
         opening: Vec::new(),
+        is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
     };
     let Joined { identity, shards } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
+    let saved_map = saved_map.filter(|map| map.cluster == identity.cluster);
     let clean_start = data_dir.begin_run(identity)?;
     let contact = Contact {
         machine: data_dir.machine(identity.server, &listeners.address),
@@ -158,6 +165,7 @@ pub async fn run(
         metrics: listeners.metrics_url,
         pid: std::process::id(),
         data: data_dir.path().display().to_string(),
+        host: crate::host::fingerprint(),
     };
     let Contact { address, machine, metrics, .. } = &contact;
     let (memory_budget, threads) = (settings.memory_budget_bytes, settings.threads);

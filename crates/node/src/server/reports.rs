@@ -147,7 +147,7 @@ pub(super) async fn run(
         tokio::select! {
             () = sleep(reporter.next_wake() - host::now()) => {}
             () = server.report_due.notified() => {}
-            Some(message) = told.recv() => handle_message(server, reporter, message),
+            Some(message) = told.recv() => handle_message(server, reporter, message)?,
             Ok(()) = map_file.saved.changed() => {
                 map_file.saved.borrow_and_update().iter().for_each(|map| reporter.handle_map_saved(map));
             }
@@ -177,7 +177,7 @@ fn ping_targets(map: &ClusterMap, coordinators: &[String], reporter: &Reporter) 
     (0..).map(Target::Coordinator).zip(coordinators.iter().cloned()).chain(followers).collect()
 }
 
-fn handle_message(server: &Server, reporter: &mut Reporter, message: CoordinatorMessage) {
+fn handle_message(server: &Server, reporter: &mut Reporter, message: CoordinatorMessage) -> Result<()> {
     match message {
         CoordinatorMessage::HeartbeatAck(heartbeat_ack) => {
             reporter.handle_heartbeat_ack(host::now(), heartbeat_ack)
@@ -185,14 +185,24 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
         CoordinatorMessage::Map(map) if map.cluster == server.identity.cluster => {
             reporter.handle_map(host::now(), map)
         }
+        CoordinatorMessage::Refused(_)
+            if server.replicas.read().is_empty()
+                && reporter.newest_map().is_some_and(|map| map.is_blank()) =>
+        {
+            bail!(
+                "the coordinator no longer takes this server, whose cluster never had a shard, as when a lost map has \
+                 been found again: start this server again on the same folder, and it joins as a new one"
+            )
+        }
         _ => {}
     }
+    Ok(())
 }
 
 type NewestMap = watch::Receiver<Option<Arc<ClusterMap>>>;
 type Heartbeats = watch::Receiver<Option<Arc<ServerMessage>>>;
 
-/// Even a refusal does not stop a server that has started: its shards work on without coordinators.
+/// Even a refusal does not stop a server of a cluster with shards: those work on without coordinators.
 async fn keep_link(
     server: Arc<Server>,
     address: String,
@@ -221,8 +231,15 @@ async fn exchange_messages(
         incarnation: server.member.incarnation,
         newest_map: newest(),
         opening: Vec::new(),
+        is_unused: false,
     };
-    let (mut link, _) = join_at(address, &server.security, &join).await?.map_err(|why| anyhow!(why))?;
+    let (mut link, _) = match join_at(address, &server.security, &join).await? {
+        Ok(joined) => joined,
+        Err(why) => {
+            tell.send(CoordinatorMessage::Refused(why.clone())).await?;
+            bail!(why)
+        }
+    };
     let mut silence_timeout = ClusterSettings::new(0, 0).failure_timeout * SILENCE_TIMEOUTS;
     let mut heard = Instant::now();
     heartbeats.mark_changed();

@@ -98,8 +98,7 @@ impl<'a> Connection<'a> {
         }
         let expander = self.expander.get_or_insert_with(|| {
             let size = self.server.buffers.ring_size(self.server.workers.count());
-            self.replies
-                .post(Reply { shard: request.shard, body: ReplyBody::Remembers { ids: size.ids() as u32 } });
+            self.replies.post(Reply::new(request.shard, ReplyBody::Remembers { ids: size.ids() as u32 }));
             IdExpander::new(size)
         });
         Ok(expander.expand_request(&mut request.body)?)

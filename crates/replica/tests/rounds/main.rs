@@ -187,7 +187,13 @@ impl Cluster {
     }
 
     fn deliver(&mut self, from: ConnectionId, body: RequestBody) {
-        let request = Request { shard: ShardId(0), cluster: ClusterId(1), history: History(0), body };
+        let request = Request {
+            seen: Default::default(),
+            shard: ShardId(0),
+            cluster: ClusterId(1),
+            history: History(0),
+            body,
+        };
         self.replicas[self.primary].0.handle_request(self.now, from, request);
         self.settle();
     }
