@@ -84,5 +84,5 @@ and fails before it writes a manifest or deletes anything.
 - An old map goes unnoticed while *every* server that saw a newer one is away, if some shard can serve without them.
   That needs both of its holders to have been away when the newer maps were made.
 - A failover in the last milliseconds before the power cut may be in the logs and in no saved map. If the store is
-  old as well, that shard needs `accept-loss`, which then loses nothing.
+  old as well, that shard needed `accept-loss`. [That is mended.](bug-shard-lost-after-rewrite-map.md)
 - The lease has no fencing: a holder that is paused for 15 s between its last check and its write still makes that one write.
