@@ -28,7 +28,7 @@ use crate::{balance, lost_epochs, repair};
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
 const MINORITY_TIMEOUTS: u32 = 10;
 
-/// A rewritten map skips this many revisions, since workers may have seen a few that no server has.
+/// Skipped wherever workers may have seen a few revisions that neither the store nor any server has.
 const REVISIONS_SKIPPED: u64 = 1000;
 
 /// How many failure timeouts may pass before the map's record of what is committed is brought up to date.
@@ -179,8 +179,11 @@ impl Coordinator {
         next.leader = Some(self.id);
         self.monitor.update_servers(&mut next);
         balance::place_initial_shards(&mut next, &self.monitor);
-        lost_epochs::recall(&mut next, &self.monitor);
+        // Workers follow only rising revisions, and may have outlived maps that neither the store nor a server has.
+        let mut may_have_lost_maps = lost_epochs::recall(&mut next, &self.monitor);
         if self.confirm(&next) {
+            let runs = |placement: &Placement| placement.members().any(|member| next.is_running(member));
+            let is_cold_start = !next.shards.iter().any(runs);
             repair::repair(&mut next, &self.monitor);
             balance::balance(&mut next, &self.monitor);
             self.spare_copies.review(now, &self.map, &mut next, &self.monitor);
@@ -188,7 +191,9 @@ impl Coordinator {
                 next.retention_change.is_pending = false;
             }
             self.record_committed(now, &mut next);
+            may_have_lost_maps |= is_cold_start && next.shards != self.map.shards;
         }
+        next.revision += if may_have_lost_maps { REVISIONS_SKIPPED } else { 0 };
         self.propose(next)
     }
 

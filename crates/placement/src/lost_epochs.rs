@@ -12,7 +12,8 @@ use crate::monitor::Monitor;
 ///
 /// That needs the word of every server, since any may have had a part in it or in a later one. None has a newer map,
 /// so no run that took part is left. And the best log has all that was committed, as after any power cut.
-pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) {
+/// Returns whether there was such an epoch.
+pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) -> bool {
     let is_unknown = |map: &ClusterMap, shard, epoch| map.placement(shard).epoch() < epoch;
     let replicas = monitor.reports().flat_map(|report| &report.replicas);
     let shards: Vec<ShardId> =
@@ -22,8 +23,9 @@ pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) {
         || map.is_blank()
         || !map.servers.iter().all(|(&id, it)| it.forgotten || is_heard(id))
     {
-        return;
+        return false;
     }
+    let mut has_recalled = false;
     for shard in shards {
         let tip = |member| monitor.replica(member, shard).map(|it| it.tip).unwrap_or_default();
         let mut members: Vec<Member> = monitor.reports().map(|report| report.member).collect();
@@ -33,6 +35,8 @@ pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) {
         if backup.is_some() || map.settings.min_copies < 2 {
             let active = Some(Pair { epoch: tip(members[0]).epoch, primary, backup });
             map.shards[shard.0 as usize] = Placement { active, ..Placement::default() };
+            has_recalled = true;
         }
     }
+    has_recalled
 }
