@@ -78,6 +78,8 @@ pub struct ServerConfig {
     pub disk_reserve_bytes: u64,
     /// Where it may write and read checkpoints.
     pub checkpoint_roots: CheckpointRoots,
+    /// How long a checkpoint's or a restore's caller may be silent.
+    pub transfer_timeout: Duration,
     /// How fast one shard's rows are copied to another server, at most.
     pub copy_bytes_per_s: u64,
     /// About how often all files are read back, to find damage.
@@ -202,7 +204,7 @@ pub async fn run(
         seats: Seats::new(0),
         workers: ReplyQueues::new(buffers.clone()),
         buffers,
-        transfers: TransferService::start(settings.checkpoint_roots)?,
+        transfers: TransferService::start(settings.checkpoint_roots, settings.transfer_timeout)?,
         metrics: ServerMetrics::default(),
     });
     server.leave_files_for(0);
