@@ -8,7 +8,7 @@ use embank_wire::{
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Table, connect};
-use crate::{A_WHILE, BUDGET_MIB, assert_unharmed, wide_table};
+use crate::{A_WHILE, BUDGET_MIB, SGD, assert_unharmed, wide_table};
 
 /// A host's first and last part, which have no rows. The last says that it will push a million.
 fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2] {
@@ -68,6 +68,30 @@ async fn the_marks_that_a_tiny_read_gets_are_counted_in_its_reply() {
     link.sender.send(&vec![&tiny; 5000]).await.unwrap();
     sleep(A_WHILE).await;
     assert_unharmed(&cluster, &table, writer).await;
+}
+
+#[tokio::test]
+async fn the_sums_of_all_rounds_that_are_peeked_at_share_one_bound() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (wide, _, writer) = wide_table(&cluster).await;
+    let (table, mut links) = (cluster.table("compact", 1024, SGD).await, Vec::new());
+    for job in (0..12).map(JobId) {
+        let mut link = connect(table.primary()).await;
+        let host = table.open_writer(&mut link).await;
+        let [Request { body: RequestBody::Push(empty), .. }, _] = parts(&table, host, job, 1) else {
+            unreachable!()
+        };
+        // Equal rows take a few bytes each in a part, and 4 KiB in its sums.
+        let (mut part, mut peek) = (table.push(host, 1, Format::Compact, 0..10_000), table.read(1, host, 1));
+        let (RequestBody::Push(push), RequestBody::Read(read)) = (&mut part.body, &mut peek.body) else {
+            unreachable!()
+        };
+        (push.tag, read.kind) = (empty.tag, ReadKind::Peek { step: Step(1) });
+        link.sender.send(&[part, peek][..]).await.unwrap();
+        link.receiver.receive::<Vec<Reply>>().await.unwrap();
+        links.push(link);
+    }
+    assert_unharmed(&cluster, &wide, writer).await;
 }
 
 #[tokio::test]
