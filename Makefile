@@ -17,7 +17,7 @@ ifeq ($(RUST),$(word 2,$(shell rustup run $(RUST) true 2>/dev/null || rustup run
 export RUSTUP_TOOLCHAIN ?= stable
 endif
 
-.PHONY: sim twin model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
+.PHONY: sim twin drills model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
@@ -44,6 +44,11 @@ sim: ## Attack 2,000 simulated clusters in each mode; SIM='--mode M --seed N' re
 SEEDS ?= 0-999
 twin: setup .venv/test.installed ## Train beside plain PyTorch through 1,000 random jobs, and compare weights
 	TWIN_SEEDS=$(SEEDS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/twin -k 'not planted' $(ARGS)
+
+# For example: make drills DRILLS=7. A seed takes about two minutes on four cores.
+DRILLS ?= 0-14
+drills: setup .venv/test.installed ## Cut the power under users of every kind, on disks that lose what was not synced
+	DRILL_SEEDS=$(DRILLS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/drills $(ARGS)
 
 # Needs `rustup target add aarch64-unknown-linux-gnu`, and Debian's qemu-user and gcc-aarch64-linux-gnu.
 .PHONY: test-arm

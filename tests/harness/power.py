@@ -5,10 +5,12 @@ folder's entries, to a shadow that is named after the inode. The shadows are all
 """
 
 import os
+import random
 import shutil
 import subprocess
 from pathlib import Path
 
+_SECTOR_BYTES = 512
 _SOURCE = r"""
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -19,7 +21,6 @@ _SOURCE = r"""
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -29,6 +30,25 @@ static int pin(int folder, const char *name, int shadows, ino_t inode) {
     char link[40];
     snprintf(link, sizeof link, "%lu.pin", inode);
     return !linkat(folder, name, shadows, link, AT_SYMLINK_FOLLOW) || errno == EEXIST;
+}
+
+/* A folder that is removed stays open, to the same end. */
+int unlinkat(int folder, const char *name, int flags) {
+    int kept = flags & AT_REMOVEDIR ? openat(folder, name, O_RDONLY | O_DIRECTORY | O_CLOEXEC) : -1;
+    int failed = syscall(SYS_unlinkat, folder, name, flags), error = errno;
+    if (failed && kept >= 0) close(kept);
+    return errno = error, failed;
+}
+int rmdir(const char *name) { return unlinkat(AT_FDCWD, name, AT_REMOVEDIR); }
+
+/* Writes only what differs, since a log is synced whole for each of its entries. */
+static void copy(int from, int to) {
+    static __thread char new[1 << 16], old[1 << 16];
+    off_t at = 0;
+    for (ssize_t bytes; (bytes = pread(from, new, sizeof new, at)) > 0; at += bytes)
+        if (pread(to, old, bytes, at) != bytes || memcmp(new, old, bytes))
+            if (pwrite(to, new, bytes, at) != bytes) abort();
+    if (ftruncate(to, at)) abort();
 }
 
 static void list(int from, int to, int shadows) {
@@ -63,15 +83,20 @@ static int play(long call, int fd) {
     int fails = rule >= 0 && read(rule, failing, sizeof failing - 1) > 0 && !fnmatch(failing, path, 0);
     if (fails) atexit(linger);
     else {
-        flock(shadows, LOCK_EX);
-        int from = open(self, O_RDONLY | O_CLOEXEC);
-        int to = openat(shadows, "draft", O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-        if (from < 0 || to < 0) abort();
-        if (S_ISDIR(file.st_mode)) list(from, to, shadows);
-        else if (pin(AT_FDCWD, self, shadows, file.st_ino)) while (sendfile(to, from, 0, 1 << 30) > 0) {}
+        int from = open(self, O_RDONLY | O_CLOEXEC), to = -1;
+        if (from < 0) abort();
         snprintf(shadow, sizeof shadow, "%lu", file.st_ino);
-        if (renameat(shadows, "draft", shadows, shadow)) abort();
-        close(from), close(to), flock(shadows, LOCK_UN);
+        if (S_ISDIR(file.st_mode)) {
+            flock(shadows, LOCK_EX);
+            to = openat(shadows, "draft", O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+            list(from, to, shadows);
+            if (renameat(shadows, "draft", shadows, shadow)) abort();
+            flock(shadows, LOCK_UN);
+        } else if (pin(AT_FDCWD, self, shadows, file.st_ino)) {
+            flock(to = openat(shadows, shadow, O_RDWR | O_CREAT | O_CLOEXEC, 0600), LOCK_EX);
+            copy(from, to);
+        }
+        close(from), close(to);
     }
     close(rule), close(shadows);
     return fails ? (errno = EIO, -1) : 0;
@@ -89,7 +114,7 @@ class PowerDisk:
         self._shadows, library = self.path.with_name("shadows"), self.path.with_name("power.so")
         self.path.mkdir()
         self._shadows.mkdir()
-        compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
+        compiler = ["cc", "-O1", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
         subprocess.run(compiler, input=_SOURCE, text=True, check=True)
         self.env = {"LD_PRELOAD": str(library), "POWER_ROOT": str(self.path)}
         self.env |= {"POWER_SHADOWS": str(self._shadows)}
@@ -112,6 +137,17 @@ class PowerDisk:
         self._rebuild(left, "d", str(self.path.stat().st_ino))
         return left
 
+    def cut_power(self, draw: random.Random, luck: float) -> None:
+        """Once its users have ended, leave what was synced, and each other sector with the chance `luck`."""
+        for pin in self._shadows.glob("*.pin") if luck else ():
+            _write_out_some(pin, pin.with_suffix(""), draw, luck)
+        left = self.after_a_power_cut()
+        for folder in self.path, self._shadows:
+            shutil.rmtree(folder)
+        self._shadows.mkdir()
+        left.rename(self.path)
+        subprocess.run(["sync", self.path, *self.path.rglob("*")], env=os.environ | self.env, check=True)
+
     def _rebuild(self, path: Path, kind: str, inode: str) -> None:
         shadow = self._shadows / inode
         contents = shadow.read_bytes() if shadow.exists() else b""
@@ -122,3 +158,14 @@ class PowerDisk:
         for entry in contents.decode().splitlines():
             kind, inode, name = entry.split(" ", 2)
             self._rebuild(path / name, kind, inode)
+
+
+def _write_out_some(file: Path, shadow: Path, draw: random.Random, luck: float) -> None:
+    new, old = file.read_bytes(), shadow.read_bytes() if shadow.exists() else b""
+    if new != old:
+        mixed = bytearray(old.ljust(draw.choice([len(old), len(new)]), b"\0"))
+        for at in range(0, min(len(new), len(mixed)), _SECTOR_BYTES):
+            if draw.random() < luck:
+                sector = new[at : min(at + _SECTOR_BYTES, len(mixed))]
+                mixed[at : at + len(sector)] = sector
+        shadow.write_bytes(mixed)
