@@ -1,0 +1,40 @@
+# `make chaos` refuted promise 9, with no wrong row
+
+## How it showed
+
+On a busy machine, while a worker of another job was in trouble, drains took 2.6 to 5 s, and now and then a lookup or a flush was stuck for as long.
+Twice a timeout named a trainer of its own host in place of the host that was cut off. These had three causes, and only the first was the audit's.
+
+## Slow drains: the cores
+
+A drain takes 62 empty steps, one after another, and the rule gave them 2.5 s together. The audit's disks are in memory, so no sync is among them.
+Four short runs on the same six cores, with more drains than usual, tell the two suspects apart:
+
+| Load | Strangers | Cores idle | A thread's wait for a core | An empty step, at the median | Drains over 2.5 s |
+|---|---|--:|--:|--:|--:|
+| The audit's | None in trouble | 7% | 0.56 ms | 34 ms | 4 of 17 |
+| The audit's | Cut off or killed | 7% | 0.49 ms | 26 ms | 2 of 21 |
+| Three jobs | Cut off or killed | 27% | 0.10 ms | 3 ms | 0 of 8 |
+| Three jobs, and 18 empty loops | None in trouble | 0% | 0.67 ms | 23 ms | 0 of 7 |
+
+No step took over 0.3 s. So the pace follows the cores and not the strangers, and the rule convicted a drain that nobody held up.
+One run keeps six cores busy, not four as its README said, and its servers' threads wait for a core six times as long as they run.
+
+The limit is still 2.5 s. A drain now records how long an onlooking thread waits for each turn on a core, and each step is allowed 50 such waits.
+That is a little under the median of those runs. With free cores it comes to a few tenths of a second for a whole drain, and a wait for a stranger does not raise it.
+No single step may wait 2.5 s, whatever the cores do. With two cores for a run the rule can still be refuted by the machine.
+Three stories in `testing/audit/tests/test_job_rules.py` show that it convicts a slow drain on free cores, one that busy cores do not explain, and one long step.
+
+## Stuck lookups and flushes: a deletion that met a sweep
+
+With three runs on six cores, single shards fell silent for 1.5 to 2 s while the others of their server went on. In 23,000 calls there were 276 timeouts.
+With the workers' `delete` calls taken out there were none in 27,000, until the operator's own first deletion. A deletion waits until the log is quiet, and all
+writes wait behind it, but the search for expired rows took every quiet moment first. That is a bug of embank's, which busy cores only made longer,
+and it has a test of its own: `test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction`. The records of the first failures were not kept, so it is likely, and not proved, that theirs was the same.
+
+The rule also counts the time between a lookup that timed out and the next as waiting, though a trainer takes steps meanwhile. That is how a stall of 1.5 s
+was reported as one of 3.5 s. It stays, since nothing shows that the stall ended sooner.
+
+## The wrong name
+
+That was embank's too: see [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md).
