@@ -3,6 +3,7 @@
 ## How it showed
 
 The guide says to delete old files once readers are past them. Where another machine does that, the next lookup of a page that was not in memory killed the process.
+It was seen on a small FUSE file system that answers `ESTALE` for a deleted file, as NFS does, and not on NFS itself.
 
 ## The cause
 

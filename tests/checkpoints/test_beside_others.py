@@ -140,6 +140,23 @@ def test_a_models_save_never_has_rows_that_were_restored_just_before_its_snapsho
         assert embank.list_checkpoints(URL) == []
 
 
+def test_a_checkpoint_has_the_settings_that_were_changed_while_it_read_its_base(s3: FaultyS3) -> None:
+    with embank.local(shards=1) as client, embank.connect(client.address) as other:
+        put(client, "ads", 500)
+        client.checkpoint(URL)
+        retention, changed = embank.Retention(min_count=3), []
+
+        def change(method: str, key: str, stage: str) -> None:
+            if method == "GET" and key.endswith(".rows") and not changed:
+                changed.append(other.table("ads", retention=retention))
+
+        s3.fault = change
+        client.checkpoint(URL)
+        assert changed
+        client.restore(URL, overwrite=True)
+        assert client.table("ads").info.retention == retention
+
+
 def test_a_checkpoint_is_exact_beside_steps_that_each_change_the_whole_shard(s3: FaultyS3) -> None:
     # A row takes 80 bytes on the wire and 800 in a snapshot, which may hold 16 MiB.
     ids, cache = np.arange(60_000), embank.CacheConfig(bytes=0, wire="int8")

@@ -73,10 +73,8 @@ impl Transfers {
             let (mut taken, mut restores) = (None, 0);
             loop {
                 let (latest, catalog) = (manifest::ids(location)?.last().copied(), self.live_catalog()?);
-                needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
-                let names = needed.map(Needed::names);
                 let options = SaveOptions { relay: !is_direct, ..options };
-                match self.save(location, lock, latest, catalog.clone(), options, names.as_deref()) {
+                match self.save(location, lock, latest, &catalog, options, needed) {
                     Ok(Some(checkpoint)) => return Ok(checkpoint),
                     Ok(None) => {}
                     // A job is cut off by a new history, but whoever backs the cluster up is not.
@@ -108,19 +106,27 @@ impl Transfers {
         location: &Location,
         lock: &WriteLock<'_>,
         latest: Option<u64>,
-        catalog: Catalog,
+        at_first: &Catalog,
         SaveOptions { full, relay }: SaveOptions,
-        needed: Option<&[String]>,
+        needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, &catalog));
+        let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
+        location.check_interrupt()?;
+        let base = base.map(|base| self.without_damaged_files(location, base, !relay)).transpose()?;
+        // That may have taken minutes, and the tables' settings have to be those of their rows.
+        let catalog = self.live_catalog()?;
+        if catalog.history != at_first.history {
+            return Err(Error::HistoryChanged);
+        }
+        needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
+        let (base, needed) = (base.filter(|base| can_add_to(base, &catalog)), needed.map(Needed::names));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
         let mut save = Save { transfers: self, location, id, catalog, base, prefix, is_direct: !relay };
 
-        location.check_interrupt()?;
-        save.forget_damaged_files()?;
-        let written = save.write_passes(created, needed).inspect_err(|error| location.note_interrupt(error));
+        let written =
+            save.write_passes(created, needed.as_deref()).inspect_err(|error| location.note_interrupt(error));
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
@@ -153,6 +159,41 @@ impl Transfers {
                 && base.check_present(location).is_ok()
         })
     }
+
+    /// Reads all that would be inherited from `base`, and has each shard start afresh whose files are not sound.
+    fn without_damaged_files(
+        &self,
+        location: &Location,
+        mut base: Checkpoint,
+        is_direct: bool,
+    ) -> Result<Checkpoint> {
+        let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let sound = self.for_each_shard("verify", threads, |shard, on_progress| {
+            let saved = &base.shards[shard.0 as usize];
+            let verified = if !is_worth_adding_to(saved) {
+                Ok(())
+            } else if is_direct {
+                let (mut job, url, files) = (self.job(shard), location.to_string(), saved.files.clone());
+                job.run_on_server(&TransferRequest::Verify { job: job.id, url, files }, on_progress).map(drop)
+            } else {
+                row_file::verify(location, &saved.files, on_progress)
+            };
+            match verified {
+                Err(Error::Refused(Cause::File { detail, .. })) => {
+                    tracing::warn!(
+                        "checkpoint {} may be lost, so shard {shard} starts afresh: {detail}",
+                        base.id
+                    );
+                    Ok(false)
+                }
+                verified => verified.map(|()| true),
+            }
+        })?;
+        for (saved, _) in base.shards.iter_mut().zip(sound).filter(|(_, is_sound)| !is_sound) {
+            saved.files.clear();
+        }
+        Ok(base)
+    }
 }
 
 fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
@@ -177,40 +218,6 @@ struct Save<'a> {
 }
 
 impl Save<'_> {
-    /// Reads all that it would inherit, and has each shard start afresh whose files are not sound.
-    fn forget_damaged_files(&mut self) -> Result<()> {
-        let Some(base) = &mut self.base else { return Ok(()) };
-        let (transfers, location, is_direct) = (self.transfers, self.location, self.is_direct);
-        let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
-        let sound = transfers.for_each_shard("verify", threads, |shard, on_progress| {
-            let saved = &base.shards[shard.0 as usize];
-            let verified = if !is_worth_adding_to(saved) {
-                Ok(())
-            } else if is_direct {
-                let (mut job, url, files) = (transfers.job(shard), location.to_string(), saved.files.clone());
-                job.run_on_server(&TransferRequest::Verify { job: job.id, url, files }, on_progress).map(drop)
-            } else {
-                row_file::verify(location, &saved.files, on_progress)
-            };
-            match verified {
-                Err(Error::Refused(Cause::File { detail, .. })) => {
-                    tracing::warn!(
-                        "checkpoint {} may be lost, so shard {shard} starts afresh: {detail}",
-                        base.id
-                    );
-                    Ok(false)
-                }
-                verified => verified.map(|()| true),
-            }
-        })?;
-        base.shards
-            .iter_mut()
-            .zip(sound)
-            .filter(|(_, is_sound)| !is_sound)
-            .for_each(|(it, _)| it.files.clear());
-        Ok(())
-    }
-
     /// Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
     fn remove_files_but_those_of(&self, kept: Option<&Checkpoint>) {
         let files = self.location.list(ROWS).unwrap_or_default();
