@@ -133,6 +133,25 @@ def test_adam_over_all_rows_is_pytorchs_for_gradients_as_small_as_eps(client, ca
     assert client.table("0", optimizer=embank.Adam(0.01)).optimizer.corrects_eps
 
 
+@pytest.mark.parametrize("cache_bytes", [0, "64MiB"])
+@pytest.mark.parametrize("betas", [(0.0, 0.0), (0.0, 1e-6), (0.0, 1e-3)])
+@pytest.mark.parametrize("rule", [torch.optim.Adam, torch.optim.SparseAdam])
+def test_adam_is_pytorchs_without_any_memory_of_earlier_gradients(client, rule, betas, cache_bytes):
+    """`SparseAdam` then loses a gradient that is much smaller than the last, and `Adam` does not."""
+    is_sparse = rule is torch.optim.SparseAdam
+    plain = nn.Embedding.from_pretrained(torch.zeros(ROWS, 4), freeze=False, sparse=is_sparse)
+    gradients = torch.randn(40, ROWS, 4) * 1e-4 ** torch.rand(40, ROWS, 4)
+    with embank.connect(client.address, cache=embank.CacheConfig(cache_bytes)) as cached:
+        options = {"optimizer": embank.Adam(0.01, betas), "step_all_rows": not is_sparse}
+        model = convert(copy.deepcopy(plain), cached, **options)
+        for it, optimizer in (plain, rule(plain.parameters(), 0.01, betas)), (model, Optimizer(model)):
+            for gradient in gradients:
+                optimizer.zero_grad()
+                it(IDS).backward(gradient)
+                optimizer.step()
+        torch.testing.assert_close(model.state_dict(), plain.state_dict(), rtol=1e-4, atol=1e-5)
+
+
 def test_a_table_that_exists_keeps_its_adam_and_says_so(client):
     convert(nn.Embedding(ROWS, 4, sparse=True), client, optimizer=(rule := embank.Adam()))
     with pytest.warns(RuntimeWarning, match="SparseAdam"):

@@ -224,9 +224,15 @@ impl TableArgs {
             OptimizerKind::RowwiseAdagrad => {
                 Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay: 0.0 }
             }
-            OptimizerKind::Adam => {
-                Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps, weight_decay: 0.0, corrects_eps: false }
-            }
+            OptimizerKind::Adam => Optimizer::Adam {
+                lr,
+                beta1: 0.9,
+                beta2: 0.999,
+                eps,
+                weight_decay: 0.0,
+                corrects_eps: false,
+                decays_first: false,
+            },
         };
         TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }
     }

@@ -97,6 +97,7 @@ impl Args {
                 eps: Optimizer::ADAM_EPS,
                 weight_decay,
                 corrects_eps: false,
+                decays_first: false,
             },
             OptimizerKind::Ftrl => Optimizer::Ftrl { lr, l1, l2, beta: eps, initial_accumulator },
         })

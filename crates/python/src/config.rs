@@ -123,7 +123,7 @@ pub(crate) fn describe<'py>(
         }
         Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay } => class("RowwiseAdagrad")?
             .call1((wide(lr), wide(eps), wide(initial_accumulator), wide(weight_decay))),
-        Optimizer::Adam { lr, beta1, beta2, eps, weight_decay, corrects_eps } => {
+        Optimizer::Adam { lr, beta1, beta2, eps, weight_decay, corrects_eps, .. } => {
             let betas = (wide(beta1), wide(beta2));
             class("Adam")?.call1((wide(lr), betas, wide(eps), wide(weight_decay), corrects_eps))
         }
@@ -157,7 +157,16 @@ pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
     } else if is(it, "Adam")? {
         let ([beta1, beta2], weight_decay) = (field(it, "betas")?, float("weight_decay")?);
         let corrects_eps = field(it, "corrects_eps")?;
-        Ok(Optimizer::Adam { lr: float("lr")?, beta1, beta2, eps: float("eps")?, weight_decay, corrects_eps })
+        let decays_first = corrects_eps && beta2 < Optimizer::ADAM_SMALL_BETA2;
+        Ok(Optimizer::Adam {
+            lr: float("lr")?,
+            beta1,
+            beta2,
+            eps: float("eps")?,
+            weight_decay,
+            corrects_eps,
+            decays_first,
+        })
     } else if is(it, "Ftrl")? {
         let (l1, l2, beta) = (float("l1")?, float("l2")?, float("beta")?);
         Ok(Optimizer::Ftrl {

@@ -20,7 +20,7 @@
 use crate::decay::Uses;
 use crate::format::Format;
 use crate::optimizer::{
-    MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, rowwise_step, square,
+    MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, next_moment, rowwise_step, square,
 };
 use crate::simd::{accumulate, mean_of, vectorised, vectorised_row};
 
@@ -264,12 +264,14 @@ impl Optimizer {
     /// Under Adam: takes `gradient` into the moments of `state`, as a step does.
     #[inline]
     fn add_moments_of(&self, state: &mut [f32], gradient: &[f32]) {
-        let Self::Adam { beta1, beta2, .. } = *self else { unreachable!("only Adam has moments") };
+        let Self::Adam { beta1, beta2, decays_first, .. } = *self else {
+            unreachable!("only Adam has moments")
+        };
         let (means, squares) = state[2..].split_at_mut(gradient.len());
         vectorised!({
             for ((mean, squares), &g) in means.iter_mut().zip(squares).zip(gradient) {
-                *mean += (1.0 - beta1) * (g - *mean);
-                *squares += (1.0 - beta2) * (square(g) - *squares);
+                *mean = next_moment(*mean, g, beta1, decays_first);
+                *squares = next_moment(*squares, square(g), beta2, decays_first);
             }
         })
     }

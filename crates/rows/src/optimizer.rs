@@ -59,6 +59,10 @@ pub enum Optimizer {
         /// Adds `eps` after the squares' bias is corrected, as `torch.optim.Adam` does, and not before.
         #[serde(default)]
         corrects_eps: bool,
+        /// Decays the moments and then adds the gradient's share, as `torch.optim.Adam` does. `SparseAdam` adds a share
+        /// of the difference, which with a `beta2` near 0 loses a gradient that is much smaller than the last.
+        #[serde(default)]
+        decays_first: bool,
     },
     /// FTRL-Proximal (McMahan and others, 2013): Adagrad with penalties, of which `l1` makes values exactly zero.
     Ftrl { lr: f32, l1: f32, l2: f32, beta: f32, initial_accumulator: f32 },
@@ -120,6 +124,8 @@ impl Optimizer {
     pub const INITIAL_ACCUMULATOR: f32 = 0.0;
     /// Adam's default `beta1` and `beta2`.
     pub const ADAM_BETAS: [f32; 2] = [0.9, 0.999];
+    /// Below this `beta2`, the two ways to work out Adam's moments differ by more than rounding.
+    pub const ADAM_SMALL_BETA2: f32 = 1e-3;
     /// Adam's default `eps`.
     pub const ADAM_EPS: f32 = 1e-8;
 
@@ -151,7 +157,15 @@ impl Optimizer {
     /// Adam with the default settings.
     pub fn adam(lr: f32) -> Self {
         let [beta1, beta2] = Self::ADAM_BETAS;
-        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS, weight_decay: 0.0, corrects_eps: false }
+        Self::Adam {
+            lr,
+            beta1,
+            beta2,
+            eps: Self::ADAM_EPS,
+            weight_decay: 0.0,
+            corrects_eps: false,
+            decays_first: false,
+        }
     }
 
     /// The optimizer of a table with rows of `dim`, unless the user says otherwise.
@@ -242,7 +256,7 @@ impl Optimizer {
             Self::RowwiseAdagrad { eps, .. } => vectorised_row!(gradient.len(), |dim| {
                 rowwise_step(&mut values[..dim], &mut state[0], &gradient[..dim], lr, eps);
             }),
-            Self::Adam { beta1, beta2, .. } => vectorised!({
+            Self::Adam { beta1, beta2, decays_first, .. } => vectorised!({
                 let (corrections, moments) = state.split_at_mut(2);
                 corrections[0] = next_correction(corrections[0], beta1);
                 corrections[1] = next_correction(corrections[1], beta2);
@@ -250,8 +264,8 @@ impl Optimizer {
                 let (means, squares) = moments.split_at_mut(gradient.len());
                 for (((value, mean), squares), &g) in values.iter_mut().zip(means).zip(squares).zip(gradient)
                 {
-                    *mean += (1.0 - beta1) * (g - *mean);
-                    *squares += (1.0 - beta2) * (square(g) - *squares);
+                    *mean = next_moment(*mean, g, beta1, decays_first);
+                    *squares = next_moment(*squares, square(g), beta2, decays_first);
                     *value -= scale * (*mean / (squares.sqrt() + eps)).clamp(-MAX_LR, MAX_LR);
                 }
             }),
@@ -375,6 +389,12 @@ pub(crate) fn add_squares(sum: f32, squares: f32, salt: f32) -> f32 {
     if total < MAX_SUM { total } else { MAX_SUM }
 }
 
+/// One of Adam's moments, a step later.
+#[inline(always)]
+pub(crate) fn next_moment(moment: f32, term: f32, beta: f32, decays_first: bool) -> f32 {
+    if decays_first { beta * moment + (1.0 - beta) * term } else { moment + (1.0 - beta) * (term - moment) }
+}
+
 /// One of Adam's bias corrections, a step later. Rounding alone would leave it short of 1 for ever.
 #[inline(always)]
 fn next_correction(correction: f32, beta: f32) -> f32 {
@@ -404,6 +424,7 @@ pub(crate) mod tests {
             eps: MIN_EPS,
             weight_decay: 0.0,
             corrects_eps: false,
+            decays_first: false,
         },
         Optimizer::Ftrl { lr: 0.1, l1: 1.5, l2: 2.0, beta: MIN_EPS, initial_accumulator: 0.0 },
     ];
@@ -517,6 +538,7 @@ pub(crate) mod tests {
             eps: 1e-8,
             weight_decay: 0.0,
             corrects_eps: false,
+            decays_first: false,
         };
         let mut row = [0.0; 5];
         (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
@@ -534,6 +556,7 @@ pub(crate) mod tests {
                 eps: 1e-8,
                 weight_decay: 0.0,
                 corrects_eps,
+                decays_first: false,
             };
             let (mut row, mut moved) = ([0.0; 5], [0.0]);
             adam.step(&mut row, &[1e-8], 1.0);

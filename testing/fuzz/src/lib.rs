@@ -37,7 +37,7 @@ pub fn catalog() -> Catalog {
             beta2: 0.999,
             eps: 1e-8,
             weight_decay: 0.0,
-            corrects_eps: false,
+            corrects_eps: false, decays_first: false,
         },
         Optimizer::sgd(0.1),
         Optimizer::sgd(0.1),

@@ -349,7 +349,15 @@ impl Plan {
 fn draw_table(usual: TableSpec, rng: &mut SmallRng) -> TableSpec {
     let (lr, eps) = (0.1, 1e-10);
     let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0, weight_decay: 0.0 };
-    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps, weight_decay: 0.0, corrects_eps: false };
+    let adam = Optimizer::Adam {
+        lr,
+        beta1: 0.9,
+        beta2: 0.999,
+        eps,
+        weight_decay: 0.0,
+        corrects_eps: false,
+        decays_first: false,
+    };
     let optimizer = pick(rng, &[usual.optimizer, row_wise, adam]);
     TableSpec { optimizer, dim: pick(rng, &[1, 8, 11, 16]), ..usual }
 }

@@ -16,7 +16,15 @@ const OPTIMIZERS: [Optimizer; 4] = [
     Optimizer::sgd(0.05),
     Optimizer::Adagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 },
     ROWWISE,
-    Optimizer::Adam { lr: 0.05, beta1: 0.9, beta2: 0.999, eps: 1e-8, weight_decay: 0.0, corrects_eps: false },
+    Optimizer::Adam {
+        lr: 0.05,
+        beta1: 0.9,
+        beta2: 0.999,
+        eps: 1e-8,
+        weight_decay: 0.0,
+        corrects_eps: false,
+        decays_first: false,
+    },
 ];
 
 /// The rows as one process would have them.
