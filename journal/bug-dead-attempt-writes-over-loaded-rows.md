@@ -19,12 +19,27 @@ A load asks every shard, and waits until no other job has such a host. At the cl
 A call to every shard for each table that is loaded, and a new call in the protocol. A restart waits for the survivors. If a host's whole
 machine has gone, loads are refused until TCP notices, which takes from one to about fifteen minutes. A roll-back need not wait.
 
-## What is still open
-
-A host is unknown to a new primary until it sends another part, and to any primary once its connection has broken. Free-running hosts are
-not tracked, since they deliver at once when their trainers die. Closing that gap takes a fence in the log that outlives a host's writers:
-a host whose writer is closed opens another and sends the same rows again, as plain pushes that name no job.
-
 ## The test
 
-In `tests/pytorch/test_state_dicts.py`, `test_a_load_waits_for_the_gradients_of_an_earlier_attempt` and the one after it. The third is expected to fail.
+In `tests/pytorch/test_state_dicts.py`, `test_a_load_waits_for_the_gradients_of_an_earlier_attempt` and the one after it.
+
+## Survivors that the servers had lost sight of
+
+A host is unknown to a new primary until it sends another part, and to any primary once its connection has broken. Its gradients
+still landed. Closing its writer would not help: it opens another, and sends the same rows as plain pushes that name no job.
+
+So a load now logs a `Fence` for the table on every shard, and then reads the rows that it must set. Each block of a push says how far
+its host has heard of the log, and a shard refuses one from before the fence. A host that is training sends it again, as one who has
+heard. A host whose job is over, and which is synchronous or has been cut off since its last step, keeps the position at which it
+last trained. It gives up on that table, reports the loss, and delivers its other tables (`cache/src/stream/heard.rs`).
+
+At first every job that was over counted as a survivor. A sound solo job that took a step on its cached rows just after another
+process's load, and then closed, lost that step. Hence the condition of having been cut off.
+
+A worker that is still training, or that sends before it has learnt that its job is over, is a live writer, as beside any `overwrite`.
+
+It costs each table that is loaded two commits on every shard and one more read, a few bytes for each table in a push, and one retry for
+a live worker after someone's load. The workers' token may log a fence, as it may overwrite rows.
+
+The tests are `test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover` and the three after it, of which the
+last two are for what must not be shut out.

@@ -91,6 +91,20 @@ impl Operator {
         Ok(false)
     }
 
+    /// Has every shard refuse the gradients that jobs now have for the table called `name`, unless those jobs train on.
+    pub fn fence(&self, name: &str) -> Result<()> {
+        let (table, routes) = (self.table(name)?.id, self.control.routes()?);
+        (0..routes.primaries.len() as u32).map(ShardId).try_for_each(|shard| {
+            match self
+                .control
+                .call_primary(shard, ServerCall::Fence { cluster: routes.cluster, shard, table })?
+            {
+                ServerAnswer::Fenced => Ok(()),
+                other => Err(unexpected(other)),
+            }
+        })
+    }
+
     /// Starts moving all shards off `server` or, if not `drained`, lets it hold shards again.
     pub fn drain(&self, server: ServerId, drained: bool) -> Result<()> {
         self.control.call(Call::Drain { server, drained }).map(drop)

@@ -41,13 +41,19 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
+            LogEntry::Fence(table) => self.table(*table).map(drop),
         }
     }
 
     /// Says whether `push` may be applied, or with a tag, be part of a round.
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
         for TablePush { table, rows } in &push.tables {
-            rows.check(&self.table(*table)?.1.spec).map_err(invalid)?;
+            let stored = self.table(*table)?.1;
+            let fence = stored.push_stats.fenced_at;
+            if (1..fence.0).contains(&rows.heard.0) {
+                return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
+            }
+            rows.check(&stored.spec).map_err(invalid)?;
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };

@@ -45,6 +45,8 @@ pub enum LogEntry {
     Delete(Deletion),
     /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
     Mark(Mark),
+    /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
+    Fence(TableId),
 }
 
 impl LogEntry {

@@ -175,6 +175,11 @@ impl Shard {
             LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
             LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
+            LogEntry::Fence(table) => {
+                if let Some(table) = self.tables.get_mut(table) {
+                    table.push_stats.fenced_at = index;
+                }
+            }
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))

@@ -46,6 +46,8 @@ pub(crate) struct PushStats {
     /// The shard's time when the table last got a `ttl`, or a shorter one, while it was in use.
     pub ttl_shortened_ms: Option<u64>,
     pub holds: Holds,
+    /// The latest [`crate::LogEntry::Fence`].
+    pub fenced_at: LogIndex,
 }
 
 impl PushStats {

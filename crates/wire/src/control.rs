@@ -134,6 +134,8 @@ pub enum ServerCall {
     BeginDelete { cluster: ClusterId, shard: ShardId },
     /// Whether a synchronous job other than `job` may still push gradients for a table: [`ServerAnswer::Held`].
     IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
+    /// Shuts out the gradients that jobs have for a table now, unless they train on: [`ServerAnswer::Fenced`].
+    Fence { cluster: ClusterId, shard: ShardId, table: TableId },
 }
 
 impl ServerCall {
@@ -144,7 +146,7 @@ impl ServerCall {
 
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
-        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. }) {
+        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. } | Self::Fence { .. }) {
             Role::Counter
         } else {
             Role::Operator
@@ -187,6 +189,8 @@ pub enum ServerAnswer {
     Ticket(DeletionTicket),
     /// Whether a host that is connected to the shard may.
     Held(bool),
+    /// The fence is committed, and all pushes that were logged ahead of it are applied.
+    Fenced,
 }
 
 impl From<Error> for Answer {

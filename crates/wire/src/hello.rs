@@ -13,7 +13,7 @@ pub enum Role {
     Operator,
     /// Replicate, and report to coordinators.
     Node,
-    /// Ask a server how many rows and updates a table has and whether more may come, and nothing else.
+    /// Ask a server how many rows and updates a table has and whether more may come, or to fence it, and nothing else.
     Counter,
 }
 

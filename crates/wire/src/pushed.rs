@@ -7,6 +7,7 @@ use embank_rows::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::LogIndex;
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
 use crate::retention::Verdict;
@@ -97,6 +98,9 @@ pub struct PushedRows {
     /// Local steps are how far a row's values moved, and what they add to its state. If not, Adam's replace the state,
     /// as in an earlier release's log.
     has_moves: bool,
+    /// How far the host had heard of the shard's log. Rows from before their table's fence are refused with
+    /// [`crate::Refusal::Fenced`]. 0 passes any fence.
+    pub heard: LogIndex,
 }
 
 impl PushedRows {
@@ -410,6 +414,7 @@ impl PushedRowsBuilder {
             kept: Bytes::new(),
             has_own_rates: false,
             has_moves: false,
+            heard: LogIndex(0),
         }
     }
 }

@@ -356,6 +356,13 @@ pub enum Refusal {
     /// Give up: the request can never succeed.
     #[error("{0}")]
     Invalid(String),
+    /// The host has not heard that the table was given other rows at `fence`. If its job is over, give up on that table and send
+    /// the rest again. If not, send all again, as one who has heard of this `position`.
+    #[error(
+        "another process has since loaded a state dict into the table, and this job's gradients were from before"
+    )]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Fenced { table: TableId, fence: LogIndex, position: LogIndex },
 }
 
 impl Refusal {
@@ -370,6 +377,7 @@ impl Refusal {
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
             Self::Invalid(why) => Cause::Other(why).into(),
+            Self::Fenced { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }

@@ -103,6 +103,16 @@ impl ShardCache {
     }
 
     pub fn handle_order(&mut self, now: Time, order: &Arc<Order>) {
+        let State { stream, mode, tables, .. } = &mut self.state;
+        match &**order {
+            Order::Step(step) if !step.tables.is_empty() => {
+                let holds = tables.values().any(|it| it.dirty_rows > 0);
+                stream.pushes.heard.note_step(*mode == Mode::Synchronous, holds)
+            }
+            Order::Overwrite { .. } => stream.pushes.heard.note_overwrite(),
+            Order::Leave => stream.pushes.heard.end_job(),
+            _ => {}
+        }
         // These must not queue behind a round that may never close.
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),

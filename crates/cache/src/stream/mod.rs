@@ -5,6 +5,7 @@
 //! rise, and no copy has one of the host's own updates twice.
 
 mod backoff;
+mod heard;
 mod pushes;
 mod reads;
 
@@ -61,6 +62,7 @@ impl Stream {
             ReplyBody::Closed { writer, applied } => self.pushes.handle_closed(now, writer, applied),
             ReplyBody::Rows(rows) => {
                 let (question, as_of) = self.reads.handle_rows(now, &rows, &mut self.pushes)?;
+                self.pushes.heard.note(rows.position);
                 return Some(News::Answer(question, rows, as_of));
             }
             ReplyBody::Waiting { writer, staged, hosts }
@@ -103,6 +105,7 @@ impl Stream {
     /// The connection behind the shard has changed, so all that is unanswered is sent again.
     pub fn handle_link(&mut self, is_connected: bool) {
         self.is_connected = is_connected;
+        self.pushes.heard.note_outage();
         self.pushes.handle_reset();
         self.reads.handle_reset();
     }

@@ -13,6 +13,7 @@ use embank_wire::{
 };
 
 use super::backoff::Backoff;
+use super::heard::Heard;
 use crate::config::Handle;
 
 /// A writer idle for this long may have been forgotten, which would leave the outcome of its next
@@ -87,6 +88,7 @@ pub(crate) struct Pushes {
     gaps: u32,
     /// The shard has shown that it lacks some of what it had committed, until that is reported.
     pub(super) has_gone_back: bool,
+    pub heard: Heard,
     backoff: Backoff,
     /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded shard would
     /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
@@ -176,7 +178,7 @@ impl Pushes {
     /// Gives up on a shard that has forgotten all writers.
     pub fn end_history(&mut self) {
         self.give_up(&Error::HistoryChanged);
-        (self.retired, self.last_writer) = (None, None);
+        (self.retired, self.last_writer, self.heard) = Default::default();
     }
 
     /// Whether the shard may still take a writer of this host's for open.
@@ -209,6 +211,7 @@ impl Pushes {
 
     pub(super) fn poll(&mut self, now: Time) -> Option<(RequestBody, bool)> {
         if self.backoff.gives_up(now) {
+            self.heard.note_outage();
             self.rewind();
             self.window = Some(1);
         }
@@ -314,6 +317,13 @@ impl Pushes {
                 self.remove_table(*table, &reason);
                 false
             }
+            Refusal::Fenced { table, fence, position } => {
+                self.heard.note(*position);
+                if self.heard.is_shut_out_by(*fence) {
+                    self.remove_table(*table, &reason);
+                }
+                false
+            }
             Refusal::Full(_) => {
                 now - *self.full_since.get_or_insert(now) >= full_timeout && !self.has_only_empty_parts()
             }
@@ -366,7 +376,8 @@ impl Pushes {
     fn request(&self, writer: WriterId, place: usize) -> RequestBody {
         let Outgoing { tag, blocks, .. } = &self.queue[place];
         let sequence = Sequence(self.acknowledged.0 + place as u64 + 1);
-        let tables = blocks.iter().map(|block| block.push.clone()).collect();
+        let mut tables = Vec::from_iter(blocks.iter().map(|block| block.push.clone()));
+        tables.iter_mut().for_each(|it| it.rows.heard = self.heard.position());
         RequestBody::Push(Push { writer, sequence, tag: tag.clone(), tables })
     }
 

@@ -1,4 +1,4 @@
-//! An operator's connection to a server, and that of a worker who only counts a table's rows.
+//! An operator's connection to a server, and that of a worker who only counts a table's rows or fences it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -55,6 +55,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                     is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
                 })
             }
+            ServerCall::Fence { cluster, shard, table } => fence(server, cluster, shard, table).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -79,6 +80,17 @@ async fn table_stats(
         })
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn fence(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    table: TableId,
+) -> Result<ServerAnswer, Refusal> {
+    replica(server, cluster, shard)?.submit(LogEntry::Fence(table)).await?;
+    // Pushes were let in until the fence was applied, and the caller must find them in the rows that it reads next.
+    proven_primary(server, cluster, shard).await.map(|_| ServerAnswer::Fenced)
 }
 
 async fn has_catalog(

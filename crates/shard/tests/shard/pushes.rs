@@ -177,3 +177,18 @@ fn an_overwrite_sets_values_once_and_keeps_the_state_and_outdates_every_copy() {
     logged.apply(overwrite);
     assert_eq!(logged.row(7), (3, 10.0 - 4.0 / 5.0));
 }
+
+#[test]
+fn a_fence_stops_the_rows_of_a_host_that_has_not_heard_of_it() {
+    let mut logged = Logged::new(config(), SGD, Staleness::default());
+    let writer = logged.open();
+    logged.apply(LogEntry::Fence(TABLE));
+    let fence = logged.shard.applied();
+    let check = |heard| {
+        let LogEntry::Push(mut push) = push(TABLE, writer, 1, &[(7, 1.0)]) else { unreachable!() };
+        push.tables[0].rows.heard = embank_wire::LogIndex(heard);
+        logged.shard.check_push(&push)
+    };
+    let refused = Err(Refusal::Fenced { table: TABLE, fence, position: fence });
+    assert_eq!([0, fence.0 - 1, fence.0].map(check), [Ok(()), refused, Ok(())]);
+}
