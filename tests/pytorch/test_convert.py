@@ -5,7 +5,8 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import reduce
 from pathlib import Path
 
 import pytest
@@ -408,3 +409,53 @@ def test_weights_that_float32_cannot_hold_are_not_rounded(client):
         convert(nn.Embedding(ROWS, 4, dtype=torch.float64), client)
     assert client.tables() == []
     assert convert(nn.Embedding(ROWS, 4).double(), client).weight.dtype == torch.float64
+
+
+class WithContext(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.users, self.items = nn.Embedding(ROWS, 4), nn.Embedding(ROWS, 4)
+
+    def forward(self, _context, ids):
+        return self.users(ids[:, 0]) * self.items(ids[:, 1])
+
+
+@dataclass
+class Unset:
+    later: object = field(init=False)
+
+
+class Unreadable(dict):
+    def items(self):
+        raise OSError
+
+
+class Settings:
+    def __getattr__(self, name):
+        raise KeyError(name)
+
+
+def cycle():
+    node = {}
+    node["parent"] = node["child"] = node
+    return node
+
+
+CONTEXTS = {
+    "sparse": lambda: torch.eye(4).long().to_sparse(),
+    "nested": lambda: torch.nested.nested_tensor([torch.arange(2), torch.arange(3)], layout=torch.jagged),
+    "meta": lambda: torch.empty(6, dtype=torch.int64, device="meta"),
+    "unset": Unset,
+    "cycle": cycle,
+    "deep and shared": lambda: reduce(lambda inner, _: [inner, inner], range(2000), []),
+    "unreadable": Unreadable,
+    "attributes": Settings,
+}
+
+
+@pytest.mark.parametrize("kind", CONTEXTS)
+def test_forward_takes_any_argument_beside_its_ids(client, kind):
+    plain, context = WithContext(), CONTEXTS[kind]()
+    model = convert(copy.deepcopy(plain), client, optimizer=SGD)
+    for batch in prefetch([(context, ids) for ids in random_ids(4, 6, 2)], model):
+        assert_close(model(*batch), plain(*batch))

@@ -8,7 +8,8 @@ same ids, so a wrong guess costs time and nothing else.
 from __future__ import annotations
 
 import dataclasses
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from threading import get_ident
 from typing import Any
@@ -27,6 +28,7 @@ Path = tuple[Any, ...]
 
 # Runs of columns are searched for only in a tensor that is narrow enough to hold one column for each field.
 _MAX_COLUMNS = 1024
+_MAX_DEPTH = 32
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,7 +46,7 @@ class _Recipe:
                 return self.module._ids_by_table(parts.all[self.path])
             found = parts.array(self.path)[self.index]
             return [(found if self.offset is None else found + self.offset).reshape(-1)]
-        except (LookupError, TypeError, ValueError):  # This batch is of another form.
+        except Exception:  # This batch is of another form.
             return None
 
     def gives(self, parts: _Parts, wanted: list[Ids]) -> bool:
@@ -180,11 +182,12 @@ class _Parts:
     """Every tensor and container in a batch, by its path."""
 
     def __init__(self, batch: Any) -> None:
-        self.all = dict(_walk(batch, ()))
+        self.all: dict[Path, Any] = {}
+        self._add(batch, (), set())
         self._arrays: dict[Path, Ids] = {}
 
     def id_tensors(self) -> list[Path]:
-        return [path for path, it in self.all.items() if isinstance(it, Tensor) and it.dtype in ID_TYPES]
+        return [path for path in self.all if self._holds_ids(path)]
 
     def array(self, path: Path) -> Ids:
         """A tensor on a GPU is copied only once, however many modules take their ids from it."""
@@ -195,23 +198,34 @@ class _Parts:
             self._arrays[path] = tensor.cpu().numpy().astype(np.int64, copy=False)
         return self._arrays[path]
 
+    def _add(self, part: Any, path: Path, containers: set[int]) -> None:
+        if isinstance(part, Tensor):
+            self.all[path] = part
+        elif id(part) not in containers and len(path) < _MAX_DEPTH:
+            with suppress(Exception):  # The model may never look at what cannot be read.
+                if (children := _children(part)) is not None:
+                    self.all[path] = part
+                    containers.add(id(part))
+                    for key, child in children:
+                        self._add(child, (*path, key), containers)
 
-def _walk(part: Any, path: Path) -> Iterator[tuple[Path, Any]]:
-    children: Any = ()
-    if hasattr(part, "weights_or_none") and hasattr(part, "to_dict"):  # TorchRec's KeyedJaggedTensor.
-        children = ((name, feature.values()) for name, feature in part.to_dict().items())
-    elif isinstance(part, Mapping):
-        children = part.items()
-    elif isinstance(part, list | tuple):
+    def _holds_ids(self, path: Path) -> bool:
+        with suppress(Exception):  # NumPy has no form for a sparse or nested tensor, or one without values.
+            return self.array(path) is not None
+        return False
+
+
+def _children(part: Any) -> Iterable[tuple[Any, Any]] | None:
+    if isinstance(part, Mapping):
+        return part.items()
+    if isinstance(part, list | tuple):
         # A long list of numbers or strings holds no tensors.
-        children = enumerate(part) if len(part) <= _MAX_COLUMNS else ()
-    elif dataclasses.is_dataclass(part):
-        children = ((field.name, getattr(part, field.name)) for field in dataclasses.fields(part))
-    elif not isinstance(part, Tensor):
-        return
-    yield path, part
-    for key, child in children:
-        yield from _walk(child, (*path, key))
+        return enumerate(part) if len(part) <= _MAX_COLUMNS else ()
+    if hasattr(part, "weights_or_none") and hasattr(part, "to_dict"):  # TorchRec's KeyedJaggedTensor.
+        return ((name, feature.values()) for name, feature in part.to_dict().items())
+    if dataclasses.is_dataclass(part):
+        return ((field.name, getattr(part, field.name, None)) for field in dataclasses.fields(part))
+    return None
 
 
 def _slices(shape: tuple[int, ...], size: int) -> Iterator[tuple[Any, ...]]:
