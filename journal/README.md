@@ -94,6 +94,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A sound copy that turned up after `accept-loss` was deleted](bug-accepted-loss-deleted-the-copy-that-turned-up.md)
 - [Accumulated gradients of the rows were dropped](bug-accumulated-gradients-dropped.md)
 - [Adam under `step_all_rows` was not PyTorch's](bug-adam-over-all-rows.md)
+- [Adam over all rows threw its weights far with `betas=(0, 0)`](bug-adam-with-a-second-beta-of-zero.md)
 - [`step_all_rows` skipped a table whose gradient was zero](bug-all-rows-skip-a-zero-gradient.md)
 - [The rows ignored another divisor of the gradients](bug-another-divisor-of-the-gradients.md)
 - [`autograd.grad` left the rows out](bug-autograd-grad-leaves-rows-out.md)
@@ -130,6 +131,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A flush returned normally although the updates that it waited for were lost](bug-flush-returns-beside-a-loss.md)
 - [A power cut could take a new data folder, or bring back a pruned checkpoint](bug-folder-entries-were-not-synced.md)
 - [Forked children mixed their imports, and deleted each other's exports](bug-forked-children-draw-the-same-tokens.md)
+- [`forward` failed on some arguments that are not ids](bug-forward-fails-on-other-arguments.md)
 - [A server with a full disk hung while it opened a log](bug-full-disk-hung-a-starting-server.md)
 - [A full disk stayed full after a table was dropped or given a `max_rows`](bug-full-disk-stayed-full.md)
 - [With etcd full, the status called a dead server's shards healthy](bug-full-etcd-showed-all-healthy.md)
@@ -185,6 +187,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`save` did not drain a declared job](bug-save-does-not-drain-declared-job.md)
 - [`save` dropped modules' versions](bug-save-drops-module-versions.md)
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
+- [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)

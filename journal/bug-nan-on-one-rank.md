@@ -11,7 +11,7 @@ The other ranks pushed their rows, and stepped their dense weights on the NaN th
 ## The fix
 
 It raises if a stand-in's gradient is NaN. Under FSDP2 only two ranks have that gradient, so one number is reduced whenever FSDP
-has reduced it. Under `in_backward` the dense gradients tell, but the other ranks' rows have taken their step by then. A
+has reduced it. A
 collective in `step()` itself would hang where a rank leaves a step out, which now raises and names it.
 
 ## What it cost
@@ -30,14 +30,18 @@ it, so all ranks hold the same bound and refuse alike, without a collective. The
 collection's tables, and the limit is 0.9e12, so a gradient a little below 1e12 may be refused too. It costs a few small kernels
 on a GPU. The tests are `skip_a_gradient_that_is_too_large_for_a_table` and `bring_a_large_gradient_down`.
 
-## A NaN in the rows alone, under `in_backward`
+## Under `in_backward`
 
-DDP leaves those stand-ins out, so the other ranks learnt nothing and stepped their dense weights, which then differed from
-this rank's. Now a rank that refuses steps its dense weights too, once, if their gradients are finite. The test is
+The other ranks had pushed their own, finite gradients before any could know. A vote that waits would deadlock with DDP if one rank's
+pass uses no table: that rank votes only after its all-reduce, for which it needs the ranks that wait for its vote.
+
+So the vote is an asynchronous all-reduce of one number, in a gloo group of its own (`torch/_vote.py`). A rank waits 20 ms for it in the
+pass, a second after the pass, and for the client's timeout in `step()`, and pushes at the first of these at which all have agreed. A rank
+that has run out of data under `Join` votes from a thread. If any objects, no row moves, no dense weight steps, and all raise.
+
+It costs each step that all-reduce, a maximum over the rows' gradients and a sum over the dense ones. A host now
+pushes only once the slowest rank has its gradients. If only the dense weights that come later in the pass have a NaN, the rows still take
+their step, on gradients that are all finite.
+
+The tests are `skip_a_nan_after_pushes_in_the_backward_pass`, the two after it, and
 `keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan`.
-
-## What is still open
-
-Under `in_backward` the other ranks have pushed their own, finite gradients before any can know. A vote before the push would
-deadlock with DDP if one rank's pass uses no table: that rank votes only after its all-reduce, for which it needs the ranks
-that wait for its vote. `tests/known_issues/test_pytorch.py` shows it.

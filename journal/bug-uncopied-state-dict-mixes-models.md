@@ -17,14 +17,20 @@ Such a dictionary that went to a file later still mixed two models. `torch.save`
 `torch.serialization.register_package`. embank's brings rows that have fallen behind up to date, so the file has the latest model, as in
 PyTorch. It raises if they cannot be read any more, and under FSDP2, whose dense weights may have been copied by gathering them.
 
-Still open: a late `clone()` or `deepcopy`, and writers that take the bytes themselves, such as safetensors, pass no such hook. Catching them
-takes a subclass of `Tensor` in every state dict, or a read of the table in every step.
+A late `clone()` or `deepcopy`, and writers that take the bytes themselves, such as safetensors, pass no such hook. So when a step, a load
+or a restore leaves such rows behind, their tensors become of a subclass whose first use reads the table again, and makes them plain
+(`torch/_handed_out.py`). Tensors that share the memory, as after `detach()`, are found through the garbage collector. Nothing tells when a
+NumPy array is read, so while there is one the rows are read after every step, with a warning.
+
+Still open: `torch.tensor(rows)`, `torch.asarray` and `new_tensor` do not ask a subclass, and copy the old rows. The subclass was tried and
+misses them. Filling the old rows with NaN would ruin a save that another thread is still writing. Reading the table after every step
+would slow down any script that merely keeps a state dict in a variable.
 
 ## What it cost
 
-A CRC of the rows in `state_dict()`.
+A CRC and a copy of the rows in `state_dict()`, and another CRC at the next step if it is still there.
 
 ## The test
 
 In `tests/pytorch/test_state_dicts.py`, `test_a_state_that_was_not_copied_does_not_pair_old_rows_with_new_dense_weights`.
-The two after it are for files, and the third shows what is open.
+The two after it are for files. `test_a_late_copy_of_a_state_is_of_one_model` and the three after it are for late copies, and the fourth shows what is open.

@@ -27,3 +27,13 @@ resume in the same process. It is now kept for each history of the table.
 In `tests/pytorch/test_state_dicts.py`, `test_no_step_is_taken_without_the_rows_own_state`, and the three after it for what must not be
 refused.
 So is `test_a_load_that_a_restore_has_undone_does_not_bar_the_usual_resume`.
+
+## A state of another moment after `restore_tables`
+
+A restore vouched for any optimizer's state, since Lightning takes its own before the drain, when the rows are not yet the saved ones.
+Now `save_tables` notes the moments that the optimizer's state dicts have named since the last step, and that of the save, as short hashes
+in `details`. A restore vouches only for those, whichever of the two is loaded first. A save of an earlier version names none, and is
+trusted as before. It costs a save one call to every shard for each table.
+
+The test is `test_restored_tables_do_not_vouch_for_the_state_of_another_moment`. The two before it are Lightning's order. One of them used
+three more steps in place of a drain, which is this very bug, and now has updates that come with no step.

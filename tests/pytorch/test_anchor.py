@@ -78,6 +78,19 @@ def test_states_from_when_the_anchor_was_one_number_still_load(make_table, rule)
     assert versions_of(model.table)[:2] == [6, 6]
 
 
+def test_a_thread_may_evaluate_a_converted_model_in_the_middle_of_a_step(client):
+    model = convert(nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1)), client)
+
+    class Interrupted(torch.optim.AdamW):
+        def step(self, closure=None):
+            super().step(closure)
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(torch.no_grad()(model), IDS).result()
+
+    with pytest.warns(RuntimeWarning, match="weight_decay"):
+        train(model, Optimizer(model, dense=Interrupted(model.parameters())))
+
+
 def test_a_thread_that_evaluates_in_the_middle_of_a_step_is_not_blamed_for_a_write(make_table):
     class Decaying(torch.optim.Optimizer):
         def step(self):

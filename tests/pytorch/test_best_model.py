@@ -104,7 +104,7 @@ def test_loading_its_own_state_does_not_round_the_rows_of_a_model_in_half_precis
 
 
 def test_a_state_that_does_not_fit_is_reported_as_by_pytorch_and_leaves_the_rows(model):
-    before, other = model.state_dict()["users.weight"], Model(seed=1).state_dict()
+    before, other = model.state_dict()["users.weight"].clone(), Model(seed=1).state_dict()
     with pytest.raises(RuntimeError, match=r"size mismatch for users\.weight"):
         model.load_state_dict(other | {"users.weight": torch.ones(ROWS + 1, 4)})
     other["users.rows"] = other.pop("users.weight")

@@ -111,3 +111,26 @@ def test_the_same_bits_come_twice_and_after_a_resume(runs):
     # None of that would mean much if no gradient were held, or if no row were read early.
     assert pushed_share["calm"] < 0.95 and peeked["calm"] > 0 == peeked["without prefetch"]
     assert not torch.equal(weights["saved"], weights["calm"])
+
+
+def trials(table, rank):
+    """Two on new tables, and a third that goes on. Returns each one's first step and last rows."""
+    results = []
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
+        for if_exists in "replace", "replace", "keep":
+            model = embank.torch.convert(Towers(), client, optimizer=RULES["users"], if_exists=if_exists)
+            optimizer = embank.torch.Optimizer(model)
+            first_step = optimizer.job.next_step
+            for ids, targets in batches(rank)[:20]:
+                optimizer.zero_grad()
+                (model(ids) - targets).square().mean().backward()
+                optimizer.step()
+            optimizer.drain()
+            results.append((first_step, model.state_dict()["users.weight"].clone()))
+    return results
+
+
+def test_a_trial_on_replaced_tables_repeats_the_first(client, tmp_path):
+    for first, second, third in on_ranks(2, trials, client.table("unused", 1), tmp_path):
+        assert torch.equal(first[1], second[1])
+        assert first[0] == second[0] == 0 < third[0]

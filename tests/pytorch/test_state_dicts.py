@@ -1,6 +1,7 @@
 """PyTorch's own ways to keep a model either bring back all that was kept, or raise before any harm."""
 
 import copy
+import ctypes
 import io
 import pickle
 import threading
@@ -193,38 +194,79 @@ def test_a_load_that_a_restore_has_undone_does_not_bar_the_usual_resume(client, 
     torch.testing.assert_close(train(*second), expected)
 
 
+def load_beside_restored_tables(model, optimizer, state, tables, restores_first):
+    loads = [partial(optimizer.load_state_dict, state), partial(embank.torch.restore_tables, model, tables)]
+    for load in loads[:: -1 if restores_first else 1]:
+        load()
+
+
 @pytest.mark.parametrize("restores_first", [True, False])
 def test_an_optimizers_state_from_before_the_drain_goes_with_restored_tables(
     client, tmp_path, restores_first
 ):
     """Lightning takes it before its hook saves the tables, when hosts may still hold gradients."""
     model, optimizer = start(client)
-    [state] = kept(optimizer)
     train(model, optimizer)
+    [state] = kept(optimizer)
+    model[0].table.update(IDS, torch.ones(ROWS, 4))  # As a drain brings them: with no step.
     tables, [weights] = embank.torch.save_tables(model, tmp_path), kept(model)
     expected = train(model, optimizer)
-    loads = [partial(optimizer.load_state_dict, state), partial(embank.torch.restore_tables, model, tables)]
-    for load in loads[:: -1 if restores_first else 1]:
-        load()
+    load_beside_restored_tables(model, optimizer, state, tables, restores_first)
     model.load_state_dict(weights)
     assert torch.equal(train(model, optimizer), expected)
 
 
-@known_issue(
-    "after restore_tables, a state dict of another moment is paired with the restored optimizer state"
-)
-def test_restored_tables_do_not_vouch_for_the_state_of_a_later_moment(client, tmp_path):
-    model, optimizer = start(client)
+def resume_as_lightning_does(folder, table, rank):
+    """Each rank is a host that holds gradients, and all load the first one's checkpoint."""
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
+        model, optimizer = start(client, staleness=HOLDING)
+        train(parallel := DistributedDataParallel(model), optimizer, steps=6)
+        saved = [*kept(optimizer), embank.torch.save_tables(model, folder / "tables"), *kept(model)]
+        assert saved[0] != optimizer.state_dict()
+        torch.distributed.broadcast_object_list(saved)
+        expected = train(parallel, optimizer)
+        load_beside_restored_tables(model, optimizer, *saved[:2], restores_first=True)
+        model.load_state_dict(saved[2])
+        found = train(parallel, optimizer)
+        optimizer.drain()
+        return found, expected
+
+
+def test_that_holds_for_hosts_that_held_gradients(client, tmp_path):
+    for found, expected in on_ranks(
+        2, partial(resume_as_lightning_does, tmp_path), client.table("unused", 1), tmp_path
+    ):
+        assert torch.equal(found, expected)
+
+
+@pytest.mark.parametrize("restores_first", [True, False])
+@pytest.mark.parametrize("moment", ["earlier", "later", "another run's"])
+def test_restored_tables_do_not_vouch_for_the_state_of_another_moment(
+    client, new_cluster, tmp_path, moment, restores_first
+):
+    (model, optimizer), other = start(client), start(new_cluster, plain(seed=1))
+    train(model, optimizer)
+    states = {"earlier": kept(model, optimizer)}
     train(model, optimizer)
     tables = embank.torch.save_tables(model, tmp_path)
     train(model, optimizer)
-    later = kept(model, optimizer)
-    expected = train(model, optimizer)
-    embank.torch.restore_tables(model, tables)
-    with suppress(RowsMismatch):
-        for it, state in zip((model, optimizer), later, strict=True):
-            it.load_state_dict(state)
-        expect(torch.allclose(train(model, optimizer), expected), "training goes on as from the later moment")
+    train(*other, steps=6)
+    weights, state = (states | {"later": kept(model, optimizer), "another run's": kept(*other)})[moment]
+    load_beside_restored_tables(model, optimizer, state, tables, restores_first)
+    model.load_state_dict(weights)
+    with pytest.raises(RowsMismatch, match="Adagrad state"):
+        train(model, optimizer)
+    assert torch.equal(model.state_dict()["0.weight"], weights["0.weight"])
+
+
+def test_tables_that_an_earlier_version_saved_go_with_the_optimizers_state(client, tmp_path):
+    model, optimizer = start(client)
+    [state] = kept(optimizer)
+    model[0].table.update(IDS, torch.ones(ROWS, 4))
+    tables = embank.torch.save_tables(model, tmp_path)
+    tables["details"] = tables["details"].partition(";")[0]
+    load_beside_restored_tables(model, optimizer, state, tables, restores_first=True)
+    train(model, optimizer)
 
 
 def test_an_optimizers_state_has_no_other_keys_than_in_earlier_checkpoints(client):
@@ -291,13 +333,87 @@ def test_a_state_that_was_not_copied_goes_to_no_file_once_its_rows_are_out_of_re
         torch.save(earlier, io.BytesIO())
 
 
-@known_issue("A state dict that is copied only after more training mixes two models")
-def test_a_late_copy_of_a_state_is_of_one_model(client):
+def as_safetensors_reads(state):
+    def read(it):
+        return torch.frombuffer(bytearray(ctypes.string_at(it.data_ptr(), it.nbytes)), dtype=it.dtype)
+
+    return {key: read(it).view(it.shape) for key, it in state.items()}
+
+
+def each(function):
+    return lambda state: {key: function(it) for key, it in state.items()}
+
+
+def through_a_plain_model(state):
+    (model := plain(seed=1)).load_state_dict(state)
+    return model.state_dict()
+
+
+@pytest.mark.parametrize(
+    "take",
+    [nn.Module.state_dict, get_model_state_dict, lambda it: each(torch.detach)(it.state_dict())],
+    ids=["plain", "distributed", "detached"],
+)
+@pytest.mark.parametrize(
+    "late_copy",
+    [
+        copy.deepcopy,
+        each(torch.clone),
+        each(torch.Tensor.double),
+        as_safetensors_reads,
+        through_a_plain_model,
+    ],
+    ids=["deepcopy", "clone", "cast", "safetensors", "load"],
+)
+def test_a_late_copy_of_a_state_is_of_one_model(client, take, late_copy):
+    model, optimizer = start(client)
+    state = take(model)
+    for _ in range(2):
+        last = train(model, optimizer)
+        copied = late_copy(state)
+        assert {type(it) for it in copied.values()} == {torch.Tensor}
+        train(model, optimizer)
+        model.load_state_dict(copied)
+        assert torch.equal(model(IDS), last)
+
+
+@pytest.mark.parametrize("change", ["load", "restore"])
+def test_a_state_that_was_not_copied_follows_other_changes_than_steps(client, tmp_path, change):
+    model, optimizer = start(client)
+    tables, [first] = embank.torch.save_tables(model, tmp_path), kept(model)
+    train(model, optimizer)
+    state = model.state_dict()
+    model.load_state_dict(first) if change == "load" else embank.torch.restore_tables(model, tables)
+    assert torch.equal(state["0.weight"].clone(), first["0.weight"])
+
+
+def test_a_state_costs_no_read_until_it_is_used(client, monkeypatch):
+    model, optimizer = start(client)
+    state = model.state_dict()
+    state["0.weight"].numpy()
+    monkeypatch.setattr("embank.torch._weight.Weight.read_and_look_beyond", None)
+    train(model, optimizer)
+    assert state["0.weight"].shape == (ROWS, 4)
+
+
+def test_arrays_of_a_state_follow_training(client):
+    model, optimizer = start(client)
+    arrays = each(torch.Tensor.numpy)(model.state_dict())
+    with pytest.warns(RuntimeWarning, match="Copy the array"):
+        train(model, optimizer)
+    torch.testing.assert_close(each(torch.tensor)(arrays), model.state_dict(), rtol=0, atol=0)
+
+
+@known_issue(
+    "`torch.tensor(rows)` copies a state dict's old rows, if training has gone on since it was taken"
+)
+@pytest.mark.filterwarnings("ignore:To copy construct")
+def test_a_late_copy_by_the_constructor_is_of_one_model(client):
     model, optimizer = start(client)
     state = model.state_dict()
     last = train(model, optimizer)
     with suppress(RowsMismatch):
-        model.load_state_dict(copy.deepcopy(state))
+        model.load_state_dict(each(torch.tensor)(state))
     expect(torch.equal(model(IDS), last), "old rows are beside the latest dense weights")
 
 
@@ -442,7 +558,7 @@ def test_a_load_waits_for_the_gradients_of_an_earlier_attempt(client, end):
 def test_a_load_gives_up_on_an_earlier_attempt_that_stays(client, monkeypatch):
     with earlier_attempt(client.address):
         restarted, other = (convert(plain(), client, if_exists="keep", prefix=it) for it in ("", "other"))
-        before = restarted.state_dict()["0.weight"]
+        before = restarted.state_dict()["0.weight"].clone()
         monkeypatch.setitem(client._options, "timeout", 0.1)  # For this wait alone.
         other.load_state_dict(plain(seed=1).state_dict())
         with pytest.raises(embank.Conflict, match="another job may still hold"):
@@ -450,16 +566,79 @@ def test_a_load_gives_up_on_an_earlier_attempt_that_stays(client, monkeypatch):
         assert torch.equal(restarted.state_dict()["0.weight"], before)
 
 
-@known_issue("A crashed job's host that the servers have lost sight of may write over a loaded state dict")
-def test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover(tmp_path):
+@pytest.mark.parametrize("restarts_after_the_load", [False, True])
+def test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover(
+    tmp_path, restarts_after_the_load
+):
     best = plain(seed=1).state_dict()
     with Cluster(tmp_path, 1, 2) as cluster, embank.connect(cluster.address) as client:
-        with earlier_attempt(cluster.address):
+        with pytest.raises(embank.UpdatesLost, match="loaded a state dict"), earlier_attempt(cluster.address):
             cluster.servers[0].kill()
             cluster.servers[0].start()
             restarted = convert(plain(), client, if_exists="keep")
             restarted.load_state_dict(best)
-        expect(torch.equal(restarted.state_dict()["0.weight"], best["0.weight"]), "the rows have moved")
+            if restarts_after_the_load:
+                cluster.servers[0].kill()
+                cluster.servers[0].start()
+        assert torch.equal(restarted.state_dict()["0.weight"], best["0.weight"])
+
+
+@contextmanager
+def holding_host(address, **job):
+    """Yields a function that takes a step, whose gradients stay in the cache."""
+    with embank.connect(address, cache=embank.CacheConfig(flush_interval=600, wire="f32")) as client:
+        tables = [client.table(name) for name in ("0", "other")]
+
+        def step(*, settles=False):
+            for table in tables:
+                table.lookup(IDS)
+            updates = [(table, IDS, -torch.ones(ROWS, 4)) for table in tables]
+            declared.step(updates) if job else client.update_many(updates)
+            if settles:
+                tables[0].read(IDS)  # It waits until every shard has what was pushed.
+
+        declared = client.job("earlier", tables, **job) if job else None
+        yield step
+
+
+def counting_model(client):
+    client.table("other", 4, optimizer=embank.Sgd(1.0), init=embank.Zeros(), staleness=HOLDING)
+    return convert(plain(), client, optimizer=embank.Sgd(1.0), staleness=HOLDING)
+
+
+@pytest.mark.parametrize("job", [{"hosts": 1}, {"hosts": 2, "synchronous": False}], ids=["solo", "free"])
+def test_a_load_shuts_out_any_job_that_was_cut_off_but_not_its_other_tables(tmp_path, job):
+    with Cluster(tmp_path, 1, 2) as cluster, embank.connect(cluster.address) as client:
+        model, best = counting_model(client), plain(seed=1).state_dict()
+        with pytest.raises(embank.UpdatesLost), holding_host(client.address, host=0, **job) as step:
+            for _ in range(3):
+                step(settles=True)
+            cluster.servers[0].kill()
+            cluster.servers[0].start()
+            model.load_state_dict(best)
+        assert torch.equal(model.state_dict()["0.weight"], best["0.weight"])
+        assert (client.table("other").read(IDS)[0] == 3).all()
+
+
+@pytest.mark.parametrize("job", [{}, {"host": 0, "hosts": 1}], ids=["no job", "solo"])
+def test_a_load_costs_a_worker_that_trains_on_no_update(client, job):
+    model, zeros = counting_model(client), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
+    with holding_host(client.address, **job) as step:
+        step()
+        model.load_state_dict(zeros)
+        step()
+    assert model.state_dict()["0.weight"].eq(2).all()
+
+
+def test_a_job_is_not_shut_out_by_its_own_load(client):
+    with embank.connect(client.address) as own:
+        model, zeros = counting_model(own), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
+        with own.job("own", model[0].tables, host=0, hosts=1):
+            optimizer, loss = Optimizer(model), -model[0](IDS).sum()
+            model.load_state_dict(zeros)
+            loss.backward()
+            optimizer.step()
+    assert (client.table("0").read(IDS)[0] == 1).all()
 
 
 def with_padding_of_ones():

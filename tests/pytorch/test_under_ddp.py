@@ -8,6 +8,7 @@ import traceback
 import warnings
 from contextlib import nullcontext
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -138,9 +139,7 @@ def skip_a_step_that_one_rank_has_a_nan_in(client, bad=torch.nan, **options):
     job = Job(client, **options)
     job.train()
     job.optimizer.zero_grad()
-    # What the other ranks have pushed during their backward pass cannot be taken back.
-    others = 0 if options.get("in_backward") else 1
-    (job.loss() * (bad if job.rank == 0 else others)).backward()
+    (job.loss() * (bad if job.rank == 0 else 1)).backward()
     if client:
         with pytest.raises(ValueError, match="finite"):
             job.optimizer.step()
@@ -155,7 +154,42 @@ def skip_a_nan_under_fsdp(client):
 
 
 def skip_a_nan_after_pushes_in_the_backward_pass(client):
-    return skip_a_step_that_one_rank_has_a_nan_in(client, in_backward=True, wraps_last=True)
+    skip = partial(skip_a_step_that_one_rank_has_a_nan_in, client, in_backward=True)
+    return skip(wraps_last=True), skip(), skip(wrap=sharded), skip(bad=1e15, wraps_last=True)
+
+
+def skip_a_nan_in_backward_beside_a_rank_that_uses_no_table(client):
+    """That rank votes only in `step()`. It has the NaN, and then another has, and a barrier comes first."""
+    job = Job(client, partial(DistributedDataParallel, find_unused_parameters=True), in_backward=True)
+    if job.rank == 0:
+        job.model.forward = lambda ids: job.model.top(torch.ones(len(ids), 4)).squeeze(1)
+    for culprit in range(2):
+        job.optimizer.zero_grad()
+        (job.loss() * (torch.nan if job.rank == culprit else 1)).backward()
+        if culprit:
+            dist.barrier()
+        if client:
+            with pytest.raises(ValueError, match="finite"):
+                job.optimizer.step()
+            job.optimizer.zero_grad()
+            job.optimizer.step()
+    job.train()
+    return job.weights()
+
+
+def name_a_rank_that_has_not_voted(client):
+    job, store = Job(client, lambda it: it, in_backward=True), dist.distributed_c10d._get_default_store()
+    if client and job.rank == 1:
+        store.wait([f"named by {rank}" for rank in (0, 2)])
+    elif client:
+        with (
+            patch.dict(client._options, timeout=0.1),
+            pytest.raises(embank.Unavailable, match=r"ranks \[.*1"),
+        ):
+            job.optimizer.step()
+        store.set(f"named by {job.rank}", "")
+    job.optimizer.step()
+    return job.weights()
 
 
 def skip_a_gradient_that_is_too_large_for_a_table(client):
@@ -194,20 +228,19 @@ def bring_a_large_gradient_down(client):
 
 
 def keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan(client):
-    """The others have pushed in their backward pass, and learn nothing of it."""
+    """DDP tells the others nothing of it."""
     for wraps_last in (True, False) if client else ():
         job = Job(client, in_backward=True, wraps_last=wraps_last)
         job.optimizer.param_groups[0]["momentum"] = 0.9
         if job.rank == 0:
             job.model.users.register_forward_hook(lambda _, __, rows: rows + (rows * 0).sqrt())
         job.loss().backward()
-        try:
+        with pytest.raises(ValueError, match="finite"):
             job.optimizer.step()
-            assert job.rank > 0
-        except ValueError:
-            job.optimizer.zero_grad(set_to_none=False)
-            job.optimizer.step()
+        job.optimizer.zero_grad(set_to_none=False)
+        job.optimizer.step()
         job.optimizer.drain()
+        assert client.table_stats(job.model.users.table.name)[1] == 0
         mean = job.model.top.weight.detach() / RANKS
         dist.all_reduce(mean)
         torch.testing.assert_close(job.model.top.weight, mean)
@@ -287,6 +320,8 @@ SCRIPTS = [
     skip_a_step_that_one_rank_has_a_nan_in,
     skip_a_nan_under_fsdp,
     skip_a_nan_after_pushes_in_the_backward_pass,
+    skip_a_nan_in_backward_beside_a_rank_that_uses_no_table,
+    name_a_rank_that_has_not_voted,
     skip_a_gradient_that_is_too_large_for_a_table,
     bring_a_large_gradient_down,
     keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan,

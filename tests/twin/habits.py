@@ -342,6 +342,15 @@ def load_a_state_that_was_not_copied(job):
     job.model.load_state_dict(job.uncopied_state)
 
 
+@works
+def load_a_late_copy_of_a_state(job):
+    state = job.model.state_dict()
+    job.train()
+    late_copy = copy.deepcopy(state)
+    job.train()
+    job.model.load_state_dict(late_copy)
+
+
 @may_raise
 def go_back_to_the_optimizers_first_state(job):
     def load():

@@ -25,7 +25,7 @@ from torch import nn
 from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
-from embank.torch._job import drain_declared_jobs, refuse_declared_jobs
+from embank.torch._job import drain_declared_jobs, origins, refuse_declared_jobs
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, table_modules
@@ -169,7 +169,7 @@ def resume(
         restore_tables(
             models, saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}, group=group
         )
-        ranks.on_first(lambda: restored.write(_fingerprint.origins(modules[0].tables[0].client)))
+        ranks.on_first(lambda: restored.write(origins(modules[0].tables[0].client)))
     else:
         with between_jobs(modules):
             ranks.on_all(lambda: reopen(modules, saved["tables"]))

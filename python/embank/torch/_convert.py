@@ -64,7 +64,8 @@ def convert(
     Anything that is later done to a weight either works as in PyTorch or raises :class:`WeightError`.
 
     Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
-    have a table, the first gives its weights. Moving weights needs the operator's token.
+    have a table, the first gives its weights. Moving weights needs the operator's token. Under NCCL, call
+    ``torch.cuda.set_device`` first, as for any of PyTorch's collectives on objects.
 
     Args:
         model: It is changed in place.

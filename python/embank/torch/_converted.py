@@ -19,12 +19,13 @@ from embank import Table
 from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
+from embank.torch._handed_out import Behind, as_it_is, hand_out
 from embank.torch._loading import (
     differing_ids,
     fingerprint_as_weight,
+    is_being_gathered,
     is_called_by,
     load_rows,
-    note_handed_out,
 )
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
@@ -116,9 +117,7 @@ class Converted(TableModule):
             # Such a checkpoint loads only into the keys and shapes that it was saved with, which a new
             # cluster must give too.
             return fingerprint_as_weight(self.weight) if is_distributed else None
-        if not is_distributed:  # That may gather copies of the dense weights too.
-            note_handed_out(self.weight, rows)
-        return rows
+        return rows if is_being_gathered(self.weight) else hand_out(self.weight, rows)
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
         if not self.weight.is_small or {prefix + _anchor.NAME, f"{prefix}_extra_state"} & state_dict.keys():
@@ -136,7 +135,7 @@ class Converted(TableModule):
                 f"size mismatch for {key}: the state dict has {found}, and the model {self.weight.shape}."
             )
         elif _fingerprint.current_check() and rows is not self.weight:
-            load_rows(self.weight, rows.detach())
+            load_rows(self.weight, as_it_is(rows))
 
     def _follow_rows(self) -> None:
         with suppress(embank.HistoryChanged, embank.TableDropped, embank.StalenessChanged):
@@ -221,8 +220,8 @@ def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: s
         rows: Any = state_dict.get(f"{prefix}{name}.weight")
         if isinstance(state, Tensor):
             check(weight.table, _fingerprint.decode(state, 1)[0])
-        elif weight.is_small and type(rows) in (Tensor, nn.Parameter) and rows.shape == weight.shape:
-            differing_ids(weight, rows.detach())
+        elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:
+            differing_ids(weight, as_it_is(rows))
 
 
 def _options_of(module: Any) -> tuple[object, ...]:

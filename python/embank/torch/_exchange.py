@@ -29,13 +29,16 @@ class Exchange:
     """Every rank must make it at the same point, and take part in every norm.
 
     Under ``Join`` a rank that has run out of data cannot tell which of the others' batches end in a norm. So
-    those norms go through a group of their own, and are announced in the store, where a thread looks.
+    those norms go through a group of their own, and are announced in the store, where a thread looks. Under
+    ``in_backward``, which allows no clipping, the ranks' votes go the same way.
     """
 
-    def __init__(self, tables: Sequence[Table], ranks: Ranks) -> None:
-        everyone = ranks.gather((uuid.uuid4().hex, [(it.name, it.dim) for it in tables]))
-        known = sorted({table for _, theirs in everyone for table in theirs})
-        self._ranks, self._name = ranks, f"embank-{everyone[0][0]}"
+    def __init__(self, tables: Sequence[Table], ranks: Ranks, *, in_backward: bool) -> None:
+        everyone = ranks.gather((uuid.uuid4().hex, [(it.name, it.dim) for it in tables], in_backward))
+        if any(it[2] != in_backward for it in everyone):
+            raise ValueError("all ranks must give their optimizers the same in_backward")
+        known = sorted({table for _, theirs, _ in everyone for table in theirs})
+        self._ranks, self.name = ranks, f"embank-{everyone[0][0]}"
         self._numbers = {name: number for number, (name, _) in enumerate(known)}
         self._dims = sorted({dim for _, dim in known})
         self._own_group: Any = None
@@ -45,21 +48,32 @@ class Exchange:
         """Of the sum of all ranks' ``parts``, which have one gradient for each distinct row of a table."""
         if not in_join:
             return self._exchange(parts, self._ranks.group, device)
-        self._announced += 1
-        store = dist.distributed_c10d._get_default_store()
-        store.set(self._name, str(self._announced))
-        if self._own_group is None:
-            apart = torch._C._distributed_c10d.PrefixStore(f"{self._name}-group", store)
-            self._own_group = dist.ProcessGroupGloo(
-                apart, self._ranks.rank, self._ranks.size, dist.default_pg_timeout
-            )
-        return self._exchange(parts, self._own_group, _HOST).to(device)
+        self.announce()
+        return self._exchange(parts, self.own_group(), _HOST).to(device)
 
     def answer(self) -> None:
         """For a rank that has run out of data: takes part in a norm, if the others are waiting with one."""
-        store = dist.distributed_c10d._get_default_store()
-        if store.check([self._name]) and int(store.get(self._name)) > self._announced:
+        if self.is_called():
             self.squared_norm([], _HOST, in_join=True)
+
+    def announce(self) -> None:
+        """Tells the ranks that have run out of data that they are needed in :meth:`own_group`."""
+        self._announced += 1
+        dist.distributed_c10d._get_default_store().set(self.name, str(self._announced))
+
+    def is_called(self) -> bool:
+        store = dist.distributed_c10d._get_default_store()
+        return store.check([self.name]) and int(store.get(self.name)) > self._announced
+
+    def own_group(self) -> Any:
+        """The first call waits for all ranks."""
+        if self._own_group is None:
+            store = dist.distributed_c10d._get_default_store()
+            apart = torch._C._distributed_c10d.PrefixStore(f"{self.name}-group", store)
+            self._own_group = dist.ProcessGroupGloo(
+                apart, self._ranks.rank, self._ranks.size, dist.default_pg_timeout
+            )
+        return self._own_group
 
     def _exchange(self, parts: Sequence[Part], group: Any, device: torch.device) -> Tensor:
         packed = [self._pack([it for it in parts if it[0].dim == dim], dim, device) for dim in self._dims]

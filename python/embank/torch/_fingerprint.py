@@ -23,7 +23,7 @@ from torch import Tensor
 import embank
 from embank import Batch, Table
 from embank._batch import Versions
-from embank.torch._job import flush_before_read
+from embank.torch._job import flush_before_read, origins
 
 # Loaders want every state dict of a model to have the same shapes.
 _BYTES_PER_TABLE = 2048
@@ -52,6 +52,11 @@ class Fingerprint:
     sample_updates: int = 0
     sample_hash: str = ""
 
+    @property
+    def moment(self) -> str:
+        """A short name for this table after so many updates."""
+        return hashlib.sha256(str([self.origin, self.counts and self.counts[1]]).encode()).hexdigest()[:12]
+
     def __str__(self) -> str:
         if self.origin is None:
             return f"table {self.name!r}, which could not be read at the time"
@@ -75,12 +80,6 @@ def is_stored(versions: Versions) -> NDArray[np.bool_]:
     """Which of the ids that were read with these versions have a row."""
     stored: NDArray[np.bool_] = versions % 2**36 != 0
     return stored
-
-
-def origins(client: embank.Client) -> dict[str, list[int]]:
-    """The ``origin`` of each of the cluster's tables."""
-    status = client.status()
-    return {it["name"]: [status["cluster"], it["id"], status["history"]] for it in status["tables"]}
 
 
 def take_if_readable(table: Table, recent: Batch | None) -> Fingerprint:

@@ -73,7 +73,7 @@ class BackwardPass:
         self._parts: list[tuple[PendingGradients, int, Batch, Tensor]] = []
         self._at_end: dict[Callable[[list[Any]], None], list[Any]] = {}
         # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
-        _after_backward(lambda: _after_backward(self._finish))
+        after_backward(lambda: after_backward(self._finish))
 
     @classmethod
     @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -389,7 +389,7 @@ def _joined(numbers: list[Any]) -> Tensor:
     return torch.cat([it if it.device == device else it.to(device) for it in numbers])
 
 
-def _after_backward(callback: Any) -> None:
+def after_backward(callback: Any) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)
 
 

@@ -10,18 +10,40 @@ from torch import nn
 
 from embank import Error
 from embank.torch._dense import dense_parameters
+from embank.torch._gradients import after_backward
 from embank.torch._table_module import TableModule
+from embank.torch._vote import Vote
+
+# The pass goes on if the other ranks are later than this, and the push then follows DDP's all-reduce.
+_VOTE_IN_PASS_S = 0.02
+# After that they are hardly ever late. If they are, they may be waiting for this rank, so step() pushes.
+_VOTE_AFTER_PASS_S = 1.0
+
+UNSOUND = (
+    "gradients must be finite and well below 1e12, but this rank or another has one that is not. "
+    "To skip this step, have every rank call zero_grad() and then step() again."
+)
 
 
 class EarlyPush:
-    """Calls the method ``push`` once a backward pass has computed all the modules' gradients."""
+    """Calls the method ``push`` once a backward pass has computed all the modules' gradients.
 
-    def __init__(self, model: nn.Module, modules: Sequence[TableModule], push: Callable[[], None]) -> None:
-        self._push = WeakMethod(push)
+    With a ``vote``, every rank must first have called ``cast`` and found nothing wrong.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        modules: Sequence[TableModule],
+        push: Callable[[], None],
+        cast: Callable[[bool], None],
+    ) -> None:
+        self._push, self._cast = WeakMethod(push), WeakMethod(cast)
         self._gradients = [module._gradients for module in modules]
-        self._has_pushed = False
-        self.has_stepped_dense = False
-        """Whether the dense weights have taken a step that was then refused, and will be tried again."""
+        self.vote: Vote | None = None
+        self.has_agreed = False
+        """Whether the ranks have voted for the step under way, which a retry must not do again."""
+        self._has_pushed = self._awaits_vote = False
         self._error: Exception | None = None
         self._weights, self._has_refused = list(dense_parameters(model)), False
         anchors = list({id(module.anchor): module.anchor for module in modules}.values())
@@ -34,8 +56,13 @@ class EarlyPush:
             module._gradients.early_push = hook
         _keep_out_of_ddp(model, modules)
 
-    def end_step(self, is_scaled: bool) -> bool:
+    def end_step(self, is_scaled: bool, timeout: float) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
+        if self.vote:
+            if not (self.vote.is_open or self.has_agreed or self._error):
+                self._cast_vote()
+            if self.vote.is_open and not self._follow_vote(timeout):
+                raise self.vote.not_complete()
         has_pushed, error = self._has_pushed, self._error
         self._has_pushed, self._error = False, None
         if is_scaled:
@@ -54,9 +81,9 @@ class EarlyPush:
     def finds_nan(self) -> bool:
         """Whether DDP has brought another rank's NaN. It leaves the anchors out, so all weights tell."""
         was_refused, self._has_refused = self._has_refused, False
-        return not was_refused and not self.has_finite_gradients()
+        return not was_refused and not self._has_finite_gradients()
 
-    def has_finite_gradients(self) -> bool:
+    def _has_finite_gradients(self) -> bool:
         """Of the dense weights, so that under DDP all ranks agree."""
         gradients = [it.grad for it in self._weights if type(it.grad) is torch.Tensor]
         sums = [it.sum(dtype=torch.float32).to(gradients[0].device) for it in gradients]
@@ -67,16 +94,42 @@ class EarlyPush:
         self._has_pushed, self._has_refused = has_pushed, True
 
     def _on_computed(self, _gradients: object) -> None:
-        if not (push := self._push()):
+        if not self._push():
             return
         if self._has_pushed:
             raise RuntimeError(
                 "under in_backward=True every backward pass is a step for the rows, but this is the second "
                 "since step(). Turn it off to accumulate gradients, or for reentrant checkpointing."
             )
-        self._has_pushed, self.has_stepped_dense = True, False
+        self._has_pushed = True
+        if not self.vote:
+            return self._try_to_push()
+        self._awaits_vote, self._has_refused = True, False
+        self._cast_vote()
+        if not self._follow_vote(_VOTE_IN_PASS_S):
+            after_backward(lambda: self._awaits_vote and self._follow_vote(_VOTE_AFTER_PASS_S))
+
+    def _cast_vote(self) -> None:
+        """After a refusal the dense gradients may be another optimizer's to clear."""
+        if cast := self._cast():
+            cast(self._has_refused or self._has_finite_gradients())
+
+    def _follow_vote(self, seconds: float) -> bool:
+        """Pushes or refuses, and says so, if all ranks vote within this time."""
+        assert self.vote
+        if (outcome := self.vote.outcome(seconds)) is None:
+            return False
+        self.has_agreed, is_due, self._awaits_vote = outcome, self._awaits_vote, False
+        if not outcome:
+            self._error = ValueError(UNSOUND)
+        elif is_due:
+            self._try_to_push()
+        return True
+
+    def _try_to_push(self) -> None:
         try:
-            push()
+            if push := self._push():
+                push()
         except (
             Error,
             ValueError,

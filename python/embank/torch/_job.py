@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 import embank
 from embank import Job, Table
@@ -20,8 +20,9 @@ from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
 from embank.torch._ranks import Ranks
 
-# A job that the user has declared with `Client.job` is theirs to close.
-_OF_OPTIMIZERS: WeakSet[Job] = WeakSet()
+# A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
+# origins of its tables.
+_OF_OPTIMIZERS: WeakKeyDictionary[Job, list[list[int] | None]] = WeakKeyDictionary()
 
 
 class Membership:
@@ -86,9 +87,11 @@ class Membership:
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
         declared: list[Job] = []
+        found: list[list[int] | None] = []
         why_not: list[str] = []
 
         def declare() -> None:
+            found.extend(map(origins(client).get, tables))
             try:
                 job = client.job(
                     f"torch-{members[0].job_name}",
@@ -110,7 +113,7 @@ class Membership:
             if reasons:
                 return reasons[0]
             self.job = declared.pop()
-            _OF_OPTIMIZERS.add(self.job)
+            _OF_OPTIMIZERS[self.job] = found
             return None
         finally:
             for job in declared:
@@ -127,11 +130,30 @@ class _Offer(NamedTuple):
     first_step: int
 
 
+def origins(client: embank.Client) -> dict[str, list[int]]:
+    """For each of the cluster's tables, the ids of the cluster, the table and the history."""
+    status = client.status()
+    return {it["name"]: [status["cluster"], it["id"], status["history"]] for it in status["tables"]}
+
+
 def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
-    """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached."""
+    """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached.
+
+    That is 0 if all the tables have since been replaced. Steps seed the rounding, so a second trial would
+    otherwise not repeat the first.
+    """
     jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
-    return end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    reached = end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    kept: list[bool] = []
+
+    def compare() -> None:
+        for client in {table.client for table in tables} if jobs else ():
+            now = origins(client)
+            kept.extend(now.get(it.name) in _OF_OPTIMIZERS[job] for job in jobs for it in tables)
+
+    ranks.on_all(compare)
+    return reached if any(ranks.gather(any(kept))) else 0
 
 
 def drain_declared_jobs(tables: Sequence[Table]) -> None:

@@ -12,6 +12,7 @@ import embank
 from embank.torch._exchange import Exchange
 from embank.torch._job import Membership
 from embank.torch._table_module import TableModule
+from embank.torch._vote import Vote
 
 _LOOK_FOR_A_NORM_EVERY_S = 0.01
 
@@ -22,10 +23,12 @@ class EmptySteps(JoinHook):
     ``Join`` calls a hook once for each of their batches, and not every batch ends in a step: they may
     accumulate gradients, or a ``GradScaler`` may skip one. So a thread takes empty steps as fast as the job
     accepts them, which is one ahead of the other ranks, and all ranks even out at the end. Another thread
-    takes part whenever they clip.
+    takes part whenever they clip or vote.
     """
 
-    def __init__(self, membership: Membership, exchange: Exchange, modules: Sequence[TableModule]) -> None:
+    def __init__(
+        self, membership: Membership, exchange: Exchange | Vote, modules: Sequence[TableModule]
+    ) -> None:
         self._membership, self._exchange, self._modules = membership, exchange, modules
         self._thread: threading.Thread | None = None
         self._clipping: threading.Thread | None = None

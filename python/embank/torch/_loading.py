@@ -5,70 +5,23 @@ from __future__ import annotations
 import hashlib
 import sys
 import time
-import zlib
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
 from types import FrameType
-from typing import Any
-from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from embank import Conflict, Error, Job, Table
+from embank import Conflict, Job, Table
 from embank._batch import as_weights
+from embank.torch import _handed_out
 from embank.torch._fingerprint import RowsMismatch
 from embank.torch._job import Membership
-from embank.torch._past import Past, past_of
+from embank.torch._past import past_of
 from embank.torch._sharded import is_sharded
 from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
-
-
-@dataclass
-class _HandedOut:
-    """Rows that ``state_dict()`` has given out, and the table's ``past`` up to then."""
-
-    past: Past
-    changes: int
-    checksum: int
-    weight: ref[Weight]
-
-
-_HANDED_OUT: WeakKeyDictionary[torch.UntypedStorage, _HandedOut] = WeakKeyDictionary()
-
-
-def note_handed_out(weight: Weight, rows: Tensor) -> None:
-    """PyTorch's state dicts hold the live tensors. Rows cannot be, so it must show when they fall behind."""
-    if not rows.is_meta:
-        past = past_of(weight.table)
-        _HANDED_OUT[rows.untyped_storage()] = _HandedOut(
-            past, past.changes, _checksum(rows.untyped_storage()), ref(weight)
-        )
-
-
-def _catch_up(storage: Any) -> None:
-    """``torch.save`` and ``pickle`` show this every storage. Rows that have fallen behind follow now."""
-    if not _has_fallen_behind(storage):
-        return
-    weight, rows = _HANDED_OUT[storage].weight(), None
-    # Whoever saves FSDP's weights has gathered them, and so may have copies of them.
-    with suppress(Error):
-        if isinstance(weight, Weight) and not is_sharded(weight.owner().anchor):
-            now, has_rows_beyond = weight.read_and_look_beyond()
-            rows = None if has_rows_beyond or now.nbytes != storage.nbytes() else now
-    if weight is None or rows is None:
-        raise _not_copied("a table")
-    storage.copy_(rows.untyped_storage())
-    given = _HANDED_OUT[storage]
-    given.changes, given.checksum = given.past.changes, _checksum(storage)
-
-
-# It claims no storage as its own, and so must come before PyTorch's, which begin at 10.
-torch.serialization.register_package(-19, _catch_up, lambda _storage, _location: None)
 
 
 def fingerprint_as_weight(weight: Weight) -> Tensor:
@@ -88,12 +41,23 @@ def is_called_by(function: str) -> bool:
 
     They assume that a module's keys are the names of its parameters, and have no hook for one whose are not.
     """
+    return _call_of(function) is not None
+
+
+def is_being_gathered(weight: Weight) -> bool:
+    """Whether ``get_state_dict`` is making copies of the dense weights that go with this one."""
+    call = _call_of("_get_model_state_dict")
+    is_full = call and getattr(call.f_locals.get("info"), "full_state_dict", True)
+    return bool(is_full) and is_sharded(weight.owner().anchor)
+
+
+def _call_of(function: str) -> FrameType | None:
     frame: FrameType | None = sys._getframe() if _DISTRIBUTED_STATE_DICT in sys.modules else None
     while frame:
         if frame.f_code.co_name == function and frame.f_globals.get("__name__") == _DISTRIBUTED_STATE_DICT:
-            return True
+            break
         frame = frame.f_back
-    return False
+    return frame
 
 
 def load_rows(weight: Weight, rows: Tensor) -> None:
@@ -109,9 +73,9 @@ def load_rows(weight: Weight, rows: Tensor) -> None:
     else:
         written = _prepare(weight, rows)()
     past_of(table).note_load(table, written)
-    if rows.untyped_storage() in _HANDED_OUT:
-        note_handed_out(weight, rows)
+    _handed_out.note_loaded(table, rows)
     weight.follow_padding()
+    _handed_out.guard()
 
 
 def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
@@ -134,7 +98,8 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
     written = [0]
 
     def prepare() -> None:
-        if is_first or _has_fallen_behind(rows.untyped_storage()):
+        _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
+        if is_first:
             writes.append(_prepare(weight, rows))
 
     def write() -> None:
@@ -189,12 +154,16 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
             f"this copy of a model shares the live rows of {table.name!r}, so loading other rows would "
             "change the original too. Load them into the original, or into a model that is not converted."
         )
-    if len(ids) and _has_fallen_behind(rows.untyped_storage()):
-        raise _not_copied(repr(table.name))
+    _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
 
     def write() -> int:
-        table.overwrite(ids.numpy(), as_weights(rows[ids]))
-        return len(ids)
+        changed = ids
+        if weight.owner()._value.is_checked:
+            # The servers may have lost sight of some survivors. From here on their gradients are refused.
+            table.client._connect().fence(table.name)
+            changed = differing_ids(weight, rows)
+        table.overwrite(changed.numpy(), as_weights(rows[changed]))
+        return len(changed)
 
     return write
 
@@ -234,24 +203,3 @@ def differing_ids(weight: Weight, rows: Tensor) -> Tensor:
             "`with embank.torch.accept_current_rows():`."
         )
     return ids
-
-
-def _not_copied(table: str) -> RowsMismatch:
-    return RowsMismatch(
-        "this state dict was not copied, so its dense weights have followed the model, as they always do "
-        f"in PyTorch, while its rows for {table} are those of when it was taken. To keep a model, "
-        "take copy.deepcopy(model.state_dict())."
-    )
-
-
-def _has_fallen_behind(storage: torch.UntypedStorage) -> bool:
-    """Whether ``state_dict()`` gave out this very memory, and its table has changed since but it has not."""
-    given = _HANDED_OUT.get(storage)
-    return given is not None and given.changes != given.past.changes and given.checksum == _checksum(storage)
-
-
-def _checksum(storage: torch.UntypedStorage) -> int:
-    """A tensor's version would miss what is written through ``data`` or NumPy."""
-    return zlib.crc32(
-        torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage).cpu().numpy().data
-    )

@@ -14,7 +14,7 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Job, Table
 from embank._client import TrackedUpdates
-from embank.torch import _fsdp
+from embank.torch import _fsdp, _handed_out
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
@@ -22,7 +22,7 @@ from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
-from embank.torch._in_backward import EarlyPush
+from embank.torch._in_backward import UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._optimizer_state import before_push, load_state, state_of
@@ -30,6 +30,7 @@ from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import TableModule, identity, table_modules
+from embank.torch._vote import Vote
 
 # A little less than a table accepts, since DDP may reduce in half precision.
 _LARGEST_GRADIENT = 0.9e12
@@ -62,9 +63,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         in_backward: Pushes the rows' gradients as soon as ``backward()`` has computed them, so that the
             cache and the network work on them during DDP's all-reduce and the dense optimizer's step. Every
             backward pass is then a step for the rows: their gradients cannot be accumulated, clipped, scaled
-            or dropped. Call :meth:`step` all the same. It raises any error of the push. If you can, make the
-            optimizer before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the
-            rows' gradients.
+            or dropped. Call :meth:`step` all the same. It raises any error of the push. The ranks of a
+            synchronous job first agree that all their gradients are finite. If you can, make the optimizer
+            before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the rows'
+            gradients.
     """
 
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
@@ -135,7 +137,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             is_shared = any(len(self._by_table[number].parts) > 1 for number in its)
             others = "other ranks" if self._ranks.size > 1 else "other modules" if is_shared else None
             module._gradients.other_parts = others
-        self._early = EarlyPush(model, self._table_modules, self._push_early) if in_backward else None
+        self._early = None
+        if in_backward:
+            self._early = EarlyPush(model, self._table_modules, self._push_early, self._cast_vote)
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
@@ -144,7 +148,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for module in self._owners:
             module._gradients.membership = self._membership
             module._follow_rows()  # Until now any one rank may have loaded them.
-        self._exchange = Exchange(self.tables, self._ranks) if self._membership and synchronous else None
+        self._exchange = None
+        if self._membership and synchronous:
+            self._exchange = Exchange(self.tables, self._ranks, in_backward=in_backward)
+            if self._early:
+                self._early.vote = Vote(self._exchange, self._ranks)
         _fsdp.share_overflows(self._owners if self._exchange else [])
 
     @property
@@ -189,11 +197,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
-        has_pushed = self._end_early_step(is_scaled=found_inf is not None)
+        timeout = self._clients[0]._options["timeout"]
+        has_pushed = bool(self._early and self._early.end_step(found_inf is not None, timeout))
         if found_inf or self._has_overflowed():
             self.zero_grad()
             self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
-            self._advance_anchors()
+            self._finish_step()
+            _handed_out.guard()
             return result
         check_anchors(self._owners)
         self._refuse_for_any_rank(has_pushed)
@@ -201,10 +211,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if not has_pushed:
             unscale_as_asked(self, self._owners)
             self._push(self._divisor())
-        self._advance_anchors()
-        self._step_dense()
-        if self._early:
-            self._early.has_stepped_dense = False
+        self._finish_step()
+        if self.dense is not None:
+            step_dense(self.dense, self._table_modules)
+        _handed_out.guard()
         return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
@@ -258,7 +268,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "the rows' gradients are always divided by the number of all ranks, so they cannot follow "
                 "divide_by_initial_world_size=False. Leave that option out."
             )
-        return EmptySteps(self._membership, self._exchange, self._owners)
+        return EmptySteps(
+            self._membership, (self._early and self._early.vote) or self._exchange, self._owners
+        )
 
     @property
     def join_device(self) -> torch.device:
@@ -282,27 +294,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _divisor(self) -> float:
         return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
 
-    def _end_early_step(self, is_scaled: bool) -> bool:
-        """Under ``in_backward``: says whether the gradients have been pushed, or raises why not."""
-        if not self._early:
-            return False
-        try:
-            return self._early.end_step(is_scaled)
-        except ValueError:
-            self._keep_up_with_other_ranks()
-            raise
-
-    def _keep_up_with_other_ranks(self) -> None:
-        """Under ``in_backward`` those that DDP has brought no NaN may not know of a refusal, and step."""
-        is_under_fsdp = any(_fsdp.is_managed(it) for it in self._owners)
-        if self._early and self._exchange and not is_under_fsdp and self._early.has_finite_gradients():
-            self._step_dense()
-            self._early.has_stepped_dense = True
-
-    def _step_dense(self) -> None:
-        if self.dense is not None and not (self._early and self._early.has_stepped_dense):
-            step_dense(self.dense, self._table_modules)
-
     def _refuse_for_any_rank(self, has_pushed: bool) -> None:
         """A rank whose gradient a table refuses would raise by itself, and the others would step."""
         if not self._exchange:
@@ -311,19 +302,28 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for module, numbers in zip(self._owners, self._numbers, strict=True):
             for number in numbers:
                 sizes[number] += module._gradients.size
-        limit = _LARGEST_GRADIENT * float(
-            1 if (scale := getattr(self, "grad_scale", None)) is None else scale
-        )
-        if not self._averages:
-            limit /= self._ranks.size
-        if (self._early and self._early.finds_nan()) or not all(it <= limit for it in sizes):
+        if (self._early and self._early.finds_nan()) or not all(it <= self._limit() for it in sizes):
             if self._early:
                 self._early.refuse_step(has_pushed)
-                self._keep_up_with_other_ranks()
-            raise ValueError(
-                "gradients must be finite and well below 1e12, but this rank or another has one that is not. "
-                "To skip this step, have every rank call zero_grad() and then step() again."
-            )
+            raise ValueError(UNSOUND)
+
+    @torch.no_grad()
+    def _cast_vote(self, is_dense_finite: bool) -> None:
+        """Under ``in_backward``: tells the others whether the tables would take this rank's gradients."""
+        assert self._early and self._early.vote
+        BackwardPass.hand_over_early()
+        by_table = [[values for _, values in it.given() if values.numel()] for it in self._by_table]
+        sizes = [sum(it.abs().amax().to(self.join_device) for it in parts) for parts in by_table if parts]
+        is_sound = not sizes or bool(torch.stack(sizes).amax() <= self._limit())  # type: ignore[arg-type]
+        self._early.vote.cast(is_sound and is_dense_finite, in_join=self._join_config.enable)
+
+    def _limit(self) -> float:
+        scale = getattr(self, "grad_scale", None)
+        return (
+            _LARGEST_GRADIENT
+            * float(1 if scale is None else scale)
+            / (1 if self._averages else self._ranks.size)
+        )
 
     def _rates(self) -> list[float]:
         return [float(group["lr"]) for group in self._table_groups()]
@@ -352,7 +352,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             gradients.before_use()
         return any({id(it.found_inf): it.found_inf for it in scaled}.values())
 
-    def _advance_anchors(self) -> None:
+    def _finish_step(self) -> None:
+        if self._early:
+            self._early.has_agreed = False
         # While FSDP has an anchor gathered, a write to it would be lost.
         owners = (it for it in self._owners if is_sharded(it.anchor) or not _fsdp.is_managed(it))
         trained = [it for it in owners if it.anchor.requires_grad]
@@ -444,12 +446,12 @@ class _TableGradients:
         }
 
     def merged(self) -> tuple[Batch, Tensor] | None:
-        parts = self._given()
+        parts = self.given()
         return merge(parts) if parts else None
 
     def update(self) -> tuple[Batch, Tensor] | None:
         """As in PyTorch, all rows also take a step on a gradient that ``zero_grad`` has left as zeros."""
-        parts = self._given()
+        parts = self.given()
         if self.all_rows:
             every_row, anchor = self.all_rows[0], self.all_rows[1].anchor
             if parts or getattr(anchor.grad, "was_zeroed", False):
@@ -457,7 +459,7 @@ class _TableGradients:
                 parts.append((every_row, torch.zeros(shape, dtype=torch.float32, device=device)))
         return merge(parts) if parts else None
 
-    def _given(self) -> list[tuple[Batch, Tensor]]:
+    def given(self) -> list[tuple[Batch, Tensor]]:
         return [(it.batch, it.values) for it in self.parts if it.values is not None]
 
 

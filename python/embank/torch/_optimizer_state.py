@@ -59,10 +59,12 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
     for table, ours, theirs in zip(optimizer.tables, optimizer._table_groups(), saved, strict=True):
         ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
         past, (_, _, rows) = past_of(table), theirs["table"].partition(" ")
-        past.awaited = None
-        if rows and _fingerprint.current_check() and not past.is_just_restored:
+        past.last_loaded = None
+        if rows and _fingerprint.current_check():
             fields, is_fresh = json.loads(rows)
-            past.awaited = Fingerprint(**fields), is_fresh
+            past.last_loaded = Fingerprint(**fields), is_fresh
+        past.await_loaded()
+        if past.awaited:
             _look_for_awaited(table)
     for after in optimizer._optimizer_load_state_dict_post_hooks.values():
         after(optimizer)
@@ -101,6 +103,7 @@ def _labels(optimizer: Optimizer) -> list[str]:
             return table.name
         now = _fingerprint.take_if_readable(table, recent[table.name])
         rows, is_fresh = past_of(table).awaited or (now, _is_fresh(table, now))
+        past_of(table).described.add(now.moment)
         return f"{table.name} {json.dumps([asdict(rows), is_fresh])}"
 
     return [label(table) for table in optimizer.tables]

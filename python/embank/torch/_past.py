@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from embank import Client, Table
-from embank.torch._fingerprint import Fingerprint, origins
+from embank.torch._fingerprint import Fingerprint
+from embank.torch._job import origins
 
 
 @dataclass
@@ -22,10 +23,17 @@ class Past:
     """The rows that loads have set, by the table's ``origin``, which a restore changes."""
     awaited: tuple[Fingerprint, bool] | None = None
     """Rows whose optimizer's state was to be loaded, and is not on the cluster yet, and if it is fresh."""
+    last_loaded: tuple[Fingerprint, bool] | None = None
+    """The same for the optimizer's state that was loaded since the last step, even if it was found."""
+    described: set[str] = field(default_factory=set)
+    """The moments that the optimizer's state dicts have named since the last step."""
+    restored: set[str] | None = None
+    """Those moments at the save that was last restored. Saves of earlier versions do not say."""
 
     def note_step(self) -> None:
         self.changes += 1
-        self.is_just_restored = False
+        self.is_just_restored, self.last_loaded = False, None
+        self.described.clear()
 
     def note_load(self, table: Table, rows: int) -> None:
         if rows:
@@ -36,10 +44,16 @@ class Past:
         """How many of the updates to these ``rows`` were a load's, and so no optimizer's step."""
         return self.loaded[tuple(rows.origin or ())]
 
-    def note_restore(self) -> None:
+    def note_restore(self, moments: set[str] | None) -> None:
         self.changes += 1
-        self.is_just_restored = True
-        self.awaited = None
+        self.is_just_restored, self.restored, self.described = True, moments, set()
+        self.await_loaded()
+
+    def await_loaded(self) -> None:
+        """Has the optimizer's state that was loaded checked, unless it is of the save that was restored."""
+        loaded, moments = self.last_loaded, self.restored
+        is_of_save = loaded and self.is_just_restored and (moments is None or loaded[0].moment in moments)
+        self.awaited = None if is_of_save else loaded
 
 
 _PASTS: WeakKeyDictionary[Client, dict[str, Past]] = WeakKeyDictionary()

@@ -12,11 +12,14 @@ import torch.distributed as dist
 from torch import nn
 
 from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
-from embank.torch._fingerprint import RowsMismatch
-from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
+from embank.torch import _handed_out
+from embank.torch._fingerprint import Fingerprint, RowsMismatch
+from embank.torch._job import drain_declared_jobs, end_jobs, origins, refuse_declared_jobs
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, table_modules
+
+_MOMENTS = "; at "
 
 
 def save_tables(
@@ -48,8 +51,9 @@ def save_tables(
         ranks.on_all(lambda: client.flush(tables))
         checkpoint = ranks.on_first(lambda: client._checkpoint(location, names))
     assert checkpoint is not None
-    step = first_step_of(modules)
-    return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint), "step": step}
+    # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
+    details = _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, names, ranks))
+    return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": first_step_of(modules)}
 
 
 def restore_tables(
@@ -76,6 +80,7 @@ def restore_tables(
     if missing := names - found.keys():
         raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
     changes: dict[str, dict[str, Any]] = {}
+    _, has_moments, moments = saved["details"].partition(_MOMENTS)
 
     def check() -> None:
         refuse_declared_jobs(tables)
@@ -94,20 +99,21 @@ def restore_tables(
                 client.table(name, **settings)
         for table in tables:
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
-            past_of(table).note_restore()
+            past_of(table).note_restore(set(moments.split()) if has_moments else None)
 
     ranks.on_all(check)
     with between_jobs(modules, rolls_back=True):
         ranks.on_first(restore)
         ranks.on_all(keep_named_settings)
         ranks.on_all(lambda: reopen(modules, saved))
+    _handed_out.guard()
 
 
 def find_checkpoint(saved: Mapping[str, Any]) -> dict[str, TableInfo]:
     """The tables of the checkpoint that :func:`save_tables` named. Raises unless it is still there."""
     url, wanted = saved["url"], saved["checkpoint"]
     summary, tables = _native.checkpoint_tables(url, _checkpoints.check_id(wanted) or 0)
-    if _details(_checkpoints.parse(summary)) != saved["details"]:
+    if _details(_checkpoints.parse(summary)) != saved["details"].partition(_MOMENTS)[0]:
         raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after the model was saved")
     return {it.name: it for it in tables}
 
@@ -156,6 +162,21 @@ def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
 def _names_on_any_rank(tables: Iterable[Table], ranks: Ranks) -> set[str]:
     """A rank may have tables of its own."""
     return set().union(*ranks.gather({table.name for table in tables}))
+
+
+def _moments(tables: Sequence[Table], names: Sequence[str], ranks: Ranks) -> list[str]:
+    """Names the optimizer's state dicts that go with a save: all that were taken since the last step.
+
+    Lightning takes its own before the drain, when hosts still hold gradients and so the rows are others.
+    """
+    client = tables[0].client
+
+    def now() -> set[str]:
+        origin = origins(client)
+        return {Fingerprint(it, 0, origin[it], list(client.table_stats(it))).moment for it in names}
+
+    described = set[str]().union(*(past_of(table).described for table in tables))
+    return sorted((ranks.on_first(now) or set()).union(*ranks.gather(described)))
 
 
 def _details(checkpoint: Checkpoint) -> str:

@@ -1,0 +1,183 @@
+"""Keeps the rows in a state dict as live as the dense weights beside them.
+
+PyTorch's state dicts hold the model's own tensors, and so follow its training until they are copied. Rows are
+a snapshot. Reading the table after every step would cost too much, so when a step or a load leaves them
+behind, their tensors become of a class whose first use reads them again.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import gc
+import warnings
+import zlib
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+from weakref import WeakKeyDictionary, ref
+
+import torch
+from torch import Tensor, UntypedStorage
+from torch.utils._pytree import tree_leaves
+
+from embank import Error, Table
+from embank.torch._anchor import is_about_layout, name_of
+from embank.torch._fingerprint import RowsMismatch
+from embank.torch._past import Past, past_of
+from embank.torch._sharded import is_sharded
+from embank.torch._weight import Weight
+
+
+@dataclass
+class _HandedOut:
+    """Rows that ``state_dict()`` has given out, and the table's ``past`` up to then."""
+
+    table: str
+    past: Past
+    changes: int
+    checksum: int
+    weight: ref[Weight]
+    tensors: list[ref[Tensor]]
+    """The one that was given out, and those that are known to share its memory."""
+    is_guarded: bool = False
+    """Whether they have been told that it is behind."""
+    has_warned: bool = False
+
+
+_HANDED_OUT: WeakKeyDictionary[UntypedStorage, _HandedOut] = WeakKeyDictionary()
+
+
+class Behind(Tensor):
+    """A state dict's rows, whose table has changed since. Any use makes it a plain tensor again."""
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, kwargs = name_of(function), kwargs or {}
+        if not is_about_layout(name) or name in ("data_ptr", "untyped_storage"):
+            for tensor in (it for it in tree_leaves((args, kwargs)) if isinstance(it, cls)):
+                catch_up(as_it_is(tensor).untyped_storage())
+                tensor.__class__ = Tensor  # type: ignore[assignment]
+        with torch._C.DisableTorchFunctionSubclass():
+            return function(*args, **kwargs)
+
+
+def as_it_is(rows: Tensor) -> Tensor:
+    """Detaches ``rows``, without bringing them up to date."""
+    if not isinstance(rows, Behind):
+        return rows.detach()
+    with torch._C.DisableTorchFunctionSubclass():
+        return rows.detach()
+
+
+def hand_out(weight: Weight, rows: Tensor) -> Tensor:
+    """The ``rows`` for a state dict."""
+    if rows.is_meta:
+        return rows
+    with torch.inference_mode(False):
+        rows = rows.clone()  # PyTorch marks memory of its own once NumPy has been given it.
+    past, storage = past_of(weight.table), rows.untyped_storage()
+    _HANDED_OUT[storage] = _HandedOut(
+        weight.table.name, past, past.changes, _checksum(storage), ref(weight), [ref(rows)]
+    )
+    return rows
+
+
+def note_loaded(table: Table, rows: Tensor) -> None:
+    """A table's own state dict is up to date once the table has taken it."""
+    storage, past = rows.untyped_storage(), past_of(table)
+    if (given := _HANDED_OUT.get(storage)) and given.past is past:
+        _note_current(storage, given)
+
+
+def guard() -> None:
+    """Is called after any table has changed, to deal with the rows that this leaves behind."""
+    for known in _HANDED_OUT.keyrefs():
+        if (storage := known()) is None or (given := _HANDED_OUT[storage]).is_guarded:
+            continue
+        given.is_guarded = given.changes != given.past.changes
+        if has_fallen_behind(storage):
+            tensors = _tensors_on(storage, given)
+            for tensor in tensors:
+                tensor.__class__ = Behind
+            # An array keeps a tensor of its own.
+            if not storage.resizable() and any(it is not given.tensors[0]() for it in tensors):
+                _follow_for_numpy(storage, given)
+
+
+def catch_up(storage: Any, *, may_differ: bool = True) -> None:
+    """Reads rows again if they have fallen behind. ``torch.save`` and ``pickle`` show this every storage."""
+    if not has_fallen_behind(storage):
+        return
+    given, rows = _HANDED_OUT[storage], None
+    weight = given.weight()
+    with suppress(Error), torch.no_grad():
+        if isinstance(weight, Weight):
+            now, has_rows_beyond = weight.read_and_look_beyond()
+            # Whoever keeps FSDP's weights may have gathered them, and so have copies of them.
+            may_differ &= not (has_rows_beyond or is_sharded(weight.owner().anchor))
+            if now.nbytes == storage.nbytes() and (
+                may_differ or _checksum(now.untyped_storage()) == given.checksum
+            ):
+                rows = now
+    if rows is None:
+        raise RowsMismatch(
+            "this state dict was not copied, so its dense weights have followed the model, as they always do "
+            f"in PyTorch, while its rows for {given.table!r} are those of when it was taken. To keep a "
+            "model, take copy.deepcopy(model.state_dict())."
+        )
+    storage.copy_(rows.untyped_storage())
+    _note_current(storage, given)
+
+
+# It claims no storage as its own, and so must come before PyTorch's, which begin at 10.
+torch.serialization.register_package(-19, catch_up, lambda _storage, _location: None)
+
+
+def has_fallen_behind(storage: UntypedStorage) -> bool:
+    """Whether ``state_dict()`` gave out this very memory, and its table has changed since but it has not."""
+    given = _HANDED_OUT.get(storage)
+    return given is not None and given.changes != given.past.changes and given.checksum == _checksum(storage)
+
+
+def _note_current(storage: UntypedStorage, given: _HandedOut) -> None:
+    given.changes, given.checksum, given.is_guarded = given.past.changes, _checksum(storage), False
+    for tensor in (it for known in given.tensors if type(it := known()) is Behind):
+        tensor.__class__ = Tensor  # type: ignore[assignment]
+
+
+def _tensors_on(storage: UntypedStorage, given: _HandedOut) -> list[Tensor]:
+    """``detach()`` and its like make others. Only if there are any must all objects be searched."""
+    tensors = [it for known in given.tensors if (it := known()) is not None]
+    if torch._C._storage_Use_Count(storage._cdata) > len(tensors) + 1:
+        with torch._C.DisableTorchFunctionSubclass():
+            found = (it for it in gc.get_objects() if type(it) in (Tensor, Behind))
+            tensors = [it for it in found if torch._C._has_storage(it) and _is_on(it, storage)]
+        given.tensors[1:] = [ref(it) for it in tensors if it is not given.tensors[0]()]
+    return tensors
+
+
+def _is_on(tensor: Tensor, storage: UntypedStorage) -> bool:
+    with suppress(RuntimeError):  # Such as a tensor inside `vmap`.
+        return tensor.untyped_storage() is storage
+    return False
+
+
+def _follow_for_numpy(storage: UntypedStorage, given: _HandedOut) -> None:
+    """Nothing tells when an array is read, so its rows follow at once."""
+    given.is_guarded = False
+    catch_up(storage)
+    if not given.has_warned:
+        given.has_warned = True
+        warnings.warn(
+            "a NumPy array shares its memory with a table's rows in a state dict. It follows training, as "
+            "in PyTorch, so every step now reads that whole table. Copy the array, or delete it.",
+            RuntimeWarning,
+            stacklevel=2,
+        )
+
+
+def _checksum(storage: UntypedStorage) -> int:
+    """A tensor's version would miss what is written through ``data`` or NumPy."""
+    on_host = storage.cpu()  # type: ignore[no-untyped-call]
+    return zlib.crc32((ctypes.c_char * on_host.nbytes()).from_address(on_host.data_ptr()))
