@@ -10,8 +10,7 @@ A new optimizer's job began at the step that the earlier one had reached, though
 
 ## The fix
 
-Each optimizer's job remembers its tables' origins. The next goes on counting only if some rank still has one of those tables.
-It costs a call to a coordinator when a job is declared.
+Each optimizer's job remembers which tables it had, by their ids. The next goes on counting only if some rank still has one of those tables.
 
 ## The test
 

@@ -1,13 +1,6 @@
 """Open bugs in servers, coordinators and the commands that start them."""
 
-import contextlib
-import json
-import os
-import select
 import shutil
-import signal
-import subprocess
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,42 +9,18 @@ import numpy as np
 import pytest
 
 import embank
-from harness import NO_CACHE, Cluster, Node, free_port, run_embank, wait_until
+from harness import NO_CACHE, Cluster
 from harness.disk import FaultyDisk
-from harness.wire_tap import WireTap
 from known_issues import (
     IDS,
-    STEADY,
-    add_one,
-    begin,
     counting_table,
-    ends_within,
-    exits_within,
     expect,
-    in_own_process,
     known_issue,
     many_tables,
     ones,
-    patiently,
-    running,
     tried_thrice,
     within,
 )
-
-STALE_RESOLVER = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdlib.h>
-#include <string.h>
-#include <unistd.h>
-
-/* Gives one wrong answer, and removes the flag to say so. */
-int getaddrinfo(const char *name, const char *service, const void *hints, void **found) {
-    int (*real)(const char *, const char *, const void *, void **) = dlsym(RTLD_NEXT, "getaddrinfo");
-    int is_stale = name && !strcmp(name, "localhost") && !unlink(getenv("STALE_FLAG"));
-    return real(is_stale ? "127.0.0.2" : name, service, hints, found);
-}
-"""
 
 
 def states(cluster: Cluster) -> set[str]:
@@ -61,183 +30,6 @@ def states(cluster: Cluster) -> set[str]:
 def counts(cluster: Cluster, name: str = "counts") -> set[float]:
     with embank.connect(cluster.address) as client:
         return set(client.table(name).read(IDS)[0].flat)
-
-
-@known_issue("A shard stays lost after `rewrite-map`, if the power went just after a failover")
-@tried_thrice
-def test_rewrite_map_mends_a_shard_whose_last_epoch_no_server_had_saved(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=3, shards=1) as cluster:
-        add_one(cluster.address)
-        drafts = [server.data / "map.new" for server in cluster.servers]
-
-        def stalls(draft: Path) -> bool:
-            with contextlib.suppress(FileExistsError):
-                os.mkfifo(draft)  # The next save of the map waits here until the power goes.
-            return draft.is_fifo()
-
-        wait_until(lambda: all(map(stalls, drafts)), "no server can save a map")
-        cluster.holders()[0].kill()
-        add_one(cluster.address)
-        cluster.kill_all()
-        for draft in drafts:
-            draft.unlink()
-        shutil.rmtree(cluster.coordinators[0].data)
-        for node in [node.spawn() for node in cluster.coordinators + cluster.servers]:
-            node.wait_until_ready()
-        wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is rewritten")
-        wait_until(lambda: all(map(cluster.describe, cluster.servers)), "every server has reported")
-        expect(within(5, lambda: states(cluster) == {"healthy"}), states(cluster))
-        assert counts(cluster) == {2}
-
-
-@known_issue("A shard waits for ever if a server from before an accepted loss returns")
-@tried_thrice
-def test_a_shard_that_is_lost_again_recovers_from_a_holder_of_the_earlier_history(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=2, shards=1, server_flags=["--copy-rate", "64KiB"]) as cluster:
-        returning, old = cluster.servers
-
-        def is_log_trimmed() -> bool:
-            add_one(cluster.address, "large", dim=256, ids=np.arange(25_000))
-            return not any((it.data / "shard-0/log-000000000000").exists() for it in cluster.servers)
-
-        wait_until(is_log_trimmed, "a new backup would need a copy of the rows")
-        old.pause()
-        shutil.copytree(old.data, tmp_path / "backup")
-        old.resume()
-        add_one(cluster.address)
-        add_one(cluster.address)
-        returning.pause()
-        old.destroy()
-        returning.kill()
-        (tmp_path / "backup").rename(old.data)
-        for server in old, cluster.new_server():
-            cluster.id_of(server.start())
-        wait_until(lambda: run_embank("accept-loss", cluster.address, 0).returncode == 0, "it is accepted")
-        wait_until(lambda: states(cluster) == {"rebuilding"}, "the shard serves again")
-        old.destroy()
-        wait_until(lambda: states(cluster) == {"lost"}, "it is lost again")
-        cluster.id_of(returning.start())
-
-        def serves() -> bool:
-            run_embank("accept-loss", cluster.address, 0)
-            return not states(cluster) & {"waiting", "lost"}
-
-        expect(within(5, serves), states(cluster))
-        assert min(counts(cluster, "large")) > 0
-
-
-@known_issue("An empty server that starts first after a lost map is shut out")
-@tried_thrice
-def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=2, shards=2) as cluster:
-        add_one(cluster.address)
-        (coordinator,), (old, new) = cluster.coordinators, cluster.servers
-        gone = cluster.id_of(new)
-        cluster.kill_all()
-        for node in coordinator, new:
-            shutil.rmtree(node.data)
-            node.start()
-        wait_until((new.data / "identity").exists, "the new server has been given an id")
-        cluster.id_of(new)
-        old.start()
-        for command in ["rewrite-map", "--without", gone], ["forget", gone]:
-            words = [command[0], cluster.address, *command[1:]]
-            wait_until(lambda words=words: run_embank(*words).returncode == 0, f"{command[0]} succeeds")
-        new.kill()
-        new.spawn()
-        expect(within(6, lambda: states(cluster) == {"healthy"}), states(cluster))
-        assert counts(cluster) == {1}
-
-
-@known_issue("A trainer that stale DNS sends to the wrong server stays there")
-def test_a_trainer_looks_a_name_up_again_if_another_server_answers(tmp_path: Path) -> None:
-    cluster, port = Cluster(tmp_path, servers=2, shards=2, coordinator_flags=STEADY), free_port()
-    named, other = cluster.servers
-    named.args += ["--listen", f"127.0.0.1:{port}", "--advertise", "localhost"]
-    other.args += ["--listen", f"127.0.0.2:{port}"]
-    resolver, stale = tmp_path / "resolver.so", tmp_path / "stale"
-    compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", resolver]
-    subprocess.run(compiler, input=STALE_RESOLVER, text=True, check=True)
-    env = os.environ | {"LD_PRELOAD": str(resolver), "STALE_FLAG": str(stale)}
-    source = "import embank, sys; embank.connect(sys.argv[1]).table('counts').read(range(1000))"
-    with cluster:
-        add_one(cluster.address)
-
-        def trains() -> bool:
-            wait_until(lambda: (cluster.describe(named) or {}).get("primaries"), "both servers lead")
-            stale.touch()
-            with running(sys.executable, "-c", source, cluster.address, env=env) as trainer:
-                wait_until(lambda: not stale.exists() or trainer.poll() is not None, "it is misled")
-                return exits_within(8, trainer) and trainer.returncode == 0
-
-        # A failover would set the trainer free.
-        expect(all(trains() for _ in range(3)), "the read waits, long after the name was right again")
-
-
-@known_issue("`embank.local(path)` hangs on a damaged folder")
-@in_own_process()
-def test_local_returns_or_raises_on_a_damaged_folder(tmp_path: Path) -> None:
-    with embank.local(tmp_path / "tables") as client:
-        for _ in range(5):
-            add_one(client.address)
-    (log,) = (tmp_path / "tables/server-0/shard-0").glob("log-*")
-    damaged = bytearray(log.read_bytes())
-    damaged[len(damaged) // 3] ^= 1
-    log.write_bytes(damaged)
-    expect(ends_within(8, begin(lambda: embank.local(tmp_path / "tables", timeout=2))), "it hangs")
-
-
-@known_issue("`embank.local(path)` cannot reopen a folder with another number of shards")
-def test_local_reopens_a_folder_without_being_told_its_shards(tmp_path: Path) -> None:
-    with embank.local(tmp_path, shards=8) as client:
-        add_one(client.address)
-    try:
-        client = embank.local(tmp_path)
-    except embank.Error as error:
-        expect("--shards" not in str(error), error)
-        raise
-    with client:
-        assert (client.table("counts").read(IDS)[0] == 1).all()
-
-
-@known_issue('`embank up` never prints "ready" again once a server from outside has joined')
-def test_up_is_ready_after_a_restart_of_a_cluster_that_has_grown(tmp_path: Path) -> None:
-    def shards() -> list[dict]:
-        return json.loads(run_embank("status", up.address, "--json").stdout or "{}").get("shards", [])
-
-    def serves_with_the_third_server() -> bool:
-        found = shards()
-        return any(3 in it["in_sync"] for it in found) and all(it["state"] == "healthy" for it in found)
-
-    def is_ready_after_a_restart() -> bool:
-        up.stop(signal.SIGINT)
-        up.spawn()
-        wait_until(serves_with_the_third_server, "every shard is healthy again")
-        return bool(select.select([up.process.stdout], [], [], 4)[0])
-
-    with (
-        Node(tmp_path / "up", ["up", "--data", tmp_path / "up", "--servers", 2]) as up,
-        Node(tmp_path / "more", ["server", "--data", tmp_path / "more", "--coordinator", up.address]),
-    ):
-        wait_until(serves_with_the_third_server, "the cluster has grown")
-        # If the third server is late, the others take its shards and are ready by themselves.
-        expect(all(is_ready_after_a_restart() for _ in range(5)), "every shard is healthy, and it is silent")
-
-
-@known_issue("`--copy-rate 0` never rebuilds a shard")
-def test_a_copy_rate_of_zero_is_refused_or_copies(tmp_path: Path) -> None:
-    flags = ["--data", tmp_path / "probe", "--coordinator", "127.0.0.1:1", "--copy-rate", 0]
-    with contextlib.suppress(AssertionError), Node(tmp_path / "probe", ["server", *flags]):
-        pass
-    if "--copy-rate" in (tmp_path / "probe.log").read_text():
-        return
-    with Cluster(tmp_path, 2, 1, coordinator_flags=STEADY, server_flags=["--copy-rate", 0]) as cluster:
-        add_one(cluster.address)
-        backup = cluster.holders()[1]
-        cluster.id_of(cluster.new_server().start())
-        backup.kill()
-        wait_until(lambda: backup not in cluster.holders(), "the backup is replaced")
-        expect(within(5, lambda: states(cluster) == {"healthy"}), states(cluster))
 
 
 @known_issue("Under a flood of new ids a table grows far beyond `max_rows`")
@@ -287,53 +79,6 @@ def test_dropped_tables_do_not_use_up_the_kernels_mappings(tmp_path: Path) -> No
             list(pool.map(client.drop_table, [table.name for table in tables[::2]]))
         has_grown = within(40, lambda: mappings() > before + 400)
         expect(not has_grown, f"{before} mappings became {mappings()}")
-
-
-@known_issue(
-    "`accept-loss` takes holders behind a firewall that rejects connections for stopped, and they serve on"
-)
-def test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted_loss(tmp_path: Path) -> None:
-    cluster = Cluster(tmp_path, servers=2, shards=1)
-    with contextlib.ExitStack() as stack:
-        way_out, ways_in = stack.enter_context(WireTap(cluster.address)), []
-        for server in cluster.servers:
-            listen = f"127.0.0.1:{free_port()}"
-            ways_in.append(stack.enter_context(WireTap(listen)))
-            server.args[server.args.index(cluster.address)] = way_out.address
-            server.args += ["--listen", listen, "--advertise", ways_in[-1].address]
-        stack.enter_context(cluster)
-        client = stack.enter_context(embank.connect(way_out.address, cache=NO_CACHE))
-        table = client.table("counts", dim=1)
-        table.read(IDS)
-        for way_in in ways_in:
-            way_in.reject_new_connections()
-        way_out.cut()
-        for _ in range(2):
-            cluster.id_of(cluster.new_server().start())
-        wait_until(lambda: states(cluster) == {"lost"}, "the shard is lost")
-        if run_embank("accept-loss", cluster.address, 0).returncode == 0:
-            with contextlib.suppress(embank.Error):
-                table.update(IDS, np.ones((len(IDS), 1), np.float32))
-                table.flush()
-                expect(False, "an update of the old history was acknowledged")
-
-
-@known_issue("A change that timed out can still land after a later call has confirmed the old setting")
-@tried_thrice
-def test_a_late_change_does_not_outlive_a_call_that_takes_it_back(tmp_path: Path) -> None:
-    forever = embank.Retention()
-    with Cluster(tmp_path, servers=1, shards=1) as cluster, WireTap(cluster.address) as tap:
-        add_one(cluster.address)
-        late = patiently(lambda: embank.connect(tap.address, timeout=1))
-        with late, embank.connect(cluster.address) as client:
-            info = client.tables()[0]
-            tap.hold_next(b"counts", then_cuts=True)
-            while not tap.is_holding():
-                with contextlib.suppress(embank.Unavailable):
-                    late._open_table(info, "counts", 1, retention=embank.Retention(ttl=3600))
-            client.table("counts", retention=forever)
-            tap.release()
-            expect(client.tables()[0].retention == forever, "rows will expire")
 
 
 @known_issue("A full disk can stay full after a table is dropped")

@@ -26,6 +26,7 @@ pub(crate) struct NewTable<'a> {
     pub spec: TableSpec,
     pub staleness: Staleness,
     pub retention: Retention,
+    pub is_imported: bool,
 }
 
 /// What putting the tables in place may do.
@@ -33,8 +34,16 @@ pub(crate) struct NewTable<'a> {
 pub(crate) struct SwapOptions {
     /// Replace live tables of the same names.
     pub overwrite: bool,
-    /// Cut off all workers, of any table.
-    pub begins_history: bool,
+    pub new_history: NewHistory,
+}
+
+/// Whether to cut off all workers, of any table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NewHistory {
+    Never,
+    /// Only if there is no other table, not even one that is being loaded.
+    IfAlone,
+    Always,
 }
 
 impl Transfers {
@@ -116,7 +125,7 @@ fn is_in_place(catalog: &Catalog, ids: &[TableId]) -> bool {
 }
 
 fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: SwapOptions) -> Result<()> {
-    for NewTable { name, spec, staleness, retention } in tables {
+    for NewTable { name, spec, staleness, retention, is_imported } in tables {
         check_free(catalog, name, swap)?;
         let hidden = format!("{name}{token}");
         if catalog.tables.iter().any(|table| table.name == hidden) {
@@ -137,6 +146,7 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             revision,
             loading: true,
             retention: *retention,
+            is_imported: *is_imported,
         });
     }
     Ok(())
@@ -169,7 +179,8 @@ fn put_in_place(
         })?;
         (table.name, table.loading) = (name.to_string(), false);
     }
-    if swap.begins_history {
+    let is_alone = catalog.tables.len() == ids.len();
+    if swap.new_history == NewHistory::Always || swap.new_history == NewHistory::IfAlone && is_alone {
         catalog.history = catalog.history.next();
     }
     Ok(())

@@ -49,6 +49,7 @@ async fn start_server(folder: &TempDir, coordinator: String) -> String {
         memory_budget_bytes: 1 << 30,
         disk_reserve_bytes: 0,
         checkpoint_roots: Default::default(),
+        transfer_timeout: Duration::from_secs(60),
         copy_bytes_per_s: 1 << 30,
         scrub_period: Duration::from_secs(3600),
         threads: 1,
@@ -80,7 +81,7 @@ async fn a_worker_that_makes_an_operators_call_is_denied() {
         Call::DropTable { table: TableId(1) },
         Call::Drain { server: ServerId(1), drained: true },
         Call::Forget { server: ServerId(1) },
-        Call::AcceptLoss { shard: ShardId(0), token: 1 },
+        Call::AcceptLoss { shard: ShardId(0), token: 1, without: Vec::new() },
     ] {
         link.sender.send(&call).await.unwrap();
         assert!(matches!(link.receiver.receive().await, Ok(Answer::Denied(_))), "{call:?}");

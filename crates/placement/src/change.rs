@@ -1,15 +1,25 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 //! [`crate::Coordinator::change_asked_at`] keeps an earlier attempt that comes late from undoing what has followed.
 
-use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
+use std::collections::BTreeSet;
 
-use crate::map::{ClusterMap, GivenUp, Incarnation, Member, Pair, RetentionChange, ServerState};
+use embank_rows::{ShardId, TableId, TableSpec};
+use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo, frame};
+
+use crate::map::{
+    ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState,
+};
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
 
-/// Keeps the map far below the size of value that etcd accepts.
+/// One that is being loaded and the one that it will replace count once.
 const MAX_TABLES: usize = 4096;
+/// The tables must leave the map room for failovers. This is the most that a shard takes, while it changes hands.
+const BYTES_PER_SHARD: usize = 128;
+/// And this is for more servers, and the map's other lists.
+const RESERVED_BYTES: usize = 96 << 10;
+/// New tables leave this much more, so that those that exist can still be renamed or given other settings.
+const SETTINGS_BYTES: usize = 32 << 10;
 
 /// A change to the map that does not follow from the servers' reports.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +40,8 @@ pub enum Change {
 }
 
 pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Error> {
+    let changes_tables = matches!(change, Change::OpenTable { .. } | Change::ReplaceCatalog(_));
+    let before = changes_tables.then(|| map.catalog.clone());
     let made = match change {
         Change::OpenTable { name, spec, staleness, retention } => {
             let before = map.catalog.named(name).map(|table| table.retention);
@@ -56,7 +68,24 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
             accept_loss(map, monitor, *shard)
         }
     };
-    Ok(made?)
+    made?;
+    Ok(before.filter(|before| *before != map.catalog).map_or(Ok(()), |before| check_room(map, &before))?)
+}
+
+/// Fails if the catalog has grown from `before` into the room that the rest of the map may need.
+fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
+    fn stored_bytes(value: &impl serde::Serialize) -> usize {
+        let mut bytes = Vec::new();
+        frame::serialize(value, &mut bytes);
+        bytes.len()
+    }
+    let tables = stored_bytes(&map.catalog);
+    let rest = stored_bytes(&(&map.servers,)) + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
+    let spare = if map.catalog.last_table > before.last_table { SETTINGS_BYTES } else { 0 };
+    match tables + rest + spare > MAX_MAP_BYTES && tables > stored_bytes(before) {
+        true => Err(Full::Tables.into()),
+        false => Ok(()),
+    }
 }
 
 fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Cause> {
@@ -92,7 +121,7 @@ fn open_table(
             return Ok(());
         }
     } else {
-        if catalog.tables.len() >= MAX_TABLES || catalog.last_table >= TableId::MAX {
+        if count_names(catalog) >= MAX_TABLES || catalog.last_table >= TableId::MAX {
             return Err(Full::Tables.into());
         }
         catalog.last_table = catalog.last_table.next();
@@ -105,6 +134,7 @@ fn open_table(
             revision,
             loading: false,
             retention: retention.unwrap_or_default(),
+            is_imported: false,
         });
     }
     catalog.revision = revision;
@@ -124,16 +154,23 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
     };
     let is_valid = next.history >= catalog.history
         && (catalog.last_table..=TableId::MAX).contains(&next.last_table)
-        && next.tables.len() <= MAX_TABLES
         && next.tables.is_sorted_by(|one, other| one.id < other.id)
         && next.tables.iter().all(keeps_its_spec);
     ensure(is_valid, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
+    if count_names(next) > MAX_TABLES || next.tables.len() > 2 * MAX_TABLES {
+        return Err(Cause::Full(Full::Tables));
+    }
     for table in &next.tables {
         let checked = table.spec.check().and(table.staleness.check()).and(table.retention.check());
         checked.map_err(|invalid| Cause::Other(invalid.0))?;
     }
     catalog.clone_from(next);
     Ok(())
+}
+
+/// A hidden table's name is the one that it will have, a space and a token.
+fn count_names(catalog: &Catalog) -> usize {
+    catalog.tables.iter().map(|table| table.name.split(' ').next()).collect::<BTreeSet<_>>().len()
 }
 
 fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Cause> {
@@ -179,7 +216,7 @@ fn forget(map: &mut ClusterMap, monitor: &Monitor, server: ServerId) -> Result<(
 /// Whether the shard has no primary, and no running server could become one and get the rows.
 pub(crate) fn is_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> bool {
     let can_get_rows =
-        |member| monitor.reports().any(|other| has_rows_for(monitor, shard, other.member, member));
+        |member| monitor.reports().any(|other| has_rows_for(map, monitor, shard, other.member, member));
     map.placement(shard)
         .active
         .is_some_and(|pair| !pair.members().any(|member| monitor.is_server_overdue(map, member.server)))
@@ -219,10 +256,18 @@ fn check_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(),
 }
 
 /// Whether `retiring` has rows that `primary`'s log carries on from. They may be the same server.
-fn has_rows_for(monitor: &Monitor, shard: ShardId, retiring: Member, primary: Member) -> bool {
-    let base = monitor.replica(primary, shard).map(|log| log.base).unwrap_or_default();
-    let kept = monitor.replica(retiring, shard);
-    kept.map_or(retiring == primary, |kept| kept.rows != RowsHeld::Missing && kept.tip >= base)
+fn has_rows_for(
+    map: &ClusterMap,
+    monitor: &Monitor,
+    shard: ShardId,
+    retiring: Member,
+    primary: Member,
+) -> bool {
+    match (monitor.replica(retiring, shard), monitor.replica(primary, shard)) {
+        (Some(kept), Some(log)) => map.has_rows_for(kept, log),
+        (Some(kept), None) => kept.rows != RowsHeld::Missing,
+        (None, _) => retiring == primary,
+    }
 }
 
 fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Cause> {
@@ -232,12 +277,12 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
 
     // The newest log that has rows to go with it, its own or a partner's.
     let pair_up = |primary: Member| {
-        let has_rows = has_rows_for(monitor, shard, primary, primary);
+        let has_rows = has_rows_for(map, monitor, shard, primary, primary);
         let backup = members.iter().copied().find(|&other| {
             if has_rows {
                 map.are_apart(primary.server, other.server)
             } else {
-                has_rows_for(monitor, shard, other, primary)
+                has_rows_for(map, monitor, shard, other, primary)
             }
         });
         (has_rows || backup.is_some()).then_some((primary, backup))

@@ -48,7 +48,8 @@ pub enum Call {
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history:
     /// [`Answer::LossAccepted`]. A repeat has the same random `token`, and gets the same answer.
-    AcceptLoss { shard: ShardId, token: u64 },
+    /// The operator knows that the servers in `without` are stopped.
+    AcceptLoss { shard: ShardId, token: u64, without: Vec<ServerId> },
     /// For [`Answer::Catalog`].
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
@@ -99,6 +100,8 @@ pub enum Answer {
     Unavailable(String),
     /// As [`Self::Table`], from a coordinator that cannot read the map. Take it only if no other can.
     OldTable(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
+    /// The change is not made until it is asked for once more, which shows that its caller is still waiting.
+    AskAgain,
 }
 
 /// What a lost shard starts again from.
@@ -134,6 +137,8 @@ pub enum ServerCall {
     BeginDelete { cluster: ClusterId, shard: ShardId },
     /// Whether a synchronous job other than `job` may still push gradients for a table: [`ServerAnswer::Held`].
     IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
+    /// Whether one shard has taken a gradient for a table: [`ServerAnswer::Trained`].
+    IsTrained { cluster: ClusterId, shard: ShardId, table: TableId },
     /// Shuts out the gradients that jobs have for a table now, unless they train on: [`ServerAnswer::Fenced`].
     Fence { cluster: ClusterId, shard: ShardId, table: TableId },
 }
@@ -189,6 +194,8 @@ pub enum ServerAnswer {
     Ticket(DeletionTicket),
     /// Whether a host that is connected to the shard may.
     Held(bool),
+    /// Whether it has, be it applied or not admitted.
+    Trained(bool),
     /// The fence is committed, and all pushes that were logged ahead of it are applied.
     Fenced,
 }
@@ -198,6 +205,7 @@ impl From<Error> for Answer {
         match error {
             Error::Unavailable(outage) => Self::Unavailable(outage.detail),
             Error::Refused(cause) => Self::Refused(cause),
+            Error::Denied(why) => Self::Denied(why),
             other => Self::Refused(Cause::Other(other.to_string())),
         }
     }

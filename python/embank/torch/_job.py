@@ -21,8 +21,8 @@ from embank._local import check_that_ranks_share
 from embank.torch._ranks import Ranks
 
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
-# origins of its tables.
-_OF_OPTIMIZERS: WeakKeyDictionary[Job, list[list[int] | None]] = WeakKeyDictionary()
+# identities of its tables.
+_OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
 
 
 class Membership:
@@ -52,6 +52,25 @@ class Membership:
                 RuntimeWarning,
                 stacklevel=4,
             )
+
+    def check_all_rows(self, rows: Sequence[int]) -> None:
+        """Ends the job and raises, on every rank, if it cannot step so many rows of each table at once."""
+
+        def check() -> None:
+            tables = [(table._open(), count) for table, count in zip(self._tables, rows, strict=True)]
+            try:
+                self.job._native.check_dense_step(tables)
+            except ValueError as error:
+                raise ValueError(
+                    f"the tables are too large for step_all_rows in this job: {error}. Convert fewer of them "
+                    "with step_all_rows, or use a cluster with more shards."
+                ) from None
+
+        try:
+            self.ranks.on_all(check)
+        except BaseException:
+            self.job.close()
+            raise
 
     def open_job(self) -> Job:
         if self.job.closed and not self._tables[0].client.closed:
@@ -87,11 +106,11 @@ class Membership:
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
         declared: list[Job] = []
-        found: list[list[int] | None] = []
+        found: set[object] = set()
         why_not: list[str] = []
 
         def declare() -> None:
-            found.extend(map(origins(client).get, tables))
+            found.update(table._open().identity() for table in self._tables)
             try:
                 job = client.job(
                     f"torch-{members[0].job_name}",
@@ -130,12 +149,6 @@ class _Offer(NamedTuple):
     first_step: int
 
 
-def origins(client: embank.Client) -> dict[str, list[int]]:
-    """For each of the cluster's tables, the ids of the cluster, the table and the history."""
-    status = client.status()
-    return {it["name"]: [status["cluster"], it["id"], status["history"]] for it in status["tables"]}
-
-
 def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached.
 
@@ -145,14 +158,9 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
     reached = end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))
     kept: list[bool] = []
-
-    def compare() -> None:
-        for client in {table.client for table in tables} if jobs else ():
-            now = origins(client)
-            kept.extend(now.get(it.name) in _OF_OPTIMIZERS[job] for job in jobs for it in tables)
-
-    ranks.on_all(compare)
+    ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
     return reached if any(ranks.gather(any(kept))) else 0
 
 

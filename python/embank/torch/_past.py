@@ -7,8 +7,7 @@ from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from embank import Client, Table
-from embank.torch._fingerprint import Fingerprint
-from embank.torch._job import origins
+from embank.torch._fingerprint import Fingerprint, origins
 
 
 @dataclass

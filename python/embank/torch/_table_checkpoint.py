@@ -13,8 +13,8 @@ from torch import nn
 
 from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
 from embank.torch import _handed_out
-from embank.torch._fingerprint import Fingerprint, RowsMismatch
-from embank.torch._job import drain_declared_jobs, end_jobs, origins, refuse_declared_jobs
+from embank.torch._fingerprint import Fingerprint, RowsMismatch, origins
+from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, table_modules
@@ -46,13 +46,16 @@ def save_tables(
     if "://" not in location:
         location = os.path.abspath(location)
     drain_declared_jobs(tables)
-    names = sorted(_names_on_any_rank(tables, ranks))
+    # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
+    own: set[tuple[str, int, int]] = set()
+    ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
+    needed = sorted(set().union(*ranks.gather(own)))
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
-        checkpoint = ranks.on_first(lambda: client._checkpoint(location, names))
+        checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed))
     assert checkpoint is not None
     # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
-    details = _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, names, ranks))
+    details = _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, [it[0] for it in needed], ranks))
     return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": first_step_of(modules)}
 
 
@@ -89,14 +92,16 @@ def restore_tables(
             changes[table.name] = _named_changes(table, now.get(table.name, table.info), found[table.name])
 
     def restore() -> None:
-        # With nobody else to spare, a new history is the surest way to shut out the old workers.
-        is_alone = names == found.keys() | {it.name for it in client.tables()}
-        client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
+        client._roll_back(url, wanted, sorted(names))
+        set_named()  # Before the other ranks, since a retention may need the operator's token too.
 
-    def keep_named_settings() -> None:
+    def set_named() -> None:
         for name, settings in changes.items():
             if settings:
                 client.table(name, **settings)
+
+    def keep_named_settings() -> None:
+        set_named()
         for table in tables:
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
             past_of(table).note_restore(set(moments.split()) if has_moments else None)

@@ -4,6 +4,7 @@
 //! only once the shards go by it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -12,11 +13,12 @@ use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::{Cause, Error, Role, Routes, Time};
+use embank_wire::{Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
-use super::{Coordinator, servers};
+use super::{Coordinator, neighbours, removal};
 use crate::host;
+use crate::seats::Seat;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,7 +31,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SERVERS_TIMEOUT: Duration = Duration::from_millis(1500);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
     // The next call is sent after this, and nothing more is known of its age.
     let mut invited = link.opened;
     loop {
@@ -40,7 +42,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             _ if link.role == Role::Worker && !call.is_open_to_workers() => {
                 Answer::Denied("this call needs the operator's token".into())
             }
-            Call::Watch => return stream_routes(coordinator, link).await,
+            Call::Watch if seat.make_lasting() => return stream_routes(coordinator, link).await,
+            Call::Watch => return send_routes_once(coordinator, link).await,
             Call::Status => {
                 let is_read = refresh(coordinator).await;
                 let mut status = coordinator.status();
@@ -55,10 +58,13 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
                 if !call.is_open_to_workers() && call != Call::Catalog {
                     tracing::info!(peer = %link.peer, ?call, "an operator asks");
                 }
+                if removal::tightened(&coordinator.map(), &call).is_some() {
+                    tracing::info!(peer = %link.peer, ?call, "a caller asks that a table keep fewer rows");
+                }
                 tokio::select! {
                     biased;
                     gone = hung_up(&mut link.receiver) => return Err(gone.into()),
-                    answer = change(coordinator, call, asked) => answer.unwrap_or_else(Answer::from),
+                    answer = change(coordinator, call, asked, link.has_operators_token) => answer.unwrap_or_else(Answer::from),
                 }
             }
         };
@@ -103,6 +109,22 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
     }
 }
 
+/// A worker for whose watch there is no room dials again and again, and so still hears of a failover.
+async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+    static REFUSED: AtomicU64 = AtomicU64::new(0);
+    if REFUSED.fetch_add(1, Relaxed).wrapping_add(1).is_power_of_two() {
+        tracing::warn!(
+            "too many workers follow the routes, so some must poll: raise the hard limit on open files"
+        );
+    }
+    link.sender.queue(&Answer::Routes(Routes::clone(&coordinator.routes.borrow())))?;
+    tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
+    // Closing with a report unread would reset the connection, and might take the routes with it.
+    let _ =
+        tokio::time::timeout(KEEPALIVE_INTERVAL, link.receiver.receive_body(MAX_WORKER_FRAME_BYTES)).await;
+    Ok(())
+}
+
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let mut routes = coordinator.routes.subscribe();
     routes.mark_changed();
@@ -127,13 +149,25 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     }
 }
 
-async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<Answer, Error> {
+async fn change(
+    coordinator: &Coordinator,
+    call: Call,
+    asked: Time,
+    is_operator: bool,
+) -> Result<Answer, Error> {
     match call {
         Call::OpenTable { ref name, staleness, retention, .. } => {
             let old = opened_as_it_stands(coordinator, &call);
             let (is_old, map) = match old {
                 Some(map) => (true, map),
-                None => (false, coordinator.jobs.change(asked, planner(call.clone())).await?),
+                None => {
+                    let changed = match retention.is_some() && !is_operator {
+                        true => open_as_worker(coordinator, &call, asked).await?,
+                        false => coordinator.jobs.change(asked, planner(call.clone())).await?,
+                    };
+                    let Some(map) = changed else { return Ok(Answer::AskAgain) };
+                    (false, map)
+                }
             };
             let table = map.catalog.named(name).expect("the change has just made it");
             if staleness.is_some() || retention.is_some() {
@@ -162,13 +196,15 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
             Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
         }
         Call::DropTable { .. } => {
-            coordinator.jobs.change(asked, planner(call)).await?;
+            if coordinator.jobs.change(asked, planner(call)).await?.is_none() {
+                return Ok(Answer::AskAgain);
+            }
             await_catalog(coordinator, "the table is dropped").await.map(|()| Answer::Done)
         }
-        Call::AcceptLoss { shard, token } => {
+        Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
             if coordinator.map().accepted_loss(token).is_none() {
-                check_stopped(coordinator, shard).await?;
+                check_stopped(coordinator, shard, &without).await?;
             }
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
             await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
@@ -176,30 +212,56 @@ async fn change(coordinator: &Coordinator, call: Call, asked: Time) -> Result<An
         Call::RewriteMap { without, token } => {
             coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
         }
-        call => coordinator.jobs.change(asked, planner(call)).await.map(|_| Answer::Done),
+        call => Ok(coordinator
+            .jobs
+            .change(asked, planner(call))
+            .await?
+            .map_or(Answer::AskAgain, |_| Answer::Done)),
     }
 }
 
-/// Fails if the holders of `shard` may be running where the coordinators cannot hear them. They would go on
-/// acknowledging the updates of the workers on their side, all of which a new history throws away.
-async fn check_stopped(coordinator: &Coordinator, shard: ShardId) -> Result<(), Error> {
+/// Opens a table for a caller who has no right to remove rows.
+async fn open_as_worker(
+    coordinator: &Coordinator,
+    call: &Call,
+    asked: Time,
+) -> Result<Option<Arc<ClusterMap>>, Error> {
+    let change = async |allowed| {
+        let (own, plan) = (call.clone(), planner(call.clone()));
+        let is_allowed =
+            move |map: &ClusterMap| removal::tightened(map, &own).is_none_or(|it| Some(it.id) == allowed);
+        coordinator.jobs.change(asked, move |map| plan(map).filter(|_| is_allowed(map))).await
+    };
+    let map = removal::if_allowed(coordinator, call, change).await?;
+    match map.as_ref().and_then(|map| removal::tightened(map, call)) {
+        Some(_) => Err(Error::unavailable("the table has changed meanwhile")),
+        None => Ok(map),
+    }
+}
+
+/// Fails if a holder of `shard` may be running where the coordinators cannot hear it. It may have the only copy, or go on
+/// acknowledging the updates of the workers on its side, all of which a new history throws away.
+async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[ServerId]) -> Result<(), Error> {
     let (map, holders) = {
         let mut placement = coordinator.placement.lock();
         // Or the shard could become lost between this check and the change.
         placement.change(host::now(), &Change::AcceptLoss { shard })?;
-        (placement.map().clone(), placement.silent_holders(shard))
+        (placement.map().clone(), placement.unheard_holders(shard))
     };
-    let Some(pair) = holders else { return Ok(()) };
-    for holder in pair.members() {
-        let refuses = servers::refuses_connections(&map.servers[&holder.server].contact.address);
-        if tokio::time::timeout(SERVERS_TIMEOUT / 3, refuses).await == Ok(true) {
-            return Ok(());
+    let mut doubtful = Vec::new();
+    for server in holders.into_iter().filter(|server| !without.contains(server)) {
+        let is_stopped = neighbours::is_stopped(map.servers[&server].contact.clone());
+        if tokio::time::timeout(SERVERS_TIMEOUT / 3, is_stopped).await != Ok(true) {
+            doubtful.push(server.to_string());
         }
     }
-    let servers = Vec::from_iter(pair.members().map(|holder| holder.server.to_string())).join(" and ");
+    if doubtful.is_empty() {
+        return Ok(());
+    }
     Err(Cause::Other(format!(
-        "the holders of shard {shard} (server {servers}) are silent, but may only be paused or cut off, and still be \
-         serving trainers: bring them back or, once you know that they are switched off, `embank forget` them and try again"
+        "server {0} held shard {shard} and does not report, but may only be paused or cut off, with all of its rows and still \
+         serving trainers: bring it back or, once you know that it is stopped or switched off, pass --without {0}",
+        doubtful.join(",")
     ))
     .into())
 }

@@ -4,6 +4,7 @@ mod faults;
 mod free;
 mod retention;
 mod sizes;
+mod stalled;
 mod synchronous;
 
 use std::time::Duration;
@@ -53,6 +54,7 @@ fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
         revision: 1,
         loading: false,
         retention: Default::default(),
+        is_imported: false,
     }
 }
 
@@ -187,7 +189,13 @@ impl Cluster {
     }
 
     fn deliver(&mut self, from: ConnectionId, body: RequestBody) {
-        let request = Request { shard: ShardId(0), cluster: ClusterId(1), history: History(0), body };
+        let request = Request {
+            seen: Default::default(),
+            shard: ShardId(0),
+            cluster: ClusterId(1),
+            history: History(0),
+            body,
+        };
         self.replicas[self.primary].0.handle_request(self.now, from, request);
         self.settle();
     }
