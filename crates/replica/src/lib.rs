@@ -239,6 +239,16 @@ impl Replica {
         }
     }
 
+    /// Answers with [`Output::Submitted`] once the rows are known to hold all that was acknowledged before this call.
+    /// It logs nothing, and waits for no write.
+    pub fn confirm(&mut self, now: Time, ticket: u64) {
+        self.core.now = now;
+        match &mut self.role {
+            Role::Primary(_, service) => service.take_confirmation(Caller::Operator { ticket }, &mut self.core),
+            _ => self.core.out.push(Output::Submitted(ticket, Err(Refusal::NotPrimary))),
+        }
+    }
+
     /// Takes a message from another server's replica of this shard.
     pub fn handle_peer(
         &mut self,

@@ -10,7 +10,7 @@ use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableR
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
-use crate::interface::{ConnectionId, ReserveReply};
+use crate::interface::{ConnectionId, Output, ReserveReply};
 use crate::primary::Primary;
 use crate::rounds::Rounds;
 use crate::writes::Writes;
@@ -122,12 +122,19 @@ impl Reads {
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
         reads.retain(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
-            let Caller::Worker { connection, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 first_unconfirmed.get_or_insert(*number);
                 return true;
             }
+            let (connection, history) = match *caller {
+                Caller::Worker { connection, history, .. } => (connection, history),
+                Caller::Operator { ticket } => {
+                    core.out.push(Output::Submitted(ticket, Ok(())));
+                    self.held_bytes[*awaited as usize] -= bytes;
+                    return false;
+                }
+            };
             let open_round = match readiness(shard, rounds, read, *last_free_round) {
                 Readiness::Wait => return true,
                 Readiness::Never => {
@@ -182,11 +189,10 @@ impl Reads {
         let (now, longest_hold) = (core.now, core.settings.failure_timeout * HOLD_TIMEOUTS);
         let mut kept = BTreeSet::new();
         self.held.retain_mut(|HeldRead { caller, read, until, .. }| {
-            let Caller::Worker { connection, .. } = *caller else { return false };
             if awaits_round(read) {
                 *until = now + longest_hold;
                 // A host may ask again meanwhile, and needs only one answer.
-                return kept.insert((connection, read.id));
+                return kept.insert((caller.connection(), read.id));
             }
             if *until <= now {
                 caller.refuse(Refusal::Busy, &mut core.out);

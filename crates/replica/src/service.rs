@@ -6,7 +6,7 @@
 use embank_placement::ClusterMap;
 use embank_rows::TableId;
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, ClusterId, JobId, Refusal, Request, RequestBody, Time};
+use embank_wire::{Catalog, ClusterId, JobId, Read, ReadKind, Refusal, Request, RequestBody, Time};
 
 use crate::Core;
 use crate::caller::Caller;
@@ -80,12 +80,19 @@ impl WorkerService {
             RequestBody::Close(writer) => self.take_write(caller, LogEntry::Close { writer }, core),
             RequestBody::Read(read) => {
                 if let Some(writer) = read.writer {
-                    self.writes.note_alive(writer, core.now);
+                    self.writes.note_alive(writer, connection, core.now);
                 }
                 let bytes = read.row_bytes() + size_of_val(&read.tables[..]) + REQUEST_OVERHEAD;
                 self.reads.hold(caller, bytes, read, &self.writes.rounds, core);
             }
         }
+    }
+
+    /// Answers `caller` once the rows are known to hold all that was acknowledged before now.
+    pub fn take_confirmation(&mut self, caller: Caller, core: &mut Core) {
+        let (id, after, tables) = Default::default();
+        let read = Read { id, writer: None, after, confirm: true, kind: ReadKind::Plain, tables };
+        self.reads.hold(caller, REQUEST_OVERHEAD, read, &self.writes.rounds, core);
     }
 
     pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {

@@ -60,7 +60,7 @@ impl Sweeper {
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Idle if is_due && !time.is_pending(core) => self.plan(time, primary, core),
             Stage::Dating(table, tick) if tick <= shard.applied() => {
-                match shard.swept_tables().any(|it| it == table) {
+                match shard.swept_tables().any(|it| it == table) && !shard.is_limit_new(table) {
                     true => Stage::Walking(
                         shard.begin_sweep(table).allowing_for_held_updates(undrained_jobs(table)),
                     ),
@@ -111,6 +111,6 @@ impl Sweeper {
         let ttl = shard.time_to_live(table);
         let is_time = |ttl: Duration| self.swept.get(&table).is_none_or(|&at| now - at >= ttl / SWEEPS_A_TTL);
         let has_rows = || shard.table_stats(table).is_some_and(|stats| stats.rows > 0);
-        shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows())
+        !shard.is_limit_new(table) && (shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows()))
     }
 }

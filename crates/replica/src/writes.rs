@@ -29,6 +29,9 @@ use crate::timing::CommitTimer;
 /// request meanwhile.
 const EXPIRY_SLICE: usize = 512;
 const EXPIRY_PAUSE: Duration = Duration::from_millis(2);
+/// A synchronous job's host that holds updates has one part in this many of their `ttl` to connect again, if that is
+/// longer than other writers have. So a job that has crashed keeps its rows from expiring for no longer.
+const RECONNECTION_PART: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -67,8 +70,22 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
-    /// The last one that it was opened or pushed on.
+    /// The last one that it was heard on, and whether that has ended.
     connection: Option<ConnectionId>,
+    is_disconnected: bool,
+}
+
+impl WriterProgress {
+    fn note_connection(&mut self, connection: Option<ConnectionId>) {
+        if connection > self.connection {
+            (self.connection, self.is_disconnected) = (connection, false);
+        }
+    }
+
+    /// Whether its host is only taken to be pausing, while it holds updates of a table with this `ttl`.
+    fn is_awaited(&self, ttl: Duration, now: Time) -> bool {
+        !self.is_disconnected || now - self.last_seen < ttl / RECONNECTION_PART
+    }
 }
 
 enum Decision {
@@ -100,6 +117,8 @@ impl Writes {
         self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
         self.rounds.disconnect(connection);
         self.holders.disconnect(connection);
+        let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
+        writers.for_each(|writer| writer.is_disconnected = true);
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.
@@ -122,9 +141,10 @@ impl Writes {
     }
 
     /// Notes that a writer's worker is alive.
-    pub fn note_alive(&mut self, writer: WriterId, now: Time) {
+    pub fn note_alive(&mut self, writer: WriterId, connection: ConnectionId, now: Time) {
         if let Some(writer) = self.writers.get_mut(&writer) {
             writer.last_seen = now;
+            writer.note_connection(Some(connection));
         }
     }
 
@@ -292,7 +312,7 @@ impl Writes {
         else {
             return Ok(Decision::Reply);
         };
-        writer.connection = writer.connection.max(caller.connection());
+        writer.note_connection(caller.connection());
         if writer.is_closing {
             return Ok(Decision::Wait);
         } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
@@ -315,6 +335,7 @@ impl Writes {
             is_closing: false,
             last_seen: now,
             connection: None,
+            is_disconnected: false,
         });
         writer.last_seen = now;
         Some((applied, writer))
@@ -367,7 +388,7 @@ impl Writes {
         self.expiry_cursor = slice.get(EXPIRY_SLICE).copied();
         slice.truncate(EXPIRY_SLICE);
 
-        let mut silent = Vec::new();
+        let (mut silent, held_ttl) = (Vec::new(), shard.ttl_of_held_updates());
         for id in slice {
             if !matches!(shard.writer(id), WriterState::Open { .. }) {
                 self.writers.remove(&id);
@@ -378,9 +399,11 @@ impl Writes {
                 None => drop(self.open_writer(shard, id, core.now)),
                 Some(writer) if writer.is_closing => {}
                 Some(writer) if core.now < writer.last_seen + core.config.writer_expiry => {}
+                Some(writer) if held_ttl(id).is_some_and(|ttl| writer.is_awaited(ttl, core.now)) => {}
                 Some(_) => silent.push(id),
             }
         }
+        drop(held_ttl);
         for writer in silent {
             core.out.stats.writers_expired += 1;
             self.log(LogEntry::Close { writer }, primary, core);

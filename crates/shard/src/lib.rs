@@ -24,6 +24,7 @@ mod deletion;
 mod entry;
 mod extents;
 mod holds;
+mod jobs;
 mod lease;
 mod loader;
 mod overlaps;

@@ -169,7 +169,10 @@ impl Shard {
             LogEntry::Open => self.writers.open(index),
             LogEntry::Push(push) => self.push(at, push),
             LogEntry::Round(round) => self.take_round(at, round),
-            LogEntry::Close { writer } => self.writers.close(*writer, self.config.tombstones),
+            LogEntry::Close { writer } => {
+                self.writers.close(*writer, self.config.tombstones);
+                self.writers.jobs.note_close(*writer, index);
+            }
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
             LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
@@ -293,6 +296,9 @@ impl Shard {
         let ttl = |retention: Retention| retention.ttl.unwrap_or(f64::INFINITY);
         if was_in_use && ttl(listed.retention) < ttl(table.retention) {
             table.push_stats.ttl_shortened_ms = Some(self.timeline.now_ms());
+        }
+        if was_in_use && listed.retention.max_rows.is_some() && table.retention.max_rows.is_none() {
+            table.push_stats.limited_ms = Some(self.timeline.now_ms());
         }
         if listed.retention.has_admission() {
             if was_in_use && !table.retention.has_admission() {

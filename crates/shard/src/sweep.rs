@@ -28,8 +28,8 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
 const CANDIDATES_A_ROW: u64 = 4;
 const MIN_CANDIDATES: u64 = 1 << 16;
-/// A new or shorter `ttl` comes into force after one part in this many of it, within these limits. By default a worker
-/// that trains hears from a shard within a second, and any worker sends what it holds within 30.
+/// A new or shorter `ttl` comes into force after one part in this many of it, within these limits. A worker
+/// that holds updates hears from a shard within a second, and by default sends them within 30 in any case.
 const NOTICE_PART: u32 = 4;
 const MIN_NOTICE: Duration = Duration::from_secs(2);
 const MAX_NOTICE: Duration = Duration::from_secs(30);
@@ -56,11 +56,13 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    /// Spares the rows for which a worker may be holding an update that was made in time.
+    /// Spares the rows for which a worker may be holding an update that was made in time. The primary may know of
+    /// `undrained` jobs that the log does not show.
     #[must_use]
-    pub fn allowing_for_held_updates(self, undrained: BTreeSet<JobId>) -> Self {
+    pub fn allowing_for_held_updates(mut self, undrained: BTreeSet<JobId>) -> Self {
+        self.undrained.extend(undrained);
         let grace = self.settings.0.longest_hold().unwrap_or_default();
-        Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), undrained, ..self }
+        Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), ..self }
     }
 }
 
@@ -92,6 +94,12 @@ impl Shard {
         self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].rows.count()) > limit)
     }
 
+    /// Whether workers may not have heard of a table's `max_rows` yet. Until they do, they hold more than an eviction allows for.
+    pub fn is_limit_new(&self, table: TableId) -> bool {
+        let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
+        self.tables.get(&table).and_then(|it| it.push_stats.limited_ms).is_some_and(|at| since(at) < MIN_NOTICE)
+    }
+
     /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
     pub fn begin_sweep(&self, id: TableId) -> Sweep {
         let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
@@ -117,7 +125,7 @@ impl Shard {
             timeline,
             to_evict,
             grace_ms: 0,
-            undrained: BTreeSet::new(),
+            undrained: self.undrained_jobs(id).collect(),
             expired,
             evicted,
         }

@@ -46,6 +46,8 @@ pub(crate) struct PushStats {
     /// The shard's time when the table last got a `ttl`, or a shorter one, while it was in use.
     pub ttl_shortened_ms: Option<u64>,
     pub holds: Holds,
+    /// The shard's time when the table last went from no `max_rows` to one, while it was in use.
+    pub limited_ms: Option<u64>,
 }
 
 impl PushStats {

@@ -11,6 +11,7 @@ use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::deletion::SettledDeletions;
+use crate::jobs::Jobs;
 
 /// Far more than any job has. All of them still fit in the one frame that begins a copy.
 const MAX_OPEN_WRITERS: usize = 1 << 20;
@@ -49,6 +50,7 @@ pub(crate) struct Writers {
     history_began: LogIndex,
     /// Deletions count once too, within a history.
     pub deletions: SettledDeletions,
+    pub jobs: Jobs,
 }
 
 impl Writers {

@@ -43,7 +43,8 @@ use crate::stream::{Destination, News, Stream};
 /// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
 /// would keep the cores on which they are about to wake.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
-/// A host that pauses asks for news no more often. A new `ttl` comes into force after twice this at the soonest.
+/// A host that holds a table's updates asks for news of it after so long without any, whatever its `max_read_delay` is.
+/// A new `ttl` or `max_rows` comes into force after twice this at the soonest.
 const NEWS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct ShardCache {
@@ -52,8 +53,8 @@ pub(crate) struct ShardCache {
     calendar: Calendar,
     expected: ExpectedPushes,
     flush_timer: FlushTimer,
-    /// When it next asks about the tables whose updates it holds, unless a step comes first.
-    asks_at: Time,
+    /// When it last asked about the tables whose updates it holds.
+    asked_at: Time,
     /// The orders that wait for the step under way to be finished.
     orders: VecDeque<Arc<Order>>,
     /// The step that is begun and not finished.
@@ -82,7 +83,7 @@ impl ShardCache {
     pub fn new(shard: ShardId, config: Arc<HostConfig>) -> Self {
         Self {
             flush_timer: FlushTimer::new(config.cache.flush_interval),
-            asks_at: Time::default(),
+            asked_at: Time::default(),
             state: State::new(shard, config),
             reader: Reader::default(),
             calendar: Calendar::new(),
@@ -195,11 +196,11 @@ impl ShardCache {
             let order = self.orders.pop_front().expect("it was just looked at");
             self.carry_out(&order);
         }
+        self.heed_retentions();
         self.reader.serve(self.plan.is_none(), &mut self.state);
         self.state.recall_overtaken_rows();
         let is_needed = self.reader.has_lookups() && !self.reader.is_peeking(&self.state);
         self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || is_needed);
-        self.heed_ttls();
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -209,7 +210,8 @@ impl ShardCache {
             Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
         self.wakes_at = stream
             .into_iter()
-            .chain(self.flush_deadline().map(|deadline| deadline.min(self.asks_at)))
+            .chain(self.flush_deadline())
+            .chain(self.news_deadline())
             .chain(self.leaves_at)
             .chain(self.gives_way_until)
             .min();
@@ -263,7 +265,6 @@ impl ShardCache {
     /// The first half of a step: all that the next step's lookups need, and nothing else.
     fn begin_step(&mut self, step: Arc<JointStep>) {
         let state = &mut self.state;
-        self.asks_at = next_news(state);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
@@ -486,10 +487,24 @@ impl ShardCache {
         (is_needed && tables.values().any(|known| known.dirty_rows > 0)).then(|| self.flush_timer.deadline())
     }
 
-    /// A row in use must not expire because its updates are being held. So a host that pauses still hears of a new `ttl`.
-    fn heed_ttls(&mut self) {
-        let is_due = self.asks_at <= self.state.now && self.flush_deadline().is_some();
-        let mut wanted = (is_due && self.plan.is_none()).then(|| Wanted::new(self.state.step, &self.state));
+    /// When it must next ask about the tables whose updates it holds, if there are any.
+    fn news_deadline(&self) -> Option<Time> {
+        let held = self.state.tables.values().filter(|known| known.dirty_rows > 0 && self.plan.is_none());
+        let oldest = held.map(|known| known.heard.map(|(as_of, _)| as_of).unwrap_or_default()).min()?;
+        Some(oldest.max(self.asked_at) + NEWS_INTERVAL)
+    }
+
+    /// A row in use must not be removed because its updates are being held. So even a host that pauses hears of a new
+    /// retention, and shows its shard that it is still there.
+    fn heed_retentions(&mut self) {
+        if self.plan.is_none() {
+            let tables = self.state.tables.iter_mut();
+            let limited = tables.filter_map(|(&it, known)| std::mem::take(&mut known.holds_too_much).then_some(it));
+            self.spoiled.extend(limited);
+            self.drop_spoiled_copies();
+        }
+        let is_due = self.news_deadline().is_some_and(|deadline| deadline <= self.state.now);
+        let mut wanted = is_due.then(|| Wanted::new(self.state.step, &self.state));
         for (&table, known) in self.state.tables.iter().filter(|(_, known)| known.dirty_rows > 0) {
             known.retention.longest_hold().into_iter().for_each(|longest| self.flush_timer.shorten(longest));
             if let Some(wanted) = wanted.as_mut().filter(|_| !known.is_unreadable) {
@@ -498,7 +513,7 @@ impl ShardCache {
         }
         wanted.into_iter().for_each(|wanted| wanted.ask(Occasion::Lookup, &mut self.state));
         if is_due {
-            self.asks_at = next_news(&self.state);
+            self.asked_at = self.state.now;
         }
     }
 
@@ -527,9 +542,4 @@ impl ShardCache {
     fn wake(&mut self) {
         self.wakes_at = Some(Time::default());
     }
-}
-
-/// A host that pauses hears from a shard about as often as one that trains.
-fn next_news(state: &State) -> Time {
-    state.now + state.config.cache.max_read_delay.max(NEWS_INTERVAL)
 }

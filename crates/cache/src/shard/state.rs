@@ -39,6 +39,8 @@ pub(super) struct TableState {
     first_version: Version,
     /// As the shard last told it.
     pub retention: Retention,
+    /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
+    pub holds_too_much: bool,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
     /// The clock as it was known before the latest removal, as of when, and the step in which that was heard of.
@@ -111,6 +113,11 @@ impl State {
         if has_lost_rows {
             known.before_removal = known.heard.map(|(then, _)| (clock - rise, then, self.step));
         }
+        // A limit shortens fixed leases, from a moment that depends on timing. Those that are earned are short enough.
+        let is_limited = rows.retention().max_rows.is_some();
+        let is_limit_changed = known.heard.is_some() && is_limited != known.retention.max_rows.is_some();
+        let are_leases_changed = is_limit_changed && !known.table.info.staleness.adaptive && known.table.longest_lease > 1;
+        known.holds_too_much |= is_limited && (are_leases_changed || (is_limit_changed && self.mode == Mode::Solo));
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
@@ -119,7 +126,7 @@ impl State {
             Mode::Synchronous => rise > self.step - then + 1,
             Mode::FreeRunning => false,
         });
-        if has_lost_rows {
+        if has_lost_rows || are_leases_changed {
             self.count_unrepeatable(table);
         } else if is_foreign && self.mode == self.config.mode() {
             // The other hosts of a job that this one has left are no strangers.
@@ -142,6 +149,7 @@ impl TableState {
             own_clock: 0,
             first_version: Version(0),
             retention: table.info.retention,
+            holds_too_much: false,
             heard: None,
             before_removal: None,
             clock_read: ReadNumber::default(),

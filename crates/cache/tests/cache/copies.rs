@@ -156,3 +156,46 @@ fn a_host_that_has_paused_sends_what_it_holds_before_a_new_ttl_comes_into_force(
     rig.wait(Duration::from_millis(1500));
     assert!(is_sent(&rig));
 }
+
+fn set_retention(rig: &mut Rig, retention: Retention) {
+    let tables = vec![TableInfo { retention, ..rig.table.clone() }];
+    let catalog = Catalog { revision: 2, last_table: rig.table.id, tables, ..Catalog::default() };
+    (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone())).unwrap());
+}
+
+#[test]
+fn a_host_hears_of_a_new_retention_in_time_however_long_its_max_read_delay_is() {
+    let long = Duration::from_secs(3600);
+    let cache = CacheConfig { max_read_delay: long, flush_interval: long, ..CacheConfig::default() };
+    let (ttl, max_rows, none) = (Some(8.0), Some(1000), Retention::default());
+    for retention in [Retention { ttl, ..none }, Retention { max_rows, ..none }] {
+        for is_paused in [true, false] {
+            let mut rig = Rig::new(SGD, fixed(1000, 64), &[cache]);
+            (0..10).for_each(|_| _ = rig.step(0, &batch(0..100)));
+            rig.wait(Duration::from_millis(3100));
+            let is_sent = |rig: &Rig| (10..100).all(|id| rig.truth(RowId(id)).1 == Version(10));
+            assert!(!is_sent(&rig));
+            set_retention(&mut rig, retention);
+            for _ in 0..15 {
+                (!is_paused).then(|| rig.step(0, &batch(0..10)));
+                rig.wait(Duration::from_millis(100));
+            }
+            assert!(is_sent(&rig), "{retention:?}, paused: {is_paused}");
+        }
+    }
+}
+
+#[test]
+fn a_limit_that_shortens_a_synchronous_jobs_leases_has_it_send_what_it_holds_and_is_counted() {
+    let mut rig = Rig::in_job(fixed(1000, 64));
+    (0..3).for_each(|_| _ = rig.step(0, &batch(0..100)));
+    rig.wait(Duration::from_secs(3));
+    let is_sent = |rig: &Rig| (0..100).all(|id| rig.truth(RowId(id)).1 > Version(0));
+    rig.collect();
+    let before = rig.workers[0].stats().unrepeatable_events;
+    assert!(!is_sent(&rig));
+    set_retention(&mut rig, Retention { max_rows: Some(1000), ..Retention::default() });
+    rig.wait(Duration::from_millis(1500));
+    rig.collect();
+    assert_eq!((before, rig.workers[0].stats().unrepeatable_events > 0, is_sent(&rig)), (0, true, true));
+}

@@ -105,11 +105,20 @@ impl HostedReplica {
 
     /// Logs an operator's entry, and returns once it is committed and applied. After a refusal it may still be.
     pub async fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
+        self.await_ticket(|replica, now, ticket| replica.submit(now, ticket, entry)).await
+    }
+
+    /// Waits until the rows are known to hold all that was acknowledged before now.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.await_ticket(Replica::confirm).await
+    }
+
+    async fn await_ticket(&self, ask: impl FnOnce(&mut Replica, Time, u64)) -> Result<(), Refusal> {
         let (done, outcome) = oneshot::channel();
         self.run(|running, now| {
             running.last_ticket += 1;
             running.submitted.insert(running.last_ticket, done);
-            running.replica.submit(now, running.last_ticket, entry);
+            ask(&mut running.replica, now, running.last_ticket);
         });
         let outcome = tokio::time::timeout(COMMIT_TIMEOUT, outcome).await.map_err(|_| Refusal::Busy)?;
         outcome.unwrap_or(Err(Refusal::NotPrimary))

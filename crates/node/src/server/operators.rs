@@ -69,7 +69,9 @@ async fn table_stats(
     shard: ShardId,
     table: TableId,
 ) -> Result<ServerAnswer, Refusal> {
-    let hosted = proven_primary(server, cluster, shard).await?;
+    // Workers may call this, so it must put nothing in the log.
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
     let counted = hosted.drive(|replica, _| {
         let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
         shard.table_stats(table).ok_or(if table > shard.catalog().last_table {

@@ -8,7 +8,7 @@ use embank_rows::{Format, RowId};
 use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{
-    JobId, Part, Push, PushedRow, PushedRowsBuilder, Refusal, Retention, Sequence, Staleness, TablePush,
+    JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestBody, Retention, Sequence, Staleness, TablePush,
 };
 
 use crate::{Cluster, Host, SPEC, TABLE, member};
@@ -131,16 +131,76 @@ fn a_pause_shorter_than_the_ttl_takes_no_row_whose_update_a_synchronous_job_hold
 }
 
 #[test]
-#[should_panic(expected = "known issue: A row can expire while a paused worker holds its last update")]
 fn a_failover_in_such_a_pause_takes_no_row_either() {
     let (mut cluster, _) = Cluster::with_held_update();
     cluster.fail_over();
     cluster.wait(190 * SECOND);
-    assert_eq!(
-        cluster.rows(),
-        1,
-        "known issue: A row can expire while a paused worker holds its last update"
-    );
+    assert_eq!(cluster.rows(), 1);
+    cluster.wait(30 * SECOND);
+    assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
+}
+
+#[test]
+fn nor_does_a_broken_connection_if_a_host_comes_back() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    cluster.wait(10 * SECOND);
+    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
+    cluster.wait(10 * SECOND);
+    cluster.read(hosts[1].reconnected(), ReadKind::Plain, 0);
+    cluster.wait(170 * SECOND);
+    assert_eq!(cluster.rows(), 1);
+}
+
+#[test]
+fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
+    for is_drained in [true, false] {
+        let (mut cluster, hosts) = Cluster::with_held_update();
+        match is_drained {
+            true => (190..252).for_each(|step| cluster.empty_step(hosts, step, None)),
+            false => hosts.iter().for_each(|it| cluster.deliver(it.connection, RequestBody::Close(it.writer))),
+        }
+        cluster.fail_over();
+        cluster.wait(110 * SECOND);
+        assert_eq!(cluster.rows(), 0);
+    }
+}
+
+#[test]
+fn a_job_that_changes_its_writers_after_a_pause_has_not_ended() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    cluster.fail_over();
+    cluster.wait(150 * SECOND);
+    hosts.iter().for_each(|it| cluster.deliver(it.connection, RequestBody::Close(it.writer)));
+    // A new primary sweeps at once.
+    cluster.fail_over();
+    cluster.wait(2 * SECOND);
+    assert_eq!(cluster.rows(), 1);
+}
+
+#[test]
+fn workers_have_time_to_hear_of_a_first_limit_and_to_send_what_they_hold() {
+    let mut cluster = Cluster::new();
+    cluster.update(0..10, 1);
+    cluster.wait(5 * SECOND);
+    cluster.update(100..200, 1);
+    cluster.set_retention(None, Some(64));
+    cluster.wait(3 * SECOND / 2);
+    cluster.update(0..10, 50);
+    cluster.wait(2 * SECOND);
+    assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
+}
+
+#[test]
+fn a_primary_confirms_itself_by_its_backups_word_and_logs_nothing() {
+    let mut cluster = Cluster::new();
+    let (tip, now) = (cluster.replica().report().tip, cluster.now);
+    cluster.replica().confirm(now, 0);
+    cluster.settle();
+    assert_eq!(cluster.submitted.pop(), Some(Ok(())));
+    cluster.is_cut = true;
+    cluster.replica().confirm(now, 0);
+    cluster.wait(10 * SECOND);
+    assert_eq!((cluster.submitted.pop(), cluster.replica().report().tip), (Some(Err(Refusal::Busy)), tip));
 }
 
 #[test]
@@ -166,7 +226,7 @@ fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_
     cluster.wait(20 * SECOND);
     cluster.update(1000..2000, 4);
     cluster.set_retention(None, Some(1200));
-    cluster.wait(SECOND);
+    cluster.wait(3 * SECOND);
     let kept = cluster.rows();
     cluster.update(1000..2000, 1);
     assert_eq!((kept, cluster.rows()), (1125, 1125));
