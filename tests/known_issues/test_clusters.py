@@ -240,55 +240,6 @@ def test_a_copy_rate_of_zero_is_refused_or_copies(tmp_path: Path) -> None:
         expect(within(5, lambda: states(cluster) == {"healthy"}), states(cluster))
 
 
-@known_issue("Under a flood of new ids a table grows far beyond `max_rows`")
-def test_eviction_keeps_up_with_clients_that_push_flat_out(tmp_path: Path) -> None:
-    limit, batch, is_over = 100_000, 20_000, threading.Event()
-    cluster = Cluster(tmp_path, servers=1, shards=1)
-    disk = FaultyDisk(cluster.servers[0], slow_sync_ms=100)
-
-    def push(seed: int) -> None:
-        with embank.connect(cluster.address, cache=NO_CACHE) as client:
-            table, random = client.table("counts"), np.random.default_rng(seed)
-            while not is_over.is_set():
-                table.update(random.integers(1 << 62, size=batch), ones(batch, 1))
-
-    with cluster, embank.connect(cluster.address) as client, ThreadPoolExecutor() as pool:
-        counting_table(client, retention=embank.Retention(max_rows=limit))
-        disk.slow_down()
-        pushers = [pool.submit(push, seed) for seed in range(4)]
-        try:
-            has_burst = within(90, lambda: client.table_stats("counts")[0] > 10 * limit)
-        finally:
-            is_over.set()
-        for pusher in pushers:
-            pusher.result()
-    expect(not has_burst, "the table has ten times its limit")
-
-
-@known_issue("Dropping many small tables can kill both holders of a shard")
-@tried_thrice
-def test_dropped_tables_do_not_use_up_the_kernels_mappings(tmp_path: Path) -> None:
-    """A server dies at `vm.max_map_count`, usually 65,530. That takes forty times as many copies."""
-    shards = 16
-    with (
-        Cluster(tmp_path, servers=1, shards=shards) as cluster,
-        embank.connect(cluster.address, cache=NO_CACHE) as client,
-    ):
-
-        def mappings() -> int:
-            return Path(f"/proc/{cluster.servers[0].pid}/maps").read_text().count("\n")
-
-        many_tables(client, 256)
-        tables, ids = [client.table(it.name) for it in client.tables()], np.arange(10 * shards)
-        client.update_many([(table, ids, ones(len(ids), 1)) for table in tables])
-        client.flush()
-        before = mappings()
-        with ThreadPoolExecutor(64) as pool:
-            list(pool.map(client.drop_table, [table.name for table in tables[::2]]))
-        has_grown = within(40, lambda: mappings() > before + 400)
-        expect(not has_grown, f"{before} mappings became {mappings()}")
-
-
 @known_issue(
     "`accept-loss` takes holders behind a firewall that rejects connections for stopped, and they serve on"
 )

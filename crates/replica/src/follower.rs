@@ -5,7 +5,7 @@ use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId};
 
 use crate::Core;
-use crate::message::{Ack, Append, Chunk, LeaseStamp, LogProbe, Message};
+use crate::message::{Ack, Append, Chunk, Headroom, LeaseStamp, LogProbe, Message};
 
 /// With less than this to a turn, an extra turn would cost more than it saves.
 const HEAD_START_BYTES: u64 = 64 << 10;
@@ -73,7 +73,7 @@ impl Follower {
             saved: core.log.saved,
             reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
-            headroom: core.headroom,
+            headroom: Headroom { memory: core.headroom.memory && core.can_catch_up(), ..core.headroom },
             spare_bytes: core.spare_bytes(),
             copy: self.copy,
             chunks: core.state.copy_backlog(&core.config).map(|backlog| self.chunks.saturating_sub(backlog)),
@@ -150,6 +150,7 @@ impl Follower {
             }
         }
         core.log.commit(append.committed);
+        core.primary_memory_bytes = append.memory_bytes;
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
         }

@@ -22,6 +22,7 @@ mod log;
 mod message;
 mod open_round;
 mod outline;
+mod overflow;
 mod planted_bugs;
 mod primary;
 mod progress;
@@ -90,6 +91,8 @@ struct Core {
     settings: ClusterSettings,
     headroom: Headroom,
     share: MemoryShare,
+    /// See [`message::Append::memory_bytes`].
+    primary_memory_bytes: u64,
     log: Log,
     state: AppliedState,
     out: Outbox,
@@ -129,6 +132,7 @@ impl Replica {
             settings,
             headroom,
             share: MemoryShare { rows_bytes: u64::MAX, queue_bytes: usize::MAX },
+            primary_memory_bytes: 0,
             log,
             state,
             out,
@@ -169,7 +173,10 @@ impl Replica {
                 primary.resign(core);
                 service = Some(kept);
             }
-            Role::Follower(_) => core.state.forget_primary(&mut core.out),
+            Role::Follower(_) => {
+                core.primary_memory_bytes = 0;
+                core.state.forget_primary(&mut core.out);
+            }
             Role::Idle => {}
         }
         if is_primary && matches!(self.role, Role::Idle) {
@@ -244,7 +251,9 @@ impl Replica {
     pub fn confirm(&mut self, now: Time, ticket: u64) {
         self.core.now = now;
         match &mut self.role {
-            Role::Primary(_, service) => service.take_confirmation(Caller::Operator { ticket }, &mut self.core),
+            Role::Primary(_, service) => {
+                service.take_confirmation(Caller::Operator { ticket }, &mut self.core)
+            }
             _ => self.core.out.push(Output::Submitted(ticket, Err(Refusal::NotPrimary))),
         }
     }
@@ -443,6 +452,11 @@ impl Replica {
     pub fn memory_bytes(&self) -> u64 {
         self.core.state.memory_bytes()
     }
+
+    /// About how much more its rows will take once it has loaded them and replayed the log, which it cannot refuse to do.
+    pub fn owed_bytes(&self) -> u64 {
+        self.core.owed_bytes()
+    }
 }
 
 impl Core {
@@ -483,7 +497,21 @@ impl Core {
 
     /// How much more the rows may take.
     fn spare_bytes(&self) -> u64 {
-        self.share.rows_bytes.saturating_sub(self.state.memory_bytes()).saturating_add(GROWTH_MARGIN_BYTES)
+        let taken_bytes = self.state.memory_bytes() + self.owed_bytes();
+        self.share.rows_bytes.saturating_sub(taken_bytes).saturating_add(GROWTH_MARGIN_BYTES)
+    }
+
+    /// A copy that does not fit is given up, so it owes nothing.
+    fn owed_bytes(&self) -> u64 {
+        let is_behind =
+            self.state.held() == RowsHeld::Loading || self.state.applied() < Some(self.log.committed);
+        let is_owed = self.has_rows() && is_behind;
+        if is_owed { self.primary_memory_bytes.saturating_sub(self.state.memory_bytes()) } else { 0 }
+    }
+
+    /// Whether there is memory for what it owes.
+    fn can_catch_up(&self) -> bool {
+        self.owed_bytes() <= self.share.rows_bytes.saturating_sub(self.state.memory_bytes())
     }
 
     /// The bound on one of the queues, which would be `configured` with memory to spare.

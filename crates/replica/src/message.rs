@@ -69,6 +69,8 @@ pub(crate) struct Append {
     pub digest: Option<(LogIndex, u64)>,
     /// Empty but on a connection.
     pub cut_ids: Vec<CutIds>,
+    /// For a follower that does not keep up: the memory of the primary's rows, which its own will come to. Otherwise 0.
+    pub memory_bytes: u64,
 }
 
 /// The short names of the ids that belong at this `offset` of what is left of one of an [`Append`]'s records.

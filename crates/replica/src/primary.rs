@@ -105,7 +105,9 @@ impl Primary {
             let backup = self.backup.as_ref();
             planted!(Bug::NoWaitForBackup, let backup = None);
             core.log.commit(backup.map_or(core.log.saved, |backup| backup.saved.min(core.log.saved)));
-            if self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
+            // A backup that is to get no rows has this log too. Ours is not worth the writes of all shards on the disk.
+            let needs_room = self.is_backup_log_only && !core.headroom.disk;
+            if needs_room || self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
                 core.log.anchor = core.log.committed;
             }
         }

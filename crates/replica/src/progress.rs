@@ -208,6 +208,7 @@ impl Progress {
                 has_rows,
                 digest,
                 cut_ids: Vec::new(),
+                memory_bytes: if self.keeps_up() { 0 } else { core.state.memory_bytes() },
             };
             self.send(Message::Append(append), core);
         }

@@ -81,6 +81,11 @@ impl Pacer {
         self.is_flush_wanted |= self.saver.flush_progress().is_none();
     }
 
+    /// See [`Saver::shrink_at_once`].
+    pub fn shrink_at_once(&mut self, shard: &mut Shard) -> bool {
+        self.saver.shrink_at_once(shard)
+    }
+
     /// Takes the disk's refusal of the `queue`'s command.
     pub fn handle_no_room(&mut self, now: Time, shard: &Shard, queue: &mut SaveQueue) {
         if !self.is_disk_low {

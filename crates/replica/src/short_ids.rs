@@ -118,6 +118,7 @@ mod tests {
             has_rows: true,
             digest: None,
             cut_ids: Vec::new(),
+            memory_bytes: 0,
         };
         let whole = PeerMessage { shard: ShardId(0), epoch: Epoch(1), message: Message::Append(append) };
         let (mut message, mut whole_bytes, mut short_bytes) = (whole.clone(), Vec::new(), Vec::new());

@@ -233,9 +233,14 @@ impl AppliedState {
             let was_overdue = pacer.is_overdue;
             let wanted_bytes = shard.memory_bytes() + shard.memory_bytes() / SHORT_MEMORY_PART;
             let is_memory_short = !headroom.memory || share.rows_bytes < wanted_bytes;
-            let shrink = if is_memory_short { Shard::shrink_fully } else { Shard::shrink };
-            let is_shrinking = shrink(shard);
-            // A flush frees the tombstones, but no row can move while it lasts.
+            let spare_bytes = share.rows_bytes.saturating_sub(shard.memory_bytes());
+            let may_refuse_writes = !headroom.memory || spare_bytes < config.uncommitted_bytes as u64;
+            let is_shrinking = match is_memory_short {
+                true if may_refuse_writes => pacer.shrink_at_once(shard),
+                true => shard.shrink_fully(),
+                false => shard.shrink(),
+            };
+            // A flush frees the tombstones, but would have to begin again whenever rows move.
             if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
                 pacer.want_flush();
             }

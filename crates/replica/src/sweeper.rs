@@ -11,6 +11,7 @@ use embank_shard::{LogEntry, Shard, Sweep, SweepState};
 use embank_wire::{JobId, LogIndex, Time};
 
 use crate::Core;
+use crate::overflow::Overflow;
 use crate::primary::Primary;
 use crate::service_time::ServiceTime;
 
@@ -24,6 +25,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct Sweeper {
     stage: Stage,
+    /// A sweep that has given way to that of a table for which writes wait.
+    interrupted: Option<Sweep>,
+    pub overflow: Overflow,
     next_step: Time,
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
@@ -57,8 +61,19 @@ impl Sweeper {
         let Some(shard) = core.state.shard() else { return Vec::new() };
         let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
+        self.overflow.update(shard);
+        let urgent = self.overflow.table().filter(|&table| shard.is_over_limit(table));
         self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Idle if is_due && !time.is_pending(core) => self.plan(time, primary, core),
+            Stage::Idle if urgent.is_none() && self.interrupted.is_some() => {
+                self.interrupted.take().map_or(Stage::Idle, Stage::Walking)
+            }
+            Stage::Idle if is_due && !time.is_pending(core) => self.plan(urgent, time, primary, core),
+            Stage::Walking(sweep)
+                if urgent.is_some_and(|it| it != sweep.table()) && self.interrupted.is_none() =>
+            {
+                self.interrupted = Some(sweep);
+                Stage::Idle
+            }
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) && !shard.is_limit_new(table) {
                     true => Stage::Walking(
@@ -84,7 +99,7 @@ impl Sweeper {
             waiting => waiting,
         };
         match self.stage {
-            Stage::Idle => {}
+            Stage::Idle if urgent.is_none() && self.interrupted.is_none() => {}
             Stage::Removing(_) if is_quiet => core.wake_by(core.now),
             _ => core.wake_by(core.now + SLICE_PAUSE),
         }
@@ -95,13 +110,21 @@ impl Sweeper {
         removals
     }
 
-    /// Chooses the table that has waited longest, of those that need a sweep.
-    fn plan(&mut self, time: &mut ServiceTime, primary: &mut Primary, core: &mut Core) -> Stage {
+    /// Chooses the `urgent` table, or else the one that has waited longest of those that need a sweep.
+    fn plan(
+        &mut self,
+        urgent: Option<TableId>,
+        time: &mut ServiceTime,
+        primary: &mut Primary,
+        core: &mut Core,
+    ) -> Stage {
         let Some(shard) = core.state.shard() else { return Stage::Idle };
         self.next_step = core.now + CHECK_INTERVAL;
         self.swept.retain(|table, _| shard.catalog().table(table.owner()).is_some());
         let due = shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now));
-        let Some(table) = due.min_by_key(|table| self.swept.get(table)) else { return Stage::Idle };
+        let Some(table) = urgent.or_else(|| due.min_by_key(|table| self.swept.get(table))) else {
+            return Stage::Idle;
+        };
         time.tick(primary, core);
         self.swept.insert(table, core.now);
         Stage::Dating(table, core.log.tip())

@@ -230,6 +230,7 @@ impl Writes {
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
+            && self.sweeper.overflow.table().is_none()
             && (is_quiet || !is_deleting)
     }
 
@@ -348,6 +349,7 @@ impl Writes {
         }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
+        self.sweeper.overflow.note(core.log.tip().next(), &entry, shard);
         primary.log(&entry, core);
         for push in entry.pushes() {
             core.out.stats.pushes += 1;

@@ -8,7 +8,7 @@ use embank_placement::{
     ServerState,
 };
 use embank_planted::Bug;
-use embank_replica::{ConnectionId, Headroom, Output, Replica, ReplicaConfig};
+use embank_replica::{ConnectionId, Headroom, MemoryShare, Output, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
@@ -28,8 +28,9 @@ struct Pair {
     /// When the primary sent rows, or more of the log than a mark of the time, whether or not they arrived.
     sendings: Vec<Time>,
     backup_bug: Option<Bug>,
-    /// The replica whose disk takes the log but is slow to take rows, and the rows that wait.
+    /// The replica whose disk takes the log but is slow to take or give rows, and the commands that wait.
     slow_to_save: Option<(usize, Vec<Command>)>,
+    map: ClusterMap,
 }
 
 fn member(server: u32) -> Member {
@@ -69,9 +70,10 @@ impl Pair {
             sendings: Vec::new(),
             backup_bug: None,
             slow_to_save: None,
+            map: ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2)),
         };
 
-        let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
+        let mut map = pair.map.clone();
         let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
         let table = TableInfo {
             id: TABLE,
@@ -107,6 +109,7 @@ impl Pair {
     }
 
     fn obey(&mut self, map: &ClusterMap) {
+        self.map = map.clone();
         self.replicas.iter_mut().for_each(|(replica, _)| replica.handle_map(self.now, map));
         self.settle();
     }
@@ -133,7 +136,9 @@ impl Pair {
                     self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
                 }
                 Output::Disk(command) => match (&command, &mut self.slow_to_save) {
-                    (Command::Save(_), Some((slow, waiting))) if *slow == at => waiting.push(command),
+                    (Command::Save(_) | Command::Load { .. }, Some((slow, waiting))) if *slow == at => {
+                        waiting.push(command)
+                    }
                     _ => self.run_on_disk(at, command),
                 },
                 Output::Submitted(_, Ok(())) => {}
@@ -558,4 +563,95 @@ fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_o
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
     assert!(matches!(pair.push(writer, 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
+}
+
+/// Pushes a hundred rows from `first` on, under a new writer.
+fn push_hundred(pair: &mut Pair, first: u64) -> Option<ReplyBody> {
+    let writer = match pair.ask(RequestBody::Open(RequestId(0)))? {
+        ReplyBody::Opened { writer, .. } => writer,
+        refused => return Some(refused),
+    };
+    let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+    (first..first + 100)
+        .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+    let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+    pair.ask(RequestBody::Push(Push { writer, sequence: Sequence(1), tag: None, tables }))
+}
+
+#[test]
+fn a_slow_flush_does_not_keep_a_full_replica_from_giving_memory_back_and_still_saves_every_row() {
+    let mut pair = pair_with_rows(20_000, 0, |_| {});
+    // Rows at the table's end change, and will move to its start, which the flush has passed.
+    pair.replicas[0].0.set_headroom(Headroom { memory: true, disk: false });
+    pair.wait(EXPIRY / 2);
+    pair.replicas[0].0.set_headroom(Headroom::AMPLE);
+    pair.slow_to_save = Some((0, Vec::new()));
+    (10..13).chain(190..200).for_each(|hundred| _ = push_hundred(&mut pair, hundred * 100).unwrap());
+    pair.replicas[0].0.set_headroom(Headroom { memory: false, disk: false });
+    pair.wait(Duration::from_secs(1));
+    pair.replicas[0].0.set_headroom(Headroom { memory: false, disk: true });
+    assert!(!pair.slow_to_save.as_ref().unwrap().1.is_empty(), "a flush is under way");
+    let before = pair.replicas[0].0.memory_bytes();
+    delete(&mut pair, 0..1000);
+    pair.wait(Duration::from_secs(1));
+    let after = pair.replicas[0].0.memory_bytes();
+    assert!(after < before + 1000 * 10, "{before} to {after}");
+
+    // A restart finds every row, whenever it comes.
+    while let Some(command) = pair.slow_to_save.as_mut().unwrap().1.pop() {
+        let has_manifest = matches!(&command, Command::Save(save) if save.manifest.is_some());
+        pair.run_on_disk(0, command);
+        pair.settle();
+        let (primary, disk) = &mut pair.replicas[0];
+        if has_manifest {
+            assert_eq!(digest_after_a_restart(disk.fs_mut().clone()), primary.shard().unwrap().digest());
+        }
+    }
+}
+
+#[test]
+fn a_degraded_shards_primary_trims_its_log_when_its_disk_is_low_and_the_backup_keeps_it() {
+    let mut pair = Pair::new();
+    let mut map = pair.map.clone();
+    map.shards[0].lacks_room = true;
+    pair.obey(&map);
+    pair.make_backup_drift();
+    let began = pair.replicas[0].0.report().tip.index;
+    (0..100).for_each(|_| _ = push_hundred(&mut pair, 0).unwrap());
+    pair.wait(Duration::from_secs(1));
+    let bases = |pair: &Pair| pair.replicas.each_ref().map(|it| it.0.report().base.index);
+    assert!(bases(&pair).iter().all(|&base| base <= began), "both have the log, while there is room");
+
+    pair.replicas[0].0.set_headroom(Headroom { memory: true, disk: false });
+    pair.wait(Duration::from_secs(1));
+    assert!(bases(&pair)[0].0 > began.0 + 150 && bases(&pair)[1] <= began, "{:?}", bases(&pair));
+
+    pair.replicas[0].0.set_headroom(Headroom::AMPLE);
+    map.shards[0].lacks_room = false;
+    pair.obey(&map);
+    pair.wait(Duration::from_secs(5));
+    assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
+}
+
+#[test]
+fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
+    let mut pair = pair_with_rows(5000, 0, |_| {});
+    pair.wait(Duration::from_secs(1));
+    let budget = pair.replicas[1].0.memory_bytes() + 400_000;
+    let (disk, found) = Disk::open(pair.replicas[1].1.fs_mut().clone(), DiskConfig::default()).unwrap();
+    let settings = embank_shard::ShardConfig::new(ShardId(0), 1, 0);
+    pair.replicas[1] = (Replica::new(settings, member(1), ReplicaConfig::default(), found, pair.now), disk);
+    pair.replicas[1].0.set_memory_share(MemoryShare { rows_bytes: budget, queue_bytes: usize::MAX });
+    pair.slow_to_save = Some((1, Vec::new()));
+    pair.obey(&pair.map.clone());
+    pair.wait(Duration::from_secs(1));
+    assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Loading);
+
+    let refused = (50..200).find(|hundred| refusal(push_hundred(&mut pair, hundred * 100)).is_some());
+    let (_, waiting) = pair.slow_to_save.take().unwrap();
+    waiting.into_iter().for_each(|command| pair.run_on_disk(1, command));
+    pair.wait(Duration::from_secs(1));
+    let taken = pair.replicas[1].0.memory_bytes();
+    assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
+    assert!(refused > Some(100) && taken < budget + 50_000, "{refused:?}: {taken} of {budget}");
 }

@@ -37,8 +37,10 @@ impl Holds {
     pub fn record(&mut self, job: JobId, step: Step, index: LogIndex, longest_lease: u32, adds_holds: bool) {
         let known = self.0.iter().position(|it| it.job == job).map(|place| self.0.remove(place));
         // A job that has started again holds nothing.
-        let JobRounds { mut marks, drained_at, .. } = known.filter(|it| it.latest.0 < step).unwrap_or_default();
-        let drained_at = if adds_holds { Step(step.0.saturating_add(longest_lease.into())) } else { drained_at };
+        let JobRounds { mut marks, drained_at, .. } =
+            known.filter(|it| it.latest.0 < step).unwrap_or_default();
+        let drained_at =
+            if adds_holds { Step(step.0.saturating_add(longest_lease.into())) } else { drained_at };
         let held = u64::from(longest_lease) + STEPS_AHEAD;
         if marks.last().is_none_or(|(marked, _)| step.0 - marked.0 >= held.div_ceil(MARKS_A_LEASE)) {
             marks.push((step, index));

@@ -70,7 +70,8 @@ impl Shard {
                 continue;
             };
             for (place, job) in self.writers.jobs.0.iter().enumerate() {
-                if holds.is_undrained(job.id, job.step) && holds.has_round_within(job.id, ttl, &self.timeline) {
+                if holds.is_undrained(job.id, job.step) && holds.has_round_within(job.id, ttl, &self.timeline)
+                {
                     ttls.entry(place).and_modify(|longest| *longest = ttl.max(*longest)).or_insert(ttl);
                 }
             }

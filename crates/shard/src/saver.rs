@@ -150,6 +150,25 @@ impl Saver {
         }
     }
 
+    /// As [`Shard::shrink_fully`], but it does not wait for the end of a flush or a compaction. Those begin that table again,
+    /// and pass over the rows that they have saved.
+    pub fn shrink_at_once(&mut self, shard: &mut Shard) -> bool {
+        let Some((id, table)) = shard.tables.next_to_shrink_fully() else { return shard.shrink_fully() };
+        let walks = self
+            .flush
+            .iter_mut()
+            .map(|it| &mut it.walk)
+            .chain(self.compaction.iter_mut().map(|it| &mut it.walk));
+        let mut own = Vec::from_iter(walks.filter(|walk| walk.will_visit(id)));
+        if table.rows.walks() > own.len() {
+            return false;
+        }
+        own.iter_mut().for_each(|walk| walk.leave(id));
+        let has_more = shard.shrink_fully();
+        own.iter_mut().for_each(|walk| walk.return_to(id, shard));
+        has_more
+    }
+
     /// Does a block's worth of work, unless there is none to do.
     pub fn step(&mut self, shard: &mut Shard, is_disk_low: bool) -> Option<SaveStep> {
         assert!(shard.is_consistent(), "only an exact state is saved");

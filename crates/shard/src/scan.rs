@@ -97,6 +97,20 @@ impl Walk {
         Self { selection, cursors: tables.map(|(&id, table)| (id, table.rows.scan())).collect() }
     }
 
+    pub fn will_visit(&self, table: TableId) -> bool {
+        self.cursors.iter().any(|&(id, _)| id == table)
+    }
+
+    /// Lets the rows of a table move.
+    pub fn leave(&mut self, table: TableId) {
+        self.cursors.retain(|&(id, _)| id != table);
+    }
+
+    /// Has it go over all of a table that it has left.
+    pub fn return_to(&mut self, table: TableId, shard: &Shard) {
+        self.cursors.push_back((table, shard.tables[&table].rows.scan()));
+    }
+
     /// At most how many rows it has still to look at.
     pub fn rows_left(&self) -> u64 {
         self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()

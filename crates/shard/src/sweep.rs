@@ -56,6 +56,11 @@ pub struct Sweep {
 }
 
 impl Sweep {
+    /// The table that it walks over.
+    pub fn table(&self) -> TableId {
+        self.table
+    }
+
     /// Spares the rows for which a worker may be holding an update that was made in time. The primary may know of
     /// `undrained` jobs that the log does not show.
     #[must_use]
@@ -94,10 +99,20 @@ impl Shard {
         self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].rows.count()) > limit)
     }
 
+    /// How many rows a table has on this shard and how many it may keep, if a sweep would remove any beyond that.
+    pub fn rows_and_limit(&self, id: TableId) -> Option<(u64, u64)> {
+        let rows = self.tables.get(&id)?.rows.count().into();
+        let limit = self.limit(id).filter(|&limit| limit > 0 && !self.is_limit_new(id))?;
+        self.check_removal(id).is_ok().then_some((rows, limit))
+    }
+
     /// Whether workers may not have heard of a table's `max_rows` yet. Until they do, they hold more than an eviction allows for.
     pub fn is_limit_new(&self, table: TableId) -> bool {
         let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
-        self.tables.get(&table).and_then(|it| it.push_stats.limited_ms).is_some_and(|at| since(at) < MIN_NOTICE)
+        self.tables
+            .get(&table)
+            .and_then(|it| it.push_stats.limited_ms)
+            .is_some_and(|at| since(at) < MIN_NOTICE)
     }
 
     /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].

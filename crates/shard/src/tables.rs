@@ -92,6 +92,12 @@ impl Tables {
         self.with_free_slots.insert(id);
     }
 
+    /// The table of which [`Self::shrink`] would next move rows, to keep no spare slots.
+    pub fn next_to_shrink_fully(&self) -> Option<(TableId, &ShardTable)> {
+        let &id = self.with_free_slots.first()?;
+        Some((id, self.tables.get(&id).filter(|table| table.rows.is_sparse(SpareSlots::None))?))
+    }
+
     /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.
     pub fn shrink(&mut self, spare: SpareSlots) -> bool {
         let Some(&id) = self.shrinkable(spare).first() else { return false };

@@ -499,7 +499,8 @@ impl ShardCache {
     fn heed_retentions(&mut self) {
         if self.plan.is_none() {
             let tables = self.state.tables.iter_mut();
-            let limited = tables.filter_map(|(&it, known)| std::mem::take(&mut known.holds_too_much).then_some(it));
+            let limited =
+                tables.filter_map(|(&it, known)| std::mem::take(&mut known.holds_too_much).then_some(it));
             self.spoiled.extend(limited);
             self.drop_spoiled_copies();
         }

@@ -116,8 +116,10 @@ impl State {
         // A limit shortens fixed leases, from a moment that depends on timing. Those that are earned are short enough.
         let is_limited = rows.retention().max_rows.is_some();
         let is_limit_changed = known.heard.is_some() && is_limited != known.retention.max_rows.is_some();
-        let are_leases_changed = is_limit_changed && !known.table.info.staleness.adaptive && known.table.longest_lease > 1;
-        known.holds_too_much |= is_limited && (are_leases_changed || (is_limit_changed && self.mode == Mode::Solo));
+        let are_leases_changed =
+            is_limit_changed && !known.table.info.staleness.adaptive && known.table.longest_lease > 1;
+        known.holds_too_much |=
+            is_limited && (are_leases_changed || (is_limit_changed && self.mode == Mode::Solo));
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {

@@ -34,6 +34,8 @@ pub(super) struct Capacity {
     disk_reserve_bytes: u64,
     replicas: AtomicUsize,
     rows_bytes: AtomicU64,
+    /// What the rows of replicas that are catching up have yet to take.
+    owed_bytes: AtomicU64,
     /// The part of the overhead that is charged to the budget.
     overhead_bytes: AtomicU64,
     disk_free_bytes: AtomicU64,
@@ -47,6 +49,7 @@ impl Capacity {
             disk_reserve_bytes,
             replicas: 0.into(),
             rows_bytes: 0.into(),
+            owed_bytes: 0.into(),
             overhead_bytes: 0.into(),
             disk_free_bytes,
         })
@@ -79,6 +82,23 @@ impl Capacity {
 
     pub fn free_memory_bytes(&self) -> u64 {
         self.rows_budget_bytes().saturating_sub(self.rows_bytes.load(Relaxed))
+    }
+
+    /// The part of the free memory that is for a replica which owes so much. What is owed comes first, and the rest is
+    /// shared equally.
+    pub fn free_memory_for(&self, owed_bytes: u64) -> u64 {
+        let (free, all_owed) = (self.free_memory_bytes(), self.owed_bytes.load(Relaxed).max(owed_bytes));
+        match free.checked_sub(all_owed) {
+            Some(rest) => owed_bytes + rest / self.replicas().max(1) as u64,
+            None => (u128::from(owed_bytes) * u128::from(free) / u128::from(all_owed)) as u64,
+        }
+    }
+
+    /// Notes that one replica owes more or less.
+    pub fn count_owed(&self, before: u64, after: u64) {
+        if before != after {
+            self.owed_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
     }
 
     /// How many replicas share the memory.

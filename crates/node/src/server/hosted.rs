@@ -38,6 +38,7 @@ pub(super) struct Summary {
     pub stats: ReplicaStats,
     pub is_serving: bool,
     pub memory_bytes: u64,
+    owed_bytes: u64,
 }
 
 struct Running {
@@ -162,7 +163,7 @@ impl HostedReplica {
             self.sooner.notify_one();
         }
         if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
-            summary.memory_bytes = 0;
+            (summary.memory_bytes, summary.owed_bytes) = (0, 0);
             self.server.capacity.remove_replica();
             disk.retire(replica);
         }
@@ -174,8 +175,9 @@ impl HostedReplica {
     fn memory_share(&self) -> MemoryShare {
         let (capacity, replicas) = (&self.server.capacity, self.server.capacity.replicas().max(1));
         let free_bytes = capacity.free_memory_bytes() / replicas as u64;
+        let Summary { memory_bytes, owed_bytes, .. } = self.summary();
         MemoryShare {
-            rows_bytes: self.summary.lock().memory_bytes + free_bytes,
+            rows_bytes: memory_bytes + capacity.free_memory_for(owed_bytes),
             queue_bytes: (self.server.buffers.pool_bytes / replicas).max(free_bytes as usize / 4),
         }
     }
@@ -203,6 +205,7 @@ impl HostedReplica {
     fn publish(&self, summary: Summary) {
         let before = std::mem::replace(&mut *self.summary.lock(), summary);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
+        self.server.capacity.count_owed(before.owed_bytes, summary.owed_bytes);
         if summary.report.is_news_since(&before.report) {
             self.server.report_due.notify_one();
         }
@@ -259,6 +262,12 @@ impl Running {
 impl Summary {
     fn of(replica: &Replica) -> Summary {
         let (is_serving, memory_bytes) = (replica.is_serving(), replica.memory_bytes());
-        Summary { report: replica.report(), stats: replica.stats(), is_serving, memory_bytes }
+        Summary {
+            report: replica.report(),
+            stats: replica.stats(),
+            is_serving,
+            memory_bytes,
+            owed_bytes: replica.owed_bytes(),
+        }
     }
 }

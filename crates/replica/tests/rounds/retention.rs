@@ -8,7 +8,8 @@ use embank_rows::{Format, RowId};
 use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{
-    JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestBody, Retention, Sequence, Staleness, TablePush,
+    JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestBody, Retention, Sequence,
+    Staleness, TablePush,
 };
 
 use crate::{Cluster, Host, SPEC, TABLE, member};
@@ -157,7 +158,9 @@ fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
         let (mut cluster, hosts) = Cluster::with_held_update();
         match is_drained {
             true => (190..252).for_each(|step| cluster.empty_step(hosts, step, None)),
-            false => hosts.iter().for_each(|it| cluster.deliver(it.connection, RequestBody::Close(it.writer))),
+            false => {
+                hosts.iter().for_each(|it| cluster.deliver(it.connection, RequestBody::Close(it.writer)))
+            }
         }
         cluster.fail_over();
         cluster.wait(110 * SECOND);
@@ -382,4 +385,48 @@ fn a_deletion_that_may_have_been_forgotten_is_refused() {
     let before_restore = cluster.deletion(99);
     cluster.change_catalog(|catalog| catalog.history = catalog.history.next());
     assert_eq!((cluster.delete(&before_restore), cluster.rows()), (Some(Err(Refusal::HistoryChanged)), 1));
+}
+
+/// Sends so many pushes of 20,000 new rows at once, and returns the most rows that the table has until all are applied.
+fn flood(cluster: &mut Cluster, pushes: u64) -> u64 {
+    let (host, first) = (cluster.open(JobId(0), 0, 1), cluster.updates());
+    cluster.stalled_disk = Some(Vec::new());
+    for push in 0..pushes {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 0);
+        let ids = (0..20_000).map(|it| RowId(first + push * 20_000 + it));
+        ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0));
+        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+        cluster.push(host, Push { writer: host.writer, sequence: Sequence(push + 1), tag: None, tables });
+    }
+    for (at, command) in cluster.stalled_disk.take().unwrap() {
+        cluster.run_on_disk(at, command);
+    }
+    let (mut most, end) = (0, cluster.now + 10 * SECOND);
+    while cluster.updates() < first + pushes * 20_000 {
+        assert!(cluster.now < end, "the pushes are stuck");
+        cluster.wait(Duration::from_millis(1));
+        most = most.max(cluster.rows());
+    }
+    most
+}
+
+#[test]
+fn pushes_wait_for_the_eviction_of_a_table_that_is_far_over_its_limit() {
+    let mut cluster = Cluster::new();
+    cluster.set_retention(None, Some(10_000));
+    cluster.update(0..1, 1);
+    cluster.wait(3 * SECOND);
+    let most = flood(&mut cluster, 10);
+    assert!(most < 100_000, "{most}");
+}
+
+#[test]
+fn a_lowered_limit_does_not_stop_pushes_until_the_table_fits() {
+    let mut cluster = Cluster::new();
+    cluster.set_retention(None, Some(1_000_000));
+    cluster.update(0..100_000, 1);
+    cluster.wait(3 * SECOND);
+    cluster.set_retention(None, Some(1000));
+    (0..2).for_each(|_| cluster.update(0..10, 1));
+    assert_eq!(cluster.rows(), 100_000);
 }

@@ -5,6 +5,9 @@
 //! fifteen times as long as the same memory in small pages. So both kinds are timed as they are used.
 
 use std::collections::VecDeque;
+use std::mem::ManuallyDrop;
+use std::ops::{Deref, DerefMut};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 
@@ -29,6 +32,42 @@ static HUGE_COST: AtomicU64 = AtomicU64::new(0);
 static SMALL_COST: AtomicU64 = AtomicU64::new(2_000_000);
 static CHUNKS_MADE: AtomicU64 = AtomicU64::new(0);
 
+/// The mappings of dropped chunks, which hold no memory. Unmapping one would split the kernel's merged mapping in two,
+/// and a process may have only some 65,000. There are never more here than were once in use together.
+static UNUSED: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
+
+/// [`CHUNK_BYTES`] of memory, which start as zeroes.
+pub(super) struct Chunk(ManuallyDrop<MmapMut>);
+
+impl Deref for Chunk {
+    type Target = MmapMut;
+
+    #[inline(always)]
+    fn deref(&self) -> &MmapMut {
+        &self.0
+    }
+}
+
+impl DerefMut for Chunk {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut MmapMut {
+        &mut self.0
+    }
+}
+
+impl Drop for Chunk {
+    #[allow(unsafe_code, reason = "an `Option` would be checked at each access to a row")]
+    fn drop(&mut self) {
+        // SAFETY: the field is not used again.
+        let mut mapping = unsafe { ManuallyDrop::take(&mut self.0) };
+        if give_back_pages(&mut mapping)
+            && let Ok(mut unused) = UNUSED.lock()
+        {
+            unused.push(mapping);
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Pages {
     Small,
@@ -38,7 +77,7 @@ enum Pages {
 /// Where one slab gets its chunks.
 #[derive(Default)]
 pub(super) struct ChunkAllocator {
-    ahead: VecDeque<JoinHandle<MmapMut>>,
+    ahead: VecDeque<JoinHandle<Chunk>>,
     is_last_touched: bool,
 }
 
@@ -47,7 +86,7 @@ impl ChunkAllocator {
     ///
     /// Those that are made ready ahead add at most a quarter to the slab. So a small table pays only for the
     /// pages that it uses, and a hundred small tables take no more than one large one.
-    pub fn next(&mut self, chunks: &[MmapMut]) -> MmapMut {
+    pub fn next(&mut self, chunks: &[Chunk]) -> Chunk {
         if let Some(full) = chunks.last() {
             move_to_huge_pages(full, !self.is_last_touched && choose() == Pages::Huge);
         }
@@ -82,10 +121,12 @@ fn choose() -> Pages {
     }
 }
 
-fn map(_pages: Pages) -> MmapMut {
+fn map(_pages: Pages) -> Chunk {
+    let unused = UNUSED.lock().ok().and_then(|mut unused| unused.pop());
     // Linux aligns a mapping to huge pages if its length is a multiple of them.
-    let chunk =
-        MmapOptions::new().len(CHUNK_BYTES).no_reserve_swap().map_anon().expect("out of address space");
+    let chunk = unused.unwrap_or_else(|| {
+        MmapOptions::new().len(CHUNK_BYTES).no_reserve_swap().map_anon().expect("out of address space")
+    });
     // Either kind of page works, so the advice may fail.
     #[cfg(target_os = "linux")]
     let _ = chunk.advise(if _pages == Pages::Huge {
@@ -93,7 +134,21 @@ fn map(_pages: Pages) -> MmapMut {
     } else {
         memmap2::Advice::NoHugePage
     });
-    chunk
+    Chunk(ManuallyDrop::new(chunk))
+}
+
+/// Frees a mapping's memory, and returns whether it now reads as zeroes.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "this advice changes the mapping's bytes")]
+fn give_back_pages(mapping: &mut MmapMut) -> bool {
+    let _ = mapping.advise(memmap2::Advice::NoHugePage);
+    // SAFETY: the mapping is private and anonymous, and nothing else borrows it.
+    unsafe { mapping.unchecked_advise(memmap2::UncheckedAdvice::DontNeed) }.is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn give_back_pages(_mapping: &mut MmapMut) -> bool {
+    false
 }
 
 /// Lets the kernel move a full chunk to huge pages at its leisure, or has it do so `at_once`, on another thread.
@@ -116,7 +171,7 @@ fn move_to_huge_pages(chunk: &MmapMut, at_once: bool) {
 fn move_to_huge_pages(_chunk: &MmapMut, _at_once: bool) {}
 
 /// Runs on a new thread, all of whose time is therefore the cost of these pages.
-fn touch(mut chunk: MmapMut, pages: Pages) -> MmapMut {
+fn touch(mut chunk: Chunk, pages: Pages) -> Chunk {
     chunk.iter_mut().step_by(SMALL_PAGE_BYTES).for_each(|byte| *std::hint::black_box(byte) = 0);
     let spent = clock_gettime(ClockId::ThreadCPUTime);
     let cost = if pages == Pages::Huge { &HUGE_COST } else { &SMALL_COST };

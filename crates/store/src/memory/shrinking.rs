@@ -56,9 +56,14 @@ impl RowStore {
         self.free.count > if spare == SpareSlots::Usual { self.rows.len() / FREE_PART } else { 0 }
     }
 
+    /// How many walks over it are under way.
+    pub fn walks(&self) -> usize {
+        Arc::strong_count(&self.walks) - 1
+    }
+
     /// Gives back up to so many `slots` while it is sparse. Returns false if it cannot, since a walk is under way.
     pub fn shrink(&mut self, slots: u32, spare: SpareSlots) -> bool {
-        if Arc::strong_count(&self.walks) > 1 {
+        if self.walks() > 0 {
             return false;
         }
         let mut moved = Vec::new();

@@ -1,8 +1,6 @@
 //! Fixed-size slots that never move.
 
-use memmap2::MmapMut;
-
-use super::pages::{CHUNK_BYTES, ChunkAllocator, SMALL_PAGE_BYTES};
+use super::pages::{CHUNK_BYTES, Chunk, ChunkAllocator, SMALL_PAGE_BYTES};
 
 /// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
@@ -11,7 +9,7 @@ pub(crate) struct Slab {
     /// 2^64 / `slots_a_chunk`, rounded up: multiplying by it divides any slot exactly, and several times as fast.
     reciprocal: u64,
     len: u32,
-    chunks: Vec<MmapMut>,
+    chunks: Vec<Chunk>,
     allocator: ChunkAllocator,
 }
 
