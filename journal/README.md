@@ -203,3 +203,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`weight_decay` on a table's own group was ignored](bug-weight-decay-on-a-tables-group.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [A first `max_rows` could evict rows in use, and changed a job's bits unnoticed](bug-first-limit-evicts-held-rows.md)
+- [A worker could fill the log by counting rows](bug-counting-rows-fills-the-log.md)
+- [Under a flood of new ids a table grew far beyond `max_rows`](bug-eviction-fell-behind.md)
+- [Dropping many small tables killed both holders of a shard](bug-dropped-tables-used-up-mappings.md)
+- [A backup that was catching up could pass its memory budget](bug-replaying-backup-passed-its-budget.md)
+- [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
+- [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)

@@ -9,9 +9,10 @@ replica as empty. Only the bytes of the failed append were unreadable, and only 
 half a second for its other replicas to do the same. If it is killed sooner, the pages are still in memory, and the restart
 [writes them again](bug-failed-sync-trusted-after-restart.md).
 
-A read error in the log still counts as damage. Taking one for a torn write could lose acknowledged updates in silence. So a server that is killed in its failing sync,
-and whose pages are evicted before it restarts, still needs its disk mounted again. That is a known issue.
+A server that was killed in its failing sync, and whose pages were evicted before it restarted, still met the error. Taking every read error at the log's end for a torn write could lose
+acknowledged updates in silence, since a bad sector takes the seal along with the records. So a small file, `unsynced`, now says which bytes were written after the last sync. It is written before each
+append and after each sync, and never synced. A restart cuts off what it cannot read within those bytes, unless a later header says that they were synced. Any other read error is damage.
 
-**What it cost.** A server whose disk has failed may take half a second longer to stop.
+**What it cost.** A server whose disk has failed may take half a second longer to stop. Each commit takes two more writes of 40 bytes or less to the page cache, and no more syncs.
 
-**The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read` in `crates/store/tests/recovery.rs`.
+**The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read`, `a_log_is_sound_though_a_failed_syncs_pages_...` and `a_bad_sector_under_...` in `crates/store/tests/recovery.rs`.

@@ -13,7 +13,11 @@ of a host that has neither drained nor gone (`holders.rs`). Counting it for ever
 A checkpoint of a job that has not drained lacks what its hosts hold, so the rows in use expired as soon as they were restored. Such a checkpoint now puts the time of a table with a `ttl` back by
 that of the job's last lease. All of its restored rows go that much later.
 
-**Still open.** Only a primary's memory of its connections tells a paused job from one that has ended. A failover or a broken connection in the pause loses that.
+At first only a primary's memory of its connections told a paused job from one that had ended. After a failover in the pause, 197 of 200 rows expired. The log now tells (`crates/shard/src/jobs.rs`):
+a job is there while a writer of its last round is open. A paused host keeps its writer open by asking for news once a second, on whichever connection it has. A silent one's writer is not closed within `ttl`,
+unless its connection has ended and it has not come back within an eighth of that. Nothing can tell a longer cut from a crash, and waiting for every crashed job would double the life of mature rows.
+
+Hosts also asked for news only once in `max_read_delay`, or not at all about a table that they had stopped looking up, and so missed the notice of a new `ttl`. They now ask after a second without news of any table whose updates they hold.
 
 Sparing only the rows that moved within their last period would not do. A row that is used every 75 steps may reach its shard 124 steps apart. Nor does a row's present period tell what is held, since it shrinks when one host pushes early.
 
@@ -21,6 +25,7 @@ Other workers had a smaller form of the same fault. They held an update for up t
 and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so rows are no later than they were.
 
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
+After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.
 
 **The tests.** `test_rows_are_not_saved_as_idle_...` in `tests/checkpoints/test_retention_restored.py`, `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
-`a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...` and `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` in `crates/cache/tests/cache/copies.rs`.
+`a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the four tests after it, and `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.

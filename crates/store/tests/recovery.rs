@@ -112,7 +112,9 @@ fn no_flipped_bit_loses_or_alters_a_synced_record_in_silence() {
             let mut fs = intact.clone();
             fs.flip_bit(&name, bit).unwrap();
             let (_, found) = reopen(fs);
-            if !name.starts_with("log") {
+            if name == "unsynced" {
+                assert_eq!(found, whole);
+            } else if !name.starts_with("log") {
                 assert_eq!((found.blocks, &found.records), (None, &whole.records), "bit {bit}");
             } else if found.recovered.damage.is_none() {
                 // Only a seal can be hit without harm.
@@ -133,7 +135,9 @@ fn a_file_cut_at_any_offset_is_noticed_or_leaves_a_true_prefix_of_the_log() {
             let mut fs = intact.clone();
             fs.truncate(name, length).unwrap();
             let (_, found) = reopen(fs);
-            if !name.starts_with("log") {
+            if name == "unsynced" {
+                assert_eq!(found, whole);
+            } else if !name.starts_with("log") {
                 assert_eq!(found.blocks, None);
             } else if found.recovered.damage.is_none() {
                 // A shorter newest file is a disk rolled back, which only a peer can expose.
@@ -231,8 +235,13 @@ fn trimming_bounds_the_disk_however_long_the_log_runs() {
             disk.run(Command::Trim { through: LogIndex(index) }).unwrap();
         }
         let fs = disk.fs_mut();
-        let (rows, log): (Vec<_>, Vec<_>) =
-            fs.list().unwrap().into_iter().partition(|name| name == "manifest" || name.starts_with("extent"));
+        assert!(fs.size("unsynced").unwrap() <= 40);
+        let (rows, log): (Vec<_>, Vec<_>) = fs
+            .list()
+            .unwrap()
+            .into_iter()
+            .filter(|name| name != "unsynced")
+            .partition(|name| name == "manifest" || name.starts_with("extent"));
         let mut bytes_of = |names: &[String]| names.iter().map(|name| fs.size(name).unwrap()).sum::<u64>();
         // 3000, less the 102 bytes that the rows took as one segment.
         assert!(bytes_of(&log) < 2898);
@@ -505,9 +514,6 @@ fn a_log_that_is_put_back_after_a_start_without_it_is_sound() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A server that is killed in a failing sync may then take its log for damaged"
-)]
 fn a_log_is_sound_though_a_failed_syncs_pages_were_neither_cut_off_nor_kept() {
     let (mut disk, before) = reopen(fill(SimFs::default()));
     disk.run(append(2, [12], 11)).unwrap();
@@ -520,8 +526,22 @@ fn a_log_is_sound_though_a_failed_syncs_pages_were_neither_cut_off_nor_kept() {
     let mut mounted_again = fs.clone();
     mounted_again.crash(0);
     assert_eq!(reopen(mounted_again).1.records, before.records);
-    assert!(
-        reopen(fs).1.records == before.records,
-        "known issue: A server that is killed in a failing sync may then take its log for damaged"
-    );
+    assert_eq!(reopen(fs).1.records, before.records);
+}
+
+#[test]
+fn a_bad_sector_under_the_last_synced_records_is_still_damage() {
+    for (is_note_old, records) in [(false, 1), (false, 200), (true, 200)] {
+        let (mut disk, _) = Disk::open(fill(SimFs::default()), DiskConfig::default()).unwrap();
+        let name = disk.fs_mut().list().unwrap().into_iter().rfind(|name| name.starts_with("log")).unwrap();
+        let start = disk.fs_mut().size(&name).unwrap() as usize;
+        disk.run(append(2, 12..12 + records, 11)).unwrap();
+        let old_note = disk.fs_mut().read("unsynced", 0, usize::MAX).unwrap();
+        disk.run(SYNC).unwrap();
+        let mut fs = disk.into_fs();
+        // As after a power cut. The seal, which is on a later page, then shows the sync.
+        is_note_old.then(|| fs.write_if_room("unsynced", 0, &old_note).unwrap());
+        fs.spoil(&name, start..if is_note_old { start + 1 } else { usize::MAX }).unwrap();
+        assert!(Disk::open(fs, SMALL).unwrap().1.damage.is_some(), "{is_note_old}, {records}");
+    }
 }

@@ -125,7 +125,9 @@ impl World {
             }
             DiskFault::Corrupt => {
                 for fs in server.folders.values_mut() {
-                    let Some(name) = fs.list().ok().and_then(|names| names.choose(rng).cloned()) else {
+                    // Damage to that note would be no fault at all.
+                    let names = Vec::from_iter(fs.list().into_iter().flatten().filter(|it| it != "unsynced"));
+                    let Some(name) = names.choose(rng).cloned() else {
                         continue;
                     };
                     let bits = fs.size(&name).map_or(0, |bytes| bytes as usize * 8);

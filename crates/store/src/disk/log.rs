@@ -14,6 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::checked::{DRAFT_SUFFIX, damage};
 use super::log_file::{LogFile, Watermarks};
+use super::unsynced::{self, UnsyncedNote};
 use super::{Manifest, Record, Recovered, tip};
 use crate::Fs;
 
@@ -29,6 +30,7 @@ pub(super) struct DiskLog {
     watermarks: Watermarks,
     /// The records up to here have been let go, though their file may still be there.
     trimmed: LogIndex,
+    unsynced: UnsyncedNote,
 }
 
 impl DiskLog {
@@ -38,6 +40,9 @@ impl DiskLog {
         let run_start = serials.windows(2).rposition(|pair| pair[0] + 1 != pair[1]).map_or(0, |gap| gap + 1);
         let (leftovers, run) = serials.split_at(run_start);
 
+        if let Some(&newest) = run.last() {
+            unsynced::cut_if_unreadable(fs, newest)?;
+        }
         let mut found = Watermarks::default();
         let mut closed = VecDeque::<LogFile>::new();
         for &serial in run {
@@ -53,8 +58,8 @@ impl DiskLog {
             Some(newest) => newest.write_again(fs, found.synced)?,
             None => LogFile::create(fs, 0, Default::default(), None)?,
         };
-        let (spares, watermarks, trimmed) = Default::default();
-        let mut log = Self { closed, newest, spares, watermarks, trimmed };
+        let (spares, watermarks, trimmed, unsynced) = Default::default();
+        let mut log = Self { closed, newest, spares, watermarks, trimmed, unsynced };
         let (base, last) = (log.base(), log.newest.last());
         log.watermarks.committed = found.committed.clamp(base.1, last.1);
         log.cut_newest(fs)?;
@@ -75,12 +80,15 @@ impl DiskLog {
         let old = serials(fs)?;
         let newest = LogFile::create(fs, old.last().map_or(0, |serial| serial + 2), base, None)?;
         remove_all(fs, &old)?;
+        let mut unsynced = UnsyncedNote::default();
+        unsynced.note_sync(fs, &newest)?;
         Ok(Self {
             closed: VecDeque::new(),
             spares: Vec::new(),
             newest,
             watermarks: Watermarks { synced: base.1, committed: base.1 },
             trimmed: base.1,
+            unsynced,
         })
     }
 
@@ -109,6 +117,7 @@ impl DiskLog {
             headers.push(self.newest.add(record, self.watermarks));
         }
         self.watermarks.committed = self.watermarks.committed.max(committed.min(self.last()));
+        self.unsynced.note_append(fs, &self.newest)?;
         let parts =
             headers.iter().zip(records).flat_map(|(header, record)| [header.as_bytes(), &record.payload]);
         fs.write(&self.newest.name, offset, &mut parts.map(IoSlice::new).collect::<Vec<_>>())
@@ -204,7 +213,7 @@ impl DiskLog {
         let spare = self.spares.pop().map(|(name, _)| name);
         let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last(), spare)?;
         self.closed.push_back(std::mem::replace(&mut self.newest, next));
-        Ok(())
+        self.unsynced.note_sync(fs, &self.newest)
     }
 
     fn file_of(&self, index: LogIndex) -> &LogFile {
@@ -228,6 +237,7 @@ impl DiskLog {
     fn sync_and_seal(&mut self, fs: &mut impl Fs) -> io::Result<()> {
         fs.sync(&self.newest.name)?;
         self.watermarks.synced = self.last();
+        self.unsynced.note_sync(fs, &self.newest)?;
         let seal = self.newest.seal(self.watermarks);
         // A server must be able to start on a full disk, and nothing rests on a seal being there.
         fs.write_if_room(&self.newest.name, self.newest.bytes(), seal.as_bytes()).map(drop)

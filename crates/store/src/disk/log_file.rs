@@ -97,8 +97,12 @@ impl LogFile {
     /// Reads a file up to the first record that fails its checks, which must not have been synced.
     /// Raises `marks` to the highest that the file mentions.
     pub fn open(fs: &mut impl Fs, serial: u64, marks: &mut Watermarks) -> io::Result<Self> {
+        Self::parse_all(serial, &fs.read(&Self::name(serial), 0, usize::MAX)?, marks)
+    }
+
+    /// As [`Self::open`], of a file that has these `bytes`.
+    pub fn parse_all(serial: u64, bytes: &[u8], marks: &mut Watermarks) -> io::Result<Self> {
         let name = Self::name(serial);
-        let bytes = fs.read(&name, 0, usize::MAX)?;
         let header = checked::unwrap(&name, &bytes[..FILE_HEADER_BYTES.min(bytes.len())])?;
         let header = FileHeader::read_from_bytes(header).map_err(|_| damage("a header is cut short"))?;
         if header.serial.get() != serial || header.base_index.get() > u64::MAX / 2 {
@@ -171,6 +175,11 @@ impl LogFile {
     /// The file's length up to the end of its last record.
     pub fn bytes(&self) -> u64 {
         self.end().offset
+    }
+
+    /// The same, with a seal after that record.
+    pub fn sealed_bytes(&self) -> u64 {
+        self.bytes() + RECORD_HEADER_BYTES as u64
     }
 
     /// The epoch and index of each record.

@@ -11,6 +11,7 @@ mod log_file;
 mod manifest;
 mod scrub;
 mod tip;
+mod unsynced;
 
 use std::io;
 

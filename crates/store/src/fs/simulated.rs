@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
+use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -35,6 +36,7 @@ struct File {
     unwritten_from: Option<usize>,
     /// Those bytes have left the memory too.
     is_evicted: bool,
+    bad_bytes: Range<usize>,
 }
 
 impl SimFs {
@@ -84,6 +86,11 @@ impl SimFs {
             *byte ^= 1 << (bit % 8);
         }
         Ok(())
+    }
+
+    /// Makes some bytes of a file unreadable for good, as a bad sector would.
+    pub fn spoil(&mut self, name: &str, bytes: Range<usize>) -> io::Result<()> {
+        self.file(name).map(|file| file.bad_bytes = bytes)
     }
 
     /// The total size of the files.
@@ -168,7 +175,9 @@ impl Fs for SimFs {
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let file = self.file(name)?;
         let end = length.saturating_add(offset as usize);
-        if file.is_evicted && file.unwritten_from.is_some_and(|from| from < end) {
+        let is_bad =
+            file.bad_bytes.start.max(offset as usize) < file.bad_bytes.end.min(end).min(file.bytes.len());
+        if is_bad || (file.is_evicted && file.unwritten_from.is_some_and(|from| from < end)) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be read")));
         }
         let rest = file.bytes.get(offset as usize..).unwrap_or_default();
