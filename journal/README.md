@@ -71,6 +71,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [simulating-jobs](simulating-jobs.md): whole jobs under a seeded scheduler, compared bit by bit with a calm run, and the bugs that this found.
 - [quality-after-the-fixes](quality-after-the-fixes.md): the lines of the quality gate and the digests that were repeated after the bugs below were fixed.
 - [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
+- [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
 
 **The first design of a training step, which rounds and leases replaced**
@@ -210,3 +211,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A backup that was catching up could pass its memory budget](bug-replaying-backup-passed-its-budget.md)
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
+- [Workers' connections used up a node's open files](bug-connections-use-up-open-files.md)
+- [A stranger's idle connections kept a restarted server out](bug-idle-connections-keep-nodes-out.md)
+- [The workers' token could empty any table](bug-workers-token-empties-a-table.md)
+- [etcd's password crossed the network in the clear](bug-etcd-password-in-the-clear.md)
+- [Renewing certificates made a wrong key](bug-renewal-makes-a-wrong-key.md)
+- [`embank.local(path)` hung on a damaged folder](bug-local-hangs-on-a-damaged-folder.md)
+- [`embank.local(path)` could not reopen a folder with another number of shards](bug-local-cannot-reopen-other-shards.md)
+- [`embank up` never printed "ready" once the cluster had grown](bug-up-is-never-ready-once-grown.md)
+- [`--copy-rate 0` never rebuilt a shard](bug-copy-rate-zero-never-rebuilds.md)
+- [An operator's call waited 10 s for a paused primary](bug-operators-call-waits-for-paused-primary.md)
+- [Every user of a machine could read its data folders](bug-data-folders-open-to-all.md)
