@@ -218,6 +218,8 @@ class Client:
         makes this call, which does not wait for the others. Until the job is closed, all calls on its tables
         use the host's cache, and their gradients count only once `Job.step` has handed them over.
 
+        If this raises, as after a timeout or Ctrl-C, the trainer has not joined, and may make the call again.
+
         Args:
             name: The same for all trainers, and new for each attempt, restarts included.
             tables: The tables to train. Each can be in only one of this client's open jobs.
@@ -244,8 +246,14 @@ class Client:
             first_step=first_step,
         )
         by_table = {table.name: job for table in job.tables}
-        job._connection.open_steps += [job._step]
-        self._jobs |= by_table
+        try:
+            job._declare(first_step)
+            job._connection.open_steps += [job._step]
+            self._jobs |= by_table
+            job._native.is_confirmed = True  # No signal handler runs between this and the return.
+        except BaseException as error:
+            job._withdraw(error)
+            raise
         return job
 
     def tables(self) -> list[TableInfo]:
@@ -282,7 +290,12 @@ class Client:
         return self._checkpoint(url, None, full=full, progress=progress)
 
     def _checkpoint(
-        self, url: Url, needed: Sequence[str] | None, *, full: bool = False, progress: bool = True
+        self,
+        url: Url,
+        needed: Sequence[tuple[str, int, int]] | None,
+        *,
+        full: bool = False,
+        progress: bool = True,
     ) -> Checkpoint:
         """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
@@ -311,8 +324,12 @@ class Client:
         """
         checkpoint = _checkpoints.check_id(checkpoint)
         return _checkpoints.parse(
-            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite)
+            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite, False)
         )
+
+    def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
+        """With nobody else to spare when the tables are switched, a new history shuts out the old workers."""
+        self._transfers(True).restore(url, checkpoint, tables, True, True)
 
     def export(
         self,
