@@ -221,6 +221,12 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A backup that was catching up could pass its memory budget](bug-replaying-backup-passed-its-budget.md)
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
+- [A shard stayed lost after `rewrite-map`](bug-shard-lost-after-rewrite-map.md)
+- [A shard waited for ever when a server from before an accepted loss returned](bug-shard-waited-after-a-second-loss.md)
+- [An empty server that started first after a lost map was shut out](bug-empty-server-shut-out-after-a-lost-map.md)
+- [A primary whose TCP port was blocked was never replaced](bug-primary-with-a-blocked-port-stayed.md)
+- [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
+- [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)
 - [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
 - [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
 - [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)
@@ -251,3 +257,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An operator's call waited 10 s for a paused primary](bug-operators-call-waits-for-paused-primary.md)
 - [Every user of a machine could read its data folders](bug-data-folders-open-to-all.md)
 - [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md)
+- [`make chaos` refuted promise 9, with no wrong row](bug-audit-finds-calls-late.md)

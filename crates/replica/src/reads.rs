@@ -132,8 +132,8 @@ impl Reads {
                 first_unconfirmed.get_or_insert(*number);
                 return true;
             }
-            let (connection, history) = match *caller {
-                Caller::Worker { connection, history, .. } => (connection, history),
+            let (connection, history, seen) = match *caller {
+                Caller::Worker { connection, history, seen, .. } => (connection, history, seen),
                 Caller::Operator { ticket } => {
                     core.out.push(Output::Submitted(ticket, Ok(())));
                     self.held_bytes[*awaited as usize] -= bytes;
@@ -154,7 +154,11 @@ impl Reads {
                 lacks_room = true;
                 return true;
             }
-            match shard.check_history(history).and_then(|()| shard.read(read, open_round)) {
+            match shard
+                .check_history(history)
+                .and_then(|()| shard.check_seen(seen, true))
+                .and_then(|()| shard.read(read, open_round))
+            {
                 // The worker has seen a newer catalog, which is on its way here.
                 Err(Refusal::Busy) => return true,
                 Err(refusal) => caller.refuse(refusal, &mut core.out),
