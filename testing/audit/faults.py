@@ -104,7 +104,7 @@ class Faults:
 
     @contextmanager
     def corrupt(self, server: Process, draw: random.Random) -> Iterator[None]:
-        """Damages a few of a stopped server's files, whatever they are, but for a note whose loss does no harm."""
+        """Damages a few of a stopped server's files, whatever they are, but for a harmless note."""
         with self._down("corrupt", [server], signal.SIGKILL):
             files = sorted(path for path in self._data(server).rglob("*") if path.is_file())
             files = [path for path in files if path.stat().st_size and path.name != "unsynced"]
