@@ -1,5 +1,6 @@
-"""What removing rows and tables asks of the servers, and which rows must stay through their faults."""
+"""What removing rows and tables asks of the servers."""
 
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -7,14 +8,15 @@ from pathlib import Path
 import numpy as np
 
 import embank
-from harness import NO_CACHE, Cluster
+from harness import NO_CACHE, Cluster, wait_until
 from harness.disk import FaultyDisk
+from harness.process import PATIENCE_S
 
 COUNTING = {"dim": 1, "optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
 
 
-def ones(count: int) -> np.ndarray:
-    return np.ones((count, 1), np.float32)
+def ones(count: int, dim: int = 1) -> np.ndarray:
+    return np.ones((count, dim), np.float32)
 
 
 def test_eviction_keeps_up_with_clients_that_push_flat_out(tmp_path: Path) -> None:
@@ -77,3 +79,32 @@ def test_counting_rows_puts_nothing_in_the_log(tmp_path: Path) -> None:
         for _ in range(200):
             client.table_stats("counts")
         assert log_bytes() < before + 2000
+
+
+def test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction(tmp_path: Path) -> None:
+    """Time is told by the eviction, which takes 32 commits."""
+    rows, dim = 32_000, 1024
+    cluster = Cluster(tmp_path, servers=1, shards=1, coordinator_flags=["--failure-timeout", 20])
+    disk = FaultyDisk(cluster.servers[0], slow_sync_ms=100)
+
+    def connect() -> embank.Client:
+        return embank.connect(cluster.address, timeout=PATIENCE_S, cache=NO_CACHE)
+
+    with cluster, connect() as owner, connect() as stranger, ThreadPoolExecutor() as pool:
+        large, users = owner.table("large", **COUNTING | {"dim": dim}), owner.table("users", **COUNTING)
+        other = stranger.table("other", **COUNTING)
+        for ids in np.split(np.arange(rows), 8):
+            large.update(ids, -ones(len(ids), dim))
+        large.flush()
+        disk.slow_down()
+        owner.table("large", retention=embank.Retention(max_rows=10))
+        wait_until(lambda: owner.table_stats("large")[0] < rows, "the eviction has begun")
+        left = [owner.table_stats("large")[0]]
+        deleting = pool.submit(users.delete, [7])
+        while len(left) == 1 or not deleting.done():
+            other.update([7], -ones(1))
+            other.flush()
+            left.append(stranger.table_stats("large")[0])
+        deleting.result()
+    longest = max(before - after for before, after in itertools.pairwise(left))
+    assert longest < left[0] / 2, f"one update waited while {longest} of {left[0]} rows were evicted"

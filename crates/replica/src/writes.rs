@@ -47,6 +47,8 @@ pub(crate) struct Writes {
     admission: Admission,
     pub time: ServiceTime,
     sweeper: Sweeper,
+    /// Whether the latest write in the log is a deletion.
+    has_just_deleted: bool,
     commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
@@ -157,6 +159,9 @@ impl Writes {
 
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
+        if self.is_deletions_turn() && !self.sweeper.needs_quiet_log() {
+            return;
+        }
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
         removals.into_iter().for_each(|entry| self.log(entry, primary, core));
@@ -204,7 +209,7 @@ impl Writes {
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) {
+            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) || self.is_deletions_turn() {
                 continue;
             }
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
@@ -231,15 +236,24 @@ impl Writes {
         }
     }
 
+    fn is_deleting(&self) -> bool {
+        self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)))
+    }
+
+    /// A deletion needs a quiet log, and all other writes wait behind it. So sweeps and rounds must leave it one, and it
+    /// must not take the next from them.
+    fn is_deletions_turn(&self) -> bool {
+        self.is_deleting() && !self.has_just_deleted
+    }
+
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
         // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
-        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)));
         let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
-            && self.sweeper.overflow.table().is_none()
-            && (is_quiet || !is_deleting)
+            && (self.sweeper.overflow.table().is_none() || self.is_deletions_turn())
+            && (is_quiet || !self.is_deleting())
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
@@ -352,6 +366,7 @@ impl Writes {
 
     fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
         let shard = core.state.shard().expect("the entry was checked against it");
+        self.has_just_deleted = matches!(entry, LogEntry::Delete(_));
         if let LogEntry::Delete(deletion) = &mut entry {
             shard.find_deleted(deletion);
         }
