@@ -84,7 +84,7 @@ def test_counting_rows_puts_nothing_in_the_log(tmp_path: Path) -> None:
 def test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction(tmp_path: Path) -> None:
     """Time is told by the eviction, which takes 32 commits."""
     rows, dim = 32_000, 1024
-    cluster = Cluster(tmp_path, servers=1, shards=1, coordinator_flags=["--failure-timeout", 20])
+    cluster = Cluster(tmp_path, servers=1, shards=1, coordinator_flags=["--failure-timeout", 10])
     disk = FaultyDisk(cluster.servers[0], slow_sync_ms=100)
 
     def connect() -> embank.Client:
