@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 import embank
 from embank import Job, Table
@@ -20,8 +20,9 @@ from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
 from embank.torch._ranks import Ranks
 
-# A job that the user has declared with `Client.job` is theirs to close.
-_OF_OPTIMIZERS: WeakSet[Job] = WeakSet()
+# A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
+# identities of its tables.
+_OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
 
 
 class Membership:
@@ -105,9 +106,11 @@ class Membership:
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
         declared: list[Job] = []
+        found: set[object] = set()
         why_not: list[str] = []
 
         def declare() -> None:
+            found.update(table._open().identity() for table in self._tables)
             try:
                 job = client.job(
                     f"torch-{members[0].job_name}",
@@ -129,7 +132,7 @@ class Membership:
             if reasons:
                 return reasons[0]
             self.job = declared.pop()
-            _OF_OPTIMIZERS.add(self.job)
+            _OF_OPTIMIZERS[self.job] = found
             return None
         finally:
             for job in declared:
@@ -147,10 +150,18 @@ class _Offer(NamedTuple):
 
 
 def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
-    """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached."""
+    """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached.
+
+    That is 0 if all the tables have since been replaced. Steps seed the rounding, so a second trial would
+    otherwise not repeat the first.
+    """
     jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
-    return end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    reached = end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))
+    kept: list[bool] = []
+    ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
+    return reached if any(ranks.gather(any(kept))) else 0
 
 
 def drain_declared_jobs(tables: Sequence[Table]) -> None:

@@ -1,4 +1,4 @@
-//! An operator's connection to a server, and that of a worker who only counts a table's rows.
+//! An operator's connection to a server, and that of a worker who only counts a table's rows or fences it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -58,6 +58,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::IsTrained { cluster, shard, table } => {
                 is_trained(server, cluster, shard, table).await
             }
+            ServerCall::Fence { cluster, shard, table } => fence(server, cluster, shard, table).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -72,7 +73,9 @@ async fn table_stats(
     shard: ShardId,
     table: TableId,
 ) -> Result<ServerAnswer, Refusal> {
-    let hosted = proven_primary(server, cluster, shard).await?;
+    // Workers may call this, so it must put nothing in the log.
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
     let counted = hosted.drive(|replica, _| {
         let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
         shard.table_stats(table).ok_or(if table > shard.catalog().last_table {
@@ -93,6 +96,17 @@ async fn is_trained(
     let hosted = proven_primary(server, cluster, shard).await?;
     let found = hosted.drive(|replica, _| replica.shard()?.is_trained(table));
     found.flatten().map(ServerAnswer::Trained).ok_or(Refusal::Busy)
+}
+
+async fn fence(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    table: TableId,
+) -> Result<ServerAnswer, Refusal> {
+    replica(server, cluster, shard)?.submit(LogEntry::Fence(table)).await?;
+    // Pushes were let in until the fence was applied, and the caller must find them in the rows that it reads next.
+    proven_primary(server, cluster, shard).await.map(|_| ServerAnswer::Fenced)
 }
 
 async fn has_catalog(
