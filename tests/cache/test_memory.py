@@ -1,6 +1,7 @@
 """What a cache really takes of its process's memory."""
 
 import multiprocessing
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -65,3 +66,23 @@ def growth_with_many_widths(address, limit_mib):
 def test_tables_of_many_widths_share_the_caches_bytes():
     with embank.local(shards=2) as client:
         assert in_new_process(growth_with_many_widths, client.address, 32) < 2 * 32
+
+
+def test_rows_that_were_read_for_a_later_step_survive_a_change_of_widths(cluster, name):
+    config, ids = embank.CacheConfig(bytes="256KiB", wire="f32"), np.arange(2000)
+    dims = [dim for dim in range(32, 80, 4) for _ in range(3)]  # One for each step.
+    with ExitStack() as stack:
+        clients = [stack.enter_context(embank.connect(cluster.address, cache=config)) for _ in range(2)]
+        hosts = [{dim: client.table(f"{name}-{dim}", dim) for dim in set(dims)} for client in clients]
+        rows = {dim: np.arange(len(ids) * dim, dtype=np.float32).reshape(-1, dim) for dim in dims}
+        for dim, table in hosts[0].items():
+            table.overwrite(ids, rows[dim])
+        jobs = [
+            it.job(name, list(hosts[host].values()), host=host, hosts=2) for host, it in enumerate(clients)
+        ]
+        for step, dim in enumerate(dims):
+            for tables, job in zip(hosts, jobs, strict=True):
+                assert (tables[dim].lookup(ids) == rows[dim]).all()
+                for later in dims[step + 2 : step + 3]:
+                    tables[later].prefetch(ids, steps_ahead=2)
+                job.step()
