@@ -214,6 +214,16 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Many threads' small updates starved a wide one](bug-wide-update-starves.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [Checkpoints went on building on a damaged file that all of them shared](bug-checkpoints-build-on-unseen-damage.md)
+- [A follower waited for ever once its cluster had been replaced](bug-follower-waits-for-a-replaced-cluster.md)
+- [A follower that was started during an outage exited](bug-follower-exits-in-an-outage.md)
+- [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
+- [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
+- [A reader died of SIGBUS when its export was deleted on a network file system](bug-reader-dies-when-files-vanish.md)
+- [A restore that the servers read themselves never timed out](bug-direct-restore-never-times-out.md)
+- [Ctrl-C did not end a checkpoint while S3 was silent](bug-ctrl-c-ignored-while-s3-is-silent.md)
+- [More than 2,048 tables could not be restored over themselves](bug-many-tables-cannot-be-restored.md)
+- [A restore took any table name from a checkpoint](bug-restore-takes-any-table-name.md)
 - [Workers' connections used up a node's open files](bug-connections-use-up-open-files.md)
 - [A stranger's idle connections kept a restarted server out](bug-idle-connections-keep-nodes-out.md)
 - [The workers' token could empty any table](bug-workers-token-empties-a-table.md)
@@ -225,3 +235,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`--copy-rate 0` never rebuilt a shard](bug-copy-rate-zero-never-rebuilds.md)
 - [An operator's call waited 10 s for a paused primary](bug-operators-call-waits-for-paused-primary.md)
 - [Every user of a machine could read its data folders](bug-data-folders-open-to-all.md)
+- [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md)
