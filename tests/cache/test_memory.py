@@ -68,21 +68,45 @@ def test_tables_of_many_widths_share_the_caches_bytes():
         assert in_new_process(growth_with_many_widths, client.address, 32) < 2 * 32
 
 
+def test_wide_rows_leave_room_for_the_slots_that_narrow_ones_have_left_behind(cluster, name):
+    def fill(client, dim, rows):
+        table = client.table(f"{name}-{dim}", dim)
+        for ids in np.split(np.arange(rows), 100):
+            for _ in range(2):
+                table.lookup(ids)
+        return table.stats().bytes
+
+    config = embank.CacheConfig(bytes=4 * MIB)
+    with embank.connect(cluster.address, cache=config) as client:
+        alone = fill(client, 256, 10_000)
+    with embank.connect(cluster.address, cache=config) as client:
+        fill(client, 1, 100_000)
+        assert 0.4 * alone < fill(client, 256, 10_000) < 0.75 * alone
+
+
 def test_rows_that_were_read_for_a_later_step_survive_a_change_of_widths(cluster, name):
     config, ids = embank.CacheConfig(bytes="256KiB", wire="f32"), np.arange(2000)
-    dims = [dim for dim in range(32, 80, 4) for _ in range(3)]  # One for each step.
+    dims = list(range(32, 128, 4))  # One for each step.
     with ExitStack() as stack:
         clients = [stack.enter_context(embank.connect(cluster.address, cache=config)) for _ in range(2)]
-        hosts = [{dim: client.table(f"{name}-{dim}", dim) for dim in set(dims)} for client in clients]
+        hosts = [{dim: client.table(f"{name}-{dim}", dim) for dim in dims} for client in clients]
         rows = {dim: np.arange(len(ids) * dim, dtype=np.float32).reshape(-1, dim) for dim in dims}
         for dim, table in hosts[0].items():
             table.overwrite(ids, rows[dim])
         jobs = [
             it.job(name, list(hosts[host].values()), host=host, hosts=2) for host, it in enumerate(clients)
         ]
-        for step, dim in enumerate(dims):
-            for tables, job in zip(hosts, jobs, strict=True):
-                assert (tables[dim].lookup(ids) == rows[dim]).all()
-                for later in dims[step + 2 : step + 3]:
-                    tables[later].prefetch(ids, steps_ahead=2)
+
+        def wanted(host, step):
+            """Many rows of a new width, and a few of each earlier one, whose pools have gaps by then."""
+            own = np.split(ids, 2)[host]
+            few = [(hosts[host][dim], own[step::50]) for dim in dims[:step]]
+            return few + [(hosts[host][dim], own) for dim in dims[step : step + 1]]
+
+        for step in range(len(dims)):
+            for host, (client, job) in enumerate(zip(clients, jobs, strict=True)):
+                batches = wanted(host, step)
+                for (table, own), served in zip(batches, client.lookup_many(batches), strict=True):
+                    assert (served == rows[table.dim][own]).all()
+                client.prefetch_many(wanted(host, step + 2), steps_ahead=2)
                 job.step()

@@ -86,8 +86,8 @@ impl<T: Copy + Default> Buffers<T> {
 
     /// Whether the pools hold much more than was ever in use at once, which one width alone never does.
     pub fn is_wasteful(&self) -> bool {
-        // A copy, what it holds back and their push each have a third of a cache's bytes.
-        let needed = self.most_used_floats.max(self.expected_floats / 3);
+        // A cache that is far from full need not bother.
+        let needed = self.most_used_floats.max(self.expected_floats / WASTE_SHARE);
         self.pools.iter().map(|pool| pool.floats.len()).sum::<usize>() > needed + needed / WASTE_SHARE
     }
 

@@ -22,6 +22,8 @@ const MAX_USES: u8 = 4;
 /// A solo cache keeps rows at first sight while they take under one part in so many of it, as all of a small table do.
 const TRIAL_SHARE: u64 = 16;
 const SIGHTINGS_A_SET: usize = 8;
+/// What a row leaves behind for good: its entry, and its places in the index and the list of free slots.
+const SLOT_BYTES: u64 = 96;
 
 /// One cache line.
 #[derive(Clone, Copy, Default)]
@@ -124,6 +126,9 @@ pub(super) struct Copies {
     /// What all entries cost, and what those cost that stay after their use.
     bytes: u64,
     kept_bytes: u64,
+    /// How many rows stay, and the most that ever did within the budget.
+    kept_rows: u64,
+    most_kept_rows: u64,
     hand: usize,
     /// Fingerprints of rows that were turned away. Each replaces any one of its set: with a fixed
     /// victim, rows that come in turn could wipe each other out for ever.
@@ -144,6 +149,8 @@ impl Copies {
             budget,
             bytes: 0,
             kept_bytes: 0,
+            kept_rows: 0,
+            most_kept_rows: 0,
             hand: 0,
             sightings: Vec::new(),
             turned_away: 0,
@@ -231,6 +238,10 @@ impl Copies {
         let (table, bytes) = (self[slot].table, self.cost(slot).cast_signed());
         let (rows, bytes) = if is_kept { (1, bytes) } else { (-1, -bytes) };
         self.kept_bytes = self.kept_bytes.wrapping_add_signed(bytes);
+        self.kept_rows = self.kept_rows.wrapping_add_signed(rows);
+        if self.kept_bytes <= self.budget {
+            self.most_kept_rows = self.most_kept_rows.max(self.kept_rows);
+        }
         let counts = reports.counts(table);
         counts.cached_rows = counts.cached_rows.wrapping_add_signed(rows);
         counts.bytes = counts.bytes.wrapping_add_signed(bytes);
@@ -340,10 +351,13 @@ impl Copies {
         self.row_bytes[self[slot].table.0 as usize].into()
     }
 
-    /// What the rows that stay may take. Those that only pass through count against it, up to half of the budget.
+    /// What the rows that stay may take. Those that only pass through count against it, up to half of the budget. So do
+    /// the slots that are left over once few wide rows have taken the place of many narrow ones.
     #[inline]
     fn room(&self) -> u64 {
-        self.budget - self.bytes.saturating_sub(self.kept_bytes).min(self.budget / 2)
+        let passing = self.bytes.saturating_sub(self.kept_bytes).min(self.budget / 2);
+        let left_over = self.most_kept_rows.saturating_sub(self.kept_rows) * SLOT_BYTES;
+        self.budget.saturating_sub(passing.max(left_over))
     }
 
     fn was_seen(&mut self, slot: Slot) -> bool {
