@@ -22,6 +22,7 @@ mod log;
 mod message;
 mod open_round;
 mod outline;
+mod overflow;
 mod planted_bugs;
 mod primary;
 mod progress;
@@ -90,6 +91,8 @@ struct Core {
     settings: ClusterSettings,
     headroom: Headroom,
     share: MemoryShare,
+    /// See [`message::Append::memory_bytes`].
+    primary_memory_bytes: u64,
     log: Log,
     state: AppliedState,
     out: Outbox,
@@ -102,6 +105,8 @@ struct Core {
     is_set_aside: bool,
     /// The files could not be read, so the log only seems to be empty.
     was_damaged: bool,
+    /// As a primary, it had its lease at the start of this turn: no later one can have committed anything.
+    is_current: bool,
     /// How many reads have arrived.
     reads: u64,
     /// Numbers sessions and copies.
@@ -129,6 +134,7 @@ impl Replica {
             settings,
             headroom,
             share: MemoryShare { rows_bytes: u64::MAX, queue_bytes: usize::MAX },
+            primary_memory_bytes: 0,
             log,
             state,
             out,
@@ -137,6 +143,7 @@ impl Replica {
             given_up: None,
             is_set_aside: false,
             was_damaged: found.damage.is_some(),
+            is_current: false,
             reads: 0,
             serial: 0,
             now,
@@ -169,7 +176,10 @@ impl Replica {
                 primary.resign(core);
                 service = Some(kept);
             }
-            Role::Follower(_) => core.state.forget_primary(&mut core.out),
+            Role::Follower(_) => {
+                core.primary_memory_bytes = 0;
+                core.state.forget_primary(&mut core.out);
+            }
             Role::Idle => {}
         }
         if is_primary && matches!(self.role, Role::Idle) {
@@ -234,6 +244,18 @@ impl Replica {
         match &mut self.role {
             Role::Primary(_, service) => {
                 service.take_write(Caller::Operator { ticket }, entry, &mut self.core)
+            }
+            _ => self.core.out.push(Output::Submitted(ticket, Err(Refusal::NotPrimary))),
+        }
+    }
+
+    /// Answers with [`Output::Submitted`] once the rows are known to hold all that was acknowledged before this call.
+    /// It logs nothing, and waits for no write.
+    pub fn confirm(&mut self, now: Time, ticket: u64) {
+        self.core.now = now;
+        match &mut self.role {
+            Role::Primary(_, service) => {
+                service.take_confirmation(Caller::Operator { ticket }, &mut self.core)
             }
             _ => self.core.out.push(Output::Submitted(ticket, Err(Refusal::NotPrimary))),
         }
@@ -309,6 +331,7 @@ impl Replica {
             Role::Primary(primary, service) => {
                 primary.commit(core);
                 core.apply();
+                core.is_current = primary.has_lease(core);
                 service.advance(primary, reserve_reply, core);
                 primary.replicate(service.reads_waiting(), core);
                 let saved = core.log.saved;
@@ -331,7 +354,13 @@ impl Replica {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.core.out.outputs.pop_front()
+        let mut output = self.core.out.outputs.pop_front()?;
+        if let (Output::Reply(_, reply), Role::Primary(..)) = (&mut output, &self.role)
+            && self.core.state.held() == RowsHeld::Ready
+        {
+            reply.at = self.shard().map(Shard::landmark).unwrap_or_default();
+        }
+        Some(output)
     }
 
     /// Whether [`Self::poll_output`] has anything.
@@ -433,6 +462,11 @@ impl Replica {
     pub fn memory_bytes(&self) -> u64 {
         self.core.state.memory_bytes()
     }
+
+    /// About how much more its rows will take once it has loaded them and replayed the log, which it cannot refuse to do.
+    pub fn owed_bytes(&self) -> u64 {
+        self.core.owed_bytes()
+    }
 }
 
 impl Core {
@@ -473,7 +507,21 @@ impl Core {
 
     /// How much more the rows may take.
     fn spare_bytes(&self) -> u64 {
-        self.share.rows_bytes.saturating_sub(self.state.memory_bytes()).saturating_add(GROWTH_MARGIN_BYTES)
+        let taken_bytes = self.state.memory_bytes() + self.owed_bytes();
+        self.share.rows_bytes.saturating_sub(taken_bytes).saturating_add(GROWTH_MARGIN_BYTES)
+    }
+
+    /// A copy that does not fit is given up, so it owes nothing.
+    fn owed_bytes(&self) -> u64 {
+        let is_behind =
+            self.state.held() == RowsHeld::Loading || self.state.applied() < Some(self.log.committed);
+        let is_owed = self.has_rows() && is_behind;
+        if is_owed { self.primary_memory_bytes.saturating_sub(self.state.memory_bytes()) } else { 0 }
+    }
+
+    /// Whether there is memory for what it owes.
+    fn can_catch_up(&self) -> bool {
+        self.owed_bytes() <= self.share.rows_bytes.saturating_sub(self.state.memory_bytes())
     }
 
     /// The bound on one of the queues, which would be `configured` with memory to spare.

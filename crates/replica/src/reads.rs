@@ -10,7 +10,7 @@ use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableR
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
-use crate::interface::{ConnectionId, ReserveReply};
+use crate::interface::{ConnectionId, Output, ReserveReply};
 use crate::primary::Primary;
 use crate::rounds::Rounds;
 use crate::writes::Writes;
@@ -26,7 +26,9 @@ pub(crate) struct Reads {
     /// In order of arrival.
     held: VecDeque<HeldRead>,
     /// For each kind of [`Awaited`].
-    held_bytes: [usize; 3],
+    held_bytes: [usize; 4],
+    /// The [`Rounds::stalls`] that the kinds are up to date with.
+    stalls: u64,
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
     last_pass: Option<Pass>,
@@ -63,6 +65,8 @@ enum Awaited {
     NoPush,
     FirstParts,
     Commit,
+    /// A slow or dead host. Other jobs' reads must not find their room taken by these.
+    StalledRound,
 }
 
 enum Readiness<'a> {
@@ -82,6 +86,7 @@ impl Reads {
         };
         let awaited = match read.kind {
             _ if applied >= read.after => Awaited::NoPush,
+            _ if is_stalled(&read, rounds) => Awaited::StalledRound,
             ReadKind::Peek { .. } => Awaited::FirstParts,
             _ => Awaited::Commit,
         };
@@ -122,12 +127,19 @@ impl Reads {
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
         reads.retain(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
-            let Caller::Worker { connection, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 first_unconfirmed.get_or_insert(*number);
                 return true;
             }
+            let (connection, history, seen) = match *caller {
+                Caller::Worker { connection, history, seen, .. } => (connection, history, seen),
+                Caller::Operator { ticket } => {
+                    core.out.push(Output::Submitted(ticket, Ok(())));
+                    self.held_bytes[*awaited as usize] -= bytes;
+                    return false;
+                }
+            };
             let open_round = match readiness(shard, rounds, read, *last_free_round) {
                 Readiness::Wait => return true,
                 Readiness::Never => {
@@ -142,7 +154,11 @@ impl Reads {
                 lacks_room = true;
                 return true;
             }
-            match shard.check_history(history).and_then(|()| shard.read(read, open_round)) {
+            match shard
+                .check_history(history)
+                .and_then(|()| shard.check_seen(seen, true))
+                .and_then(|()| shard.read(read, open_round))
+            {
                 // The worker has seen a newer catalog, which is on its way here.
                 Err(Refusal::Busy) => return true,
                 Err(refusal) => caller.refuse(refusal, &mut core.out),
@@ -166,6 +182,26 @@ impl Reads {
         });
     }
 
+    /// Moves the reads whose round has stalled to the room for such, and refuses those that do not fit there.
+    pub fn note_stalls(&mut self, rounds: &Rounds, core: &mut Core) {
+        if std::mem::replace(&mut self.stalls, rounds.stalls) == rounds.stalls {
+            return;
+        }
+        let (stalled, limit) = (Awaited::StalledRound, core.queue_limit(core.config.held_bytes));
+        self.held.retain_mut(|HeldRead { caller, read, bytes, awaited, .. }| {
+            if matches!(awaited, Awaited::FirstParts | Awaited::Commit) && is_stalled(read, rounds) {
+                self.held_bytes[*awaited as usize] -= *bytes;
+                if self.held_bytes[stalled as usize] > limit {
+                    caller.refuse(Refusal::Busy, &mut core.out);
+                    return false;
+                }
+                self.held_bytes[stalled as usize] += *bytes;
+                *awaited = stalled;
+            }
+            true
+        });
+    }
+
     /// Refuses the reads that have been held for too long, except those that wait for a round: that is no failure.
     pub fn give_up_overdue(&mut self, writes: &Writes, core: &mut Core) {
         if core.now < self.next_deadline {
@@ -182,11 +218,10 @@ impl Reads {
         let (now, longest_hold) = (core.now, core.settings.failure_timeout * HOLD_TIMEOUTS);
         let mut kept = BTreeSet::new();
         self.held.retain_mut(|HeldRead { caller, read, until, .. }| {
-            let Caller::Worker { connection, .. } = *caller else { return false };
             if awaits_round(read) {
                 *until = now + longest_hold;
                 // A host may ask again meanwhile, and needs only one answer.
-                return kept.insert((connection, read.id));
+                return kept.insert((caller.connection(), read.id));
             }
             if *until <= now {
                 caller.refuse(Refusal::Busy, &mut core.out);
@@ -212,11 +247,16 @@ impl Reads {
         self.held_bytes.iter().sum()
     }
 
-    fn count_bytes(&self) -> [usize; 3] {
-        let mut bytes = [0; 3];
+    fn count_bytes(&self) -> [usize; 4] {
+        let mut bytes = [0; 4];
         self.held.iter().for_each(|read| bytes[read.awaited as usize] += read.bytes);
         bytes
     }
+}
+
+fn is_stalled(read: &Read, rounds: &Rounds) -> bool {
+    let is_peek = matches!(read.kind, ReadKind::Peek { .. });
+    read.writer.is_some_and(|writer| rounds.is_stalled(writer, read.after, is_peek))
 }
 
 fn readiness<'a>(

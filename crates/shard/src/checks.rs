@@ -3,7 +3,7 @@
 use embank_rows::{Format, RowId, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Full, History, MAX_ROWS_BYTES, Part, Push, Refusal, TableInfo, TablePush};
+use embank_wire::{Full, History, Landmark, MAX_ROWS_BYTES, Part, Push, Refusal, TableInfo, TablePush};
 
 use crate::block::RowBlock;
 use crate::entry::LogEntry;
@@ -18,6 +18,23 @@ impl Shard {
             std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
             std::cmp::Ordering::Equal => Ok(()),
             std::cmp::Ordering::Greater => Err(Refusal::Busy),
+        }
+    }
+
+    /// The last entry that was applied.
+    pub fn landmark(&self) -> Landmark {
+        let (history, position) = (self.catalog.history, self.applied());
+        let known = self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark });
+        known.unwrap_or_default()
+    }
+
+    /// Refuses a worker that has `seen` an entry which this log lacks. If that is beyond the end, it may be a later
+    /// primary's, unless this one `is_current`.
+    pub fn check_seen(&self, seen: Landmark, is_current: bool) -> Result<(), Refusal> {
+        match self.lineage().contradicts(seen) {
+            false => Ok(()),
+            true if is_current || seen.position <= self.applied() => Err(Refusal::GoneBack),
+            true => Err(Refusal::Busy),
         }
     }
 
@@ -41,13 +58,19 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
+            LogEntry::Fence(table) => self.table(*table).map(drop),
         }
     }
 
     /// Says whether `push` may be applied, or with a tag, be part of a round.
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
         for TablePush { table, rows } in &push.tables {
-            rows.check(&self.table(*table)?.1.spec).map_err(invalid)?;
+            let stored = self.table(*table)?.1;
+            let fence = stored.push_stats.fenced_at;
+            if (1..fence.0).contains(&rows.heard.0) {
+                return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
+            }
+            rows.check(&stored.spec).map_err(invalid)?;
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };

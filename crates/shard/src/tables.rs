@@ -86,10 +86,24 @@ impl Tables {
         drop_in_background(dropped, bytes);
     }
 
+    /// Has each table forget all but so many of its learning rates.
+    pub fn keep_latest_rates(&mut self, most: usize) {
+        for table in self.tables.values_mut() {
+            let rates = &mut table.push_stats.history.rates;
+            rates.drain(..rates.len().saturating_sub(most));
+        }
+    }
+
     /// Notes that a table has lost rows.
     pub fn note_removal(&mut self, id: TableId) {
         self.sparse.insert(id);
         self.with_free_slots.insert(id);
+    }
+
+    /// The table of which [`Self::shrink`] would next move rows, to keep no spare slots.
+    pub fn next_to_shrink_fully(&self) -> Option<(TableId, &ShardTable)> {
+        let &id = self.with_free_slots.first()?;
+        Some((id, self.tables.get(&id).filter(|table| table.rows.is_sparse(SpareSlots::None))?))
     }
 
     /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.

@@ -48,7 +48,8 @@ pub enum Call {
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history:
     /// [`Answer::LossAccepted`]. A repeat has the same random `token`, and gets the same answer.
-    AcceptLoss { shard: ShardId, token: u64 },
+    /// The operator knows that the servers in `without` are stopped.
+    AcceptLoss { shard: ShardId, token: u64, without: Vec<ServerId> },
     /// For [`Answer::Catalog`].
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
@@ -99,6 +100,8 @@ pub enum Answer {
     Unavailable(String),
     /// As [`Self::Table`], from a coordinator that cannot read the map. Take it only if no other can.
     OldTable(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
+    /// The change is not made until it is asked for once more, which shows that its caller is still waiting.
+    AskAgain,
 }
 
 /// What a lost shard starts again from.
@@ -136,6 +139,8 @@ pub enum ServerCall {
     IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
     /// Whether one shard has taken a gradient for a table: [`ServerAnswer::Trained`].
     IsTrained { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Shuts out the gradients that jobs have for a table now, unless they train on: [`ServerAnswer::Fenced`].
+    Fence { cluster: ClusterId, shard: ShardId, table: TableId },
 }
 
 impl ServerCall {
@@ -146,7 +151,7 @@ impl ServerCall {
 
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
-        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. }) {
+        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. } | Self::Fence { .. }) {
             Role::Counter
         } else {
             Role::Operator
@@ -191,6 +196,8 @@ pub enum ServerAnswer {
     Held(bool),
     /// Whether it has, be it applied or not admitted.
     Trained(bool),
+    /// The fence is committed, and all pushes that were logged ahead of it are applied.
+    Fenced,
 }
 
 impl From<Error> for Answer {

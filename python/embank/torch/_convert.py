@@ -64,7 +64,8 @@ def convert(
     Anything that is later done to a weight either works as in PyTorch or raises :class:`WeightError`.
 
     Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
-    have a table, the first gives its weights. Moving weights needs the operator's token.
+    have a table, the first gives its weights. Moving weights needs the operator's token. Under NCCL, call
+    ``torch.cuda.set_device`` first, as for any of PyTorch's collectives on objects.
 
     Args:
         model: It is changed in place.
@@ -85,7 +86,8 @@ def convert(
         step_all_rows: Gives every row up to ``num_embeddings`` an optimizer step whenever its table has a
             gradient, as PyTorch does unless the module has ``sparse=True``. Weight decay and Adam then
             compute what PyTorch's do. A step costs as much as a batch of all the rows, so every table must
-            be small. ``staleness`` is then ``Staleness(slack=0)`` by default.
+            be small. ``staleness`` is then ``Staleness(slack=0)`` by default. On several hosts,
+            :class:`Optimizer` refuses such tables if they exceed about shards x 32 MiB / hosts together.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:

@@ -13,10 +13,10 @@ use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::{Cause, Error, Role, Routes, Time};
+use embank_wire::{Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
-use super::{Coordinator, removal, servers};
+use super::{Coordinator, neighbours, removal};
 use crate::host;
 use crate::seats::Seat;
 
@@ -160,10 +160,14 @@ async fn change(
             let old = opened_as_it_stands(coordinator, &call);
             let (is_old, map) = match old {
                 Some(map) => (true, map),
-                None if retention.is_some() && !is_operator => {
-                    (false, open_as_worker(coordinator, &call, asked).await?)
+                None => {
+                    let changed = match retention.is_some() && !is_operator {
+                        true => open_as_worker(coordinator, &call, asked).await?,
+                        false => coordinator.jobs.change(asked, planner(call.clone())).await?,
+                    };
+                    let Some(map) = changed else { return Ok(Answer::AskAgain) };
+                    (false, map)
                 }
-                None => (false, coordinator.jobs.change(asked, planner(call.clone())).await?),
             };
             let table = map.catalog.named(name).expect("the change has just made it");
             if staleness.is_some() || retention.is_some() {
@@ -192,13 +196,15 @@ async fn change(
             Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
         }
         Call::DropTable { .. } => {
-            coordinator.jobs.change(asked, planner(call)).await?;
+            if coordinator.jobs.change(asked, planner(call)).await?.is_none() {
+                return Ok(Answer::AskAgain);
+            }
             await_catalog(coordinator, "the table is dropped").await.map(|()| Answer::Done)
         }
-        Call::AcceptLoss { shard, token } => {
+        Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
             if coordinator.map().accepted_loss(token).is_none() {
-                check_stopped(coordinator, shard).await?;
+                check_stopped(coordinator, shard, &without).await?;
             }
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
             await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
@@ -206,7 +212,11 @@ async fn change(
         Call::RewriteMap { without, token } => {
             coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
         }
-        call => coordinator.jobs.change(asked, planner(call)).await.map(|_| Answer::Done),
+        call => Ok(coordinator
+            .jobs
+            .change(asked, planner(call))
+            .await?
+            .map_or(Answer::AskAgain, |_| Answer::Done)),
     }
 }
 
@@ -215,7 +225,7 @@ async fn open_as_worker(
     coordinator: &Coordinator,
     call: &Call,
     asked: Time,
-) -> Result<Arc<ClusterMap>, Error> {
+) -> Result<Option<Arc<ClusterMap>>, Error> {
     let change = async |allowed| {
         let (own, plan) = (call.clone(), planner(call.clone()));
         let is_allowed =
@@ -223,32 +233,35 @@ async fn open_as_worker(
         coordinator.jobs.change(asked, move |map| plan(map).filter(|_| is_allowed(map))).await
     };
     let map = removal::if_allowed(coordinator, call, change).await?;
-    match removal::tightened(&map, call) {
+    match map.as_ref().and_then(|map| removal::tightened(map, call)) {
         Some(_) => Err(Error::unavailable("the table has changed meanwhile")),
         None => Ok(map),
     }
 }
 
-/// Fails if the holders of `shard` may be running where the coordinators cannot hear them. They would go on
-/// acknowledging the updates of the workers on their side, all of which a new history throws away.
-async fn check_stopped(coordinator: &Coordinator, shard: ShardId) -> Result<(), Error> {
+/// Fails if a holder of `shard` may be running where the coordinators cannot hear it. It may have the only copy, or go on
+/// acknowledging the updates of the workers on its side, all of which a new history throws away.
+async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[ServerId]) -> Result<(), Error> {
     let (map, holders) = {
         let mut placement = coordinator.placement.lock();
         // Or the shard could become lost between this check and the change.
         placement.change(host::now(), &Change::AcceptLoss { shard })?;
-        (placement.map().clone(), placement.silent_holders(shard))
+        (placement.map().clone(), placement.unheard_holders(shard))
     };
-    let Some(pair) = holders else { return Ok(()) };
-    for holder in pair.members() {
-        let refuses = servers::refuses_connections(&map.servers[&holder.server].contact.address);
-        if tokio::time::timeout(SERVERS_TIMEOUT / 3, refuses).await == Ok(true) {
-            return Ok(());
+    let mut doubtful = Vec::new();
+    for server in holders.into_iter().filter(|server| !without.contains(server)) {
+        let is_stopped = neighbours::is_stopped(map.servers[&server].contact.clone());
+        if tokio::time::timeout(SERVERS_TIMEOUT / 3, is_stopped).await != Ok(true) {
+            doubtful.push(server.to_string());
         }
     }
-    let servers = Vec::from_iter(pair.members().map(|holder| holder.server.to_string())).join(" and ");
+    if doubtful.is_empty() {
+        return Ok(());
+    }
     Err(Cause::Other(format!(
-        "the holders of shard {shard} (server {servers}) are silent, but may only be paused or cut off, and still be \
-         serving trainers: bring them back or, once you know that they are switched off, `embank forget` them and try again"
+        "server {0} held shard {shard} and does not report, but may only be paused or cut off, with all of its rows and still \
+         serving trainers: bring it back or, once you know that it is stopped or switched off, pass --without {0}",
+        doubtful.join(",")
     ))
     .into())
 }
