@@ -95,6 +95,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A sound copy that turned up after `accept-loss` was deleted](bug-accepted-loss-deleted-the-copy-that-turned-up.md)
 - [Accumulated gradients of the rows were dropped](bug-accumulated-gradients-dropped.md)
 - [Adam under `step_all_rows` was not PyTorch's](bug-adam-over-all-rows.md)
+- [Adam over all rows threw its weights far with `betas=(0, 0)`](bug-adam-with-a-second-beta-of-zero.md)
 - [`step_all_rows` skipped a table whose gradient was zero](bug-all-rows-skip-a-zero-gradient.md)
 - [The rows ignored another divisor of the gradients](bug-another-divisor-of-the-gradients.md)
 - [`autograd.grad` left the rows out](bug-autograd-grad-leaves-rows-out.md)
@@ -134,6 +135,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A flush returned normally although the updates that it waited for were lost](bug-flush-returns-beside-a-loss.md)
 - [A power cut could take a new data folder, or bring back a pruned checkpoint](bug-folder-entries-were-not-synced.md)
 - [Forked children mixed their imports, and deleted each other's exports](bug-forked-children-draw-the-same-tokens.md)
+- [`forward` failed on some arguments that are not ids](bug-forward-fails-on-other-arguments.md)
 - [A server with a full disk hung while it opened a log](bug-full-disk-hung-a-starting-server.md)
 - [A full disk stayed full after a table was dropped or given a `max_rows`](bug-full-disk-stayed-full.md)
 - [With etcd full, the status called a dead server's shards healthy](bug-full-etcd-showed-all-healthy.md)
@@ -194,6 +196,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`save` did not drain a declared job](bug-save-does-not-drain-declared-job.md)
 - [`save` dropped modules' versions](bug-save-drops-module-versions.md)
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
+- [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)
@@ -214,6 +217,19 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Many threads' small updates starved a wide one](bug-wide-update-starves.md)
 - [With the workers' token, `load_state_dict()` accepted other rows](bug-workers-token-loads-other-rows.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](bug-zero-optimizer-state-not-saved.md)
+- [A first `max_rows` could evict rows in use, and changed a job's bits unnoticed](bug-first-limit-evicts-held-rows.md)
+- [A worker could fill the log by counting rows](bug-counting-rows-fills-the-log.md)
+- [Under a flood of new ids a table grew far beyond `max_rows`](bug-eviction-fell-behind.md)
+- [Dropping many small tables killed both holders of a shard](bug-dropped-tables-used-up-mappings.md)
+- [A backup that was catching up could pass its memory budget](bug-replaying-backup-passed-its-budget.md)
+- [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
+- [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
+- [A shard stayed lost after `rewrite-map`](bug-shard-lost-after-rewrite-map.md)
+- [A shard waited for ever when a server from before an accepted loss returned](bug-shard-waited-after-a-second-loss.md)
+- [An empty server that started first after a lost map was shut out](bug-empty-server-shut-out-after-a-lost-map.md)
+- [A primary whose TCP port was blocked was never replaced](bug-primary-with-a-blocked-port-stayed.md)
+- [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
+- [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)
 - [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
 - [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
 - [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)
@@ -244,3 +260,5 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An operator's call waited 10 s for a paused primary](bug-operators-call-waits-for-paused-primary.md)
 - [Every user of a machine could read its data folders](bug-data-folders-open-to-all.md)
 - [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md)
+- [`make chaos` refuted promise 9, with no wrong row](bug-audit-finds-calls-late.md)
+- [A `delete` that met a long eviction stopped all writes of its shard](bug-deletion-starved-by-a-sweep.md)

@@ -10,7 +10,7 @@ use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableR
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
-use crate::interface::{ConnectionId, ReserveReply};
+use crate::interface::{ConnectionId, Output, ReserveReply};
 use crate::primary::Primary;
 use crate::rounds::Rounds;
 use crate::writes::Writes;
@@ -143,12 +143,19 @@ impl Reads {
         let mut lacks_room = false;
         let limit = core.queue_limit(core.config.held_bytes);
         reads.retain_mut(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
-            let Caller::Worker { connection, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 first_unconfirmed.get_or_insert(*number);
                 return true;
             }
+            let (connection, history, seen) = match *caller {
+                Caller::Worker { connection, history, seen, .. } => (connection, history, seen),
+                Caller::Operator { ticket } => {
+                    core.out.push(Output::Submitted(ticket, Ok(())));
+                    self.held_bytes[*awaited as usize] -= bytes;
+                    return false;
+                }
+            };
             let open_round = match readiness(shard, rounds, read, *last_free_round) {
                 Readiness::Wait => return true,
                 Readiness::Never => {
@@ -167,7 +174,11 @@ impl Reads {
                 }
                 return is_kept;
             }
-            match shard.check_history(history).and_then(|()| shard.read(read, open_round)) {
+            match shard
+                .check_history(history)
+                .and_then(|()| shard.check_seen(seen, true))
+                .and_then(|()| shard.read(read, open_round))
+            {
                 // The worker has seen a newer catalog, which is on its way here.
                 Err(Refusal::Busy) => return true,
                 Err(refusal) => caller.refuse(refusal, &mut core.out),
@@ -225,11 +236,10 @@ impl Reads {
         let (now, longest_hold) = (core.now, core.settings.failure_timeout * HOLD_TIMEOUTS);
         let mut kept = BTreeSet::new();
         self.held.retain_mut(|HeldRead { caller, read, until, .. }| {
-            let Caller::Worker { connection, .. } = *caller else { return false };
             if awaits_round(read) {
                 *until = now + longest_hold;
                 // A host may ask again meanwhile, and needs only one answer.
-                return kept.insert((connection, read.id));
+                return kept.insert((caller.connection(), read.id));
             }
             if *until <= now {
                 caller.refuse(Refusal::Busy, &mut core.out);

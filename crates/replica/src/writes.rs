@@ -30,6 +30,9 @@ use crate::{Core, MIN_QUEUE_BYTES};
 /// request meanwhile.
 const EXPIRY_SLICE: usize = 512;
 const EXPIRY_PAUSE: Duration = Duration::from_millis(2);
+/// A synchronous job's host that holds updates has one part in this many of their `ttl` to connect again, if that is
+/// longer than other writers have. So a job that has crashed keeps its rows from expiring for no longer.
+const RECONNECTION_PART: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -44,6 +47,8 @@ pub(crate) struct Writes {
     admission: Admission,
     pub time: ServiceTime,
     sweeper: Sweeper,
+    /// Whether the latest write in the log is a deletion.
+    has_just_deleted: bool,
     commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
@@ -68,8 +73,22 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
-    /// The last one that it was opened or pushed on.
+    /// The last one that it was heard on, and whether that has ended.
     connection: Option<ConnectionId>,
+    is_disconnected: bool,
+}
+
+impl WriterProgress {
+    fn note_connection(&mut self, connection: Option<ConnectionId>) {
+        if connection > self.connection {
+            (self.connection, self.is_disconnected) = (connection, false);
+        }
+    }
+
+    /// Whether its host is only taken to be pausing, while it holds updates of a table with this `ttl`.
+    fn is_awaited(&self, ttl: Duration, now: Time) -> bool {
+        !self.is_disconnected || now - self.last_seen < ttl / RECONNECTION_PART
+    }
 }
 
 enum Decision {
@@ -101,6 +120,8 @@ impl Writes {
         self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
         self.rounds.disconnect(connection);
         self.holders.disconnect(connection);
+        let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
+        writers.for_each(|writer| writer.is_disconnected = true);
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.
@@ -123,9 +144,10 @@ impl Writes {
     }
 
     /// Notes that a writer's worker is alive.
-    pub fn note_alive(&mut self, writer: WriterId, now: Time) {
+    pub fn note_alive(&mut self, writer: WriterId, connection: ConnectionId, now: Time) {
         if let Some(writer) = self.writers.get_mut(&writer) {
             writer.last_seen = now;
+            writer.note_connection(Some(connection));
         }
     }
 
@@ -137,6 +159,9 @@ impl Writes {
 
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
+        if self.is_deletions_turn() && !self.sweeper.needs_quiet_log() {
+            return;
+        }
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
         removals.into_iter().for_each(|entry| self.log(entry, primary, core));
@@ -184,7 +209,7 @@ impl Writes {
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) {
+            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) || self.is_deletions_turn() {
                 continue;
             }
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
@@ -211,14 +236,24 @@ impl Writes {
         }
     }
 
+    fn is_deleting(&self) -> bool {
+        self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)))
+    }
+
+    /// A deletion needs a quiet log, and all other writes wait behind it. So sweeps and rounds must leave it one, and it
+    /// must not take the next from them.
+    fn is_deletions_turn(&self) -> bool {
+        self.is_deleting() && !self.has_just_deleted
+    }
+
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
         // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
-        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)));
         let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
-            && (is_quiet || !is_deleting)
+            && (self.sweeper.overflow.table().is_none() || self.is_deletions_turn())
+            && (is_quiet || !self.is_deleting())
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
@@ -300,7 +335,7 @@ impl Writes {
         else {
             return Ok(Decision::Reply);
         };
-        writer.connection = writer.connection.max(caller.connection());
+        writer.note_connection(caller.connection());
         if writer.is_closing {
             return Ok(Decision::Wait);
         } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
@@ -323,6 +358,7 @@ impl Writes {
             is_closing: false,
             last_seen: now,
             connection: None,
+            is_disconnected: false,
         });
         writer.last_seen = now;
         Some((applied, writer))
@@ -330,11 +366,13 @@ impl Writes {
 
     fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
         let shard = core.state.shard().expect("the entry was checked against it");
+        self.has_just_deleted = matches!(entry, LogEntry::Delete(_));
         if let LogEntry::Delete(deletion) = &mut entry {
             shard.find_deleted(deletion);
         }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
+        self.sweeper.overflow.note(core.log.tip().next(), &entry, shard);
         primary.log(&entry, core);
         for push in entry.pushes() {
             core.out.stats.pushes += 1;
@@ -375,7 +413,7 @@ impl Writes {
         self.expiry_cursor = slice.get(EXPIRY_SLICE).copied();
         slice.truncate(EXPIRY_SLICE);
 
-        let mut silent = Vec::new();
+        let (mut silent, held_ttl) = (Vec::new(), shard.ttl_of_held_updates());
         for id in slice {
             if !matches!(shard.writer(id), WriterState::Open { .. }) {
                 self.writers.remove(&id);
@@ -386,9 +424,11 @@ impl Writes {
                 None => drop(self.open_writer(shard, id, core.now)),
                 Some(writer) if writer.is_closing => {}
                 Some(writer) if core.now < writer.last_seen + core.config.writer_expiry => {}
+                Some(writer) if held_ttl(id).is_some_and(|ttl| writer.is_awaited(ttl, core.now)) => {}
                 Some(_) => silent.push(id),
             }
         }
+        drop(held_ttl);
         for writer in silent {
             core.out.stats.writers_expired += 1;
             self.log(LogEntry::Close { writer }, primary, core);
@@ -447,8 +487,9 @@ impl Writes {
 /// The applied state, if `caller` may write to it.
 fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
     let shard = core.state.shard().ok_or(Refusal::Busy)?;
-    if let Caller::Worker { history, .. } = caller {
+    if let Caller::Worker { history, seen, .. } = caller {
         shard.check_history(history)?;
+        shard.check_seen(seen, core.is_current)?;
     }
     Ok(shard)
 }

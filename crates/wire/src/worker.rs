@@ -10,6 +10,7 @@ use crate::cluster::{ClusterId, History, JobId, LogIndex};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
 use crate::forecast::{Forecast, InForecast, Marks};
+use crate::lineage::Landmark;
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
@@ -45,6 +46,8 @@ pub struct Request {
     pub history: History,
     /// What it wants.
     pub body: RequestBody,
+    /// The latest [`Reply::at`] that the worker has had from this shard, in this history.
+    pub seen: Landmark,
 }
 
 /// What a worker can ask of a shard.
@@ -205,6 +208,8 @@ pub struct Reply {
     pub shard: ShardId,
     /// What the shard says.
     pub body: ReplyBody,
+    /// From a primary: the last entry that it has applied.
+    pub at: Landmark,
 }
 
 /// What a shard can tell a worker.
@@ -322,10 +327,17 @@ impl RequestBody {
     }
 }
 
+impl Reply {
+    /// A reply that names no entry.
+    pub fn new(shard: ShardId, body: ReplyBody) -> Self {
+        Self { shard, body, at: Landmark::default() }
+    }
+}
+
 impl Request {
     /// The reply that refuses this request.
     pub fn refuse(&self, refusal: Refusal) -> Reply {
-        Reply { shard: self.shard, body: ReplyBody::Refused { subject: self.body.subject(), refusal } }
+        Reply::new(self.shard, ReplyBody::Refused { subject: self.body.subject(), refusal })
     }
 }
 
@@ -356,6 +368,16 @@ pub enum Refusal {
     /// Give up: the request can never succeed.
     #[error("{0}")]
     Invalid(String),
+    /// Give up: the shard's log lacks the entry in [`Request::seen`].
+    #[error("the shard has lost updates that it had acknowledged")]
+    GoneBack,
+    /// The host has not heard that the table was given other rows at `fence`. If its job is over, give up on that table and send
+    /// the rest again. If not, send all again, as one who has heard of this `position`.
+    #[error(
+        "another process has since loaded a state dict into the table, and this job's gradients were from before"
+    )]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Fenced { table: TableId, fence: LogIndex, position: LogIndex },
 }
 
 impl Refusal {
@@ -369,7 +391,9 @@ impl Refusal {
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
+            Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
+            Self::Fenced { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }

@@ -38,6 +38,7 @@ pub(super) struct Summary {
     pub stats: ReplicaStats,
     pub is_serving: bool,
     pub memory_bytes: u64,
+    owed_bytes: u64,
 }
 
 struct Running {
@@ -105,11 +106,20 @@ impl HostedReplica {
 
     /// Logs an operator's entry, and returns once it is committed and applied. After a refusal it may still be.
     pub async fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
+        self.await_ticket(|replica, now, ticket| replica.submit(now, ticket, entry)).await
+    }
+
+    /// Waits until the rows are known to hold all that was acknowledged before now.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.await_ticket(Replica::confirm).await
+    }
+
+    async fn await_ticket(&self, ask: impl FnOnce(&mut Replica, Time, u64)) -> Result<(), Refusal> {
         let (done, outcome) = oneshot::channel();
         self.run(|running, now| {
             running.last_ticket += 1;
             running.submitted.insert(running.last_ticket, done);
-            running.replica.submit(now, running.last_ticket, entry);
+            ask(&mut running.replica, now, running.last_ticket);
         });
         let outcome = tokio::time::timeout(COMMIT_TIMEOUT, outcome).await.map_err(|_| Refusal::Busy)?;
         outcome.unwrap_or(Err(Refusal::NotPrimary))
@@ -153,7 +163,7 @@ impl HostedReplica {
             self.sooner.notify_one();
         }
         if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
-            summary.memory_bytes = 0;
+            (summary.memory_bytes, summary.owed_bytes) = (0, 0);
             self.server.capacity.remove_replica();
             disk.retire(replica);
         }
@@ -165,8 +175,9 @@ impl HostedReplica {
     fn memory_share(&self) -> MemoryShare {
         let (capacity, replicas) = (&self.server.capacity, self.server.capacity.replicas().max(1));
         let free_bytes = capacity.free_memory_bytes() / replicas as u64;
+        let Summary { memory_bytes, owed_bytes, .. } = self.summary();
         MemoryShare {
-            rows_bytes: self.summary.lock().memory_bytes + free_bytes,
+            rows_bytes: memory_bytes + capacity.free_memory_for(owed_bytes),
             queue_bytes: (self.server.buffers.pool_bytes / replicas).max(free_bytes as usize / 4),
         }
     }
@@ -194,6 +205,7 @@ impl HostedReplica {
     fn publish(&self, summary: Summary) {
         let before = std::mem::replace(&mut *self.summary.lock(), summary);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
+        self.server.capacity.count_owed(before.owed_bytes, summary.owed_bytes);
         if summary.report.is_news_since(&before.report) {
             self.server.report_due.notify_one();
         }
@@ -250,6 +262,12 @@ impl Running {
 impl Summary {
     fn of(replica: &Replica) -> Summary {
         let (is_serving, memory_bytes) = (replica.is_serving(), replica.memory_bytes());
-        Summary { report: replica.report(), stats: replica.stats(), is_serving, memory_bytes }
+        Summary {
+            report: replica.report(),
+            stats: replica.stats(),
+            is_serving,
+            memory_bytes,
+            owed_bytes: replica.owed_bytes(),
+        }
     }
 }
