@@ -258,3 +258,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Every user of a machine could read its data folders](bug-data-folders-open-to-all.md)
 - [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md)
 - [`make chaos` refuted promise 9, with no wrong row](bug-audit-finds-calls-late.md)
+- [A deletion that met a sweep held up every write of its shard](bug-deletion-holds-up-its-shard.md)

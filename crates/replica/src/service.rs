@@ -105,6 +105,7 @@ impl WorkerService {
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if shard.catalog().revision >= self.oldest_catalog() {
+                self.writes.end_drain(primary, core);
                 self.writes.sweep(primary, core);
                 self.writes.advance_rounds(primary, core);
                 // Reads before plain pushes: they keep a worker waiting, and no write admitted now could change them.

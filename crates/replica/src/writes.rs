@@ -39,6 +39,8 @@ pub(crate) struct Writes {
     pub held: WriteQueue,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
+    /// A deletion heads them, and nothing is logged until all that is in the log has been applied.
+    is_draining: bool,
     /// Parts of rounds that have not been looked at, and when they came. They stay only while the shard is not open.
     arrived: VecDeque<(Caller, Push, Time)>,
     arrived_bytes: usize,
@@ -157,6 +159,9 @@ impl Writes {
 
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
+        if self.is_draining {
+            return;
+        }
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
         removals.into_iter().for_each(|entry| self.log(entry, primary, core));
@@ -231,22 +236,57 @@ impl Writes {
         }
     }
 
-    fn may_log(&self, primary: &Primary, core: &Core) -> bool {
-        // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
-        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)));
-        let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
+    fn has_room_in_log(&self, primary: &Primary, core: &Core) -> bool {
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
-            && self.sweeper.overflow.table().is_none()
-            && (is_quiet || !is_deleting)
+    }
+
+    fn may_log(&self, primary: &Primary, core: &Core) -> bool {
+        self.has_room_in_log(primary, core) && self.sweeper.overflow.table().is_none() && !self.is_draining
+    }
+
+    fn is_deletion_next(&self) -> bool {
+        self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)))
+    }
+
+    fn may_log_next(&self, primary: &Primary, core: &Core) -> bool {
+        match self.is_deletion_next() {
+            // Which rows it takes is worked out from the applied state, so that must first catch up with the log.
+            true => is_quiet(core) && self.has_room_in_log(primary, core),
+            false => self.may_log(primary, core),
+        }
+    }
+
+    /// Gives a deletion the quiet moment that it has waited for. The sweep and the rounds then have one turn
+    /// before the log drains for the next, so that none of them starves.
+    pub fn end_drain(&mut self, primary: &mut Primary, core: &mut Core) {
+        if self.is_draining && (is_quiet(core) || !self.is_deletion_next()) {
+            self.is_draining = false;
+            self.log_held(primary, core);
+        }
+    }
+
+    /// Logs the held writes and the closing of silent writers.
+    pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
+        self.log_held(primary, core);
+        if core.now >= self.next_expiry_check {
+            self.close_silent_writers(primary, core);
+            let pause =
+                if self.expiry_cursor.is_some() { EXPIRY_PAUSE } else { core.config.writer_expiry / 8 };
+            self.next_expiry_check = core.now + pause;
+        }
+        if self.expiry_cursor.is_some() {
+            core.wake_by(self.next_expiry_check);
+        }
+        self.is_draining = self.is_deletion_next() && !is_quiet(core);
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
-    pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
+    fn log_held(&mut self, primary: &mut Primary, core: &mut Core) {
         let spare = (self.held.count() > 0).then(|| primary.least_spare_memory(core));
         while let Some((spare_bytes, fullest)) = spare
-            && self.may_log(primary, core)
+            && self.may_log_next(primary, core)
             && let Some(next) = self.held.peek().filter(|write| !awaits_checkpoint(write, core))
             && let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry))
             && !self.growth.delays(growth, spare_bytes)
@@ -276,15 +316,6 @@ impl Writes {
                 Ok(Decision::Reply) => answer(write.caller, LogIndex(0), core),
                 Err(refusal) => write.caller.refuse(refusal, &mut core.out),
             }
-        }
-        if core.now >= self.next_expiry_check {
-            self.close_silent_writers(primary, core);
-            let pause =
-                if self.expiry_cursor.is_some() { EXPIRY_PAUSE } else { core.config.writer_expiry / 8 };
-            self.next_expiry_check = core.now + pause;
-        }
-        if self.expiry_cursor.is_some() {
-            core.wake_by(self.next_expiry_check);
         }
     }
 
@@ -467,6 +498,11 @@ impl Writes {
         let parts = self.rounds.callers().chain(self.arrived.iter().map(|&(caller, ..)| caller));
         self.waiting.iter().map(|waiter| waiter.caller).chain(held).chain(parts).collect()
     }
+}
+
+/// Whether all that is in the log has been applied.
+fn is_quiet(core: &Core) -> bool {
+    core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip())
 }
 
 /// The applied state, if `caller` may write to it.

@@ -6,6 +6,7 @@ mod retention;
 mod sizes;
 mod stalled;
 mod synchronous;
+mod turns;
 
 use std::time::Duration;
 

@@ -17,7 +17,7 @@ use crate::{Cluster, Host, SPEC, TABLE, member};
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    fn update(&mut self, ids: Range<u64>, occurrences: u32) {
+    pub fn update(&mut self, ids: Range<u64>, occurrences: u32) {
         let (host, mut rows) = (self.open(JobId(0), 0, 1), PushedRowsBuilder::new(Format::F32, 1, 1.0, 0));
         ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
@@ -25,13 +25,13 @@ impl Cluster {
         assert_eq!(self.shard().writer(host.writer), WriterState::Open { applied: Sequence(1) });
     }
 
-    fn set_retention(&mut self, ttl: Option<f64>, max_rows: Option<u64>) {
+    pub fn set_retention(&mut self, ttl: Option<f64>, max_rows: Option<u64>) {
         self.change_catalog(|catalog| {
             catalog.tables[0].retention = Retention { min_count: None, ttl, max_rows }
         });
     }
 
-    fn rows(&self) -> u64 {
+    pub fn rows(&self) -> u64 {
         self.shard().table_stats(TABLE).unwrap().rows
     }
 
@@ -73,7 +73,7 @@ impl Cluster {
     }
 
     /// A new call to delete row 7.
-    fn deletion(&self, id: u64) -> Deletion {
+    pub fn deletion(&self, id: u64) -> Deletion {
         let ticket = self.shard().deletion_ticket(DeletionId(id));
         Deletion { table: TABLE, ids: vec![RowId(7)], ticket, ..Default::default() }
     }

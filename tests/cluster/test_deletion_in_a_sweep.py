@@ -1,4 +1,4 @@
-"""Open bugs in the removal of rows."""
+"""A deletion that meets a sweep holds up nobody for long."""
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
@@ -10,10 +10,9 @@ import embank
 from harness import NO_CACHE, Cluster, wait_until
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
-from known_issues import STEADY, counting_table, expect, known_issue, ones
+from known_issues import STEADY, counting_table, ones
 
 
-@known_issue("A `delete` waits for a whole expiry or eviction, and holds up every job's updates meanwhile")
 def test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction(tmp_path: Path) -> None:
     """Time is told by the eviction, which takes 32 commits."""
     rows, dim = 32_000, 1024
@@ -40,4 +39,4 @@ def test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction(tmp_pa
             left.append(stranger.table_stats("large")[0])
         deleting.result()
     longest = max(before - after for before, after in itertools.pairwise(left))
-    expect(longest < left[0] / 2, f"one update waited while {longest} of {left[0]} rows were evicted")
+    assert longest < left[0] / 2, f"one update waited while {longest} of {left[0]} rows were evicted"
