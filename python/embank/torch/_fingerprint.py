@@ -52,6 +52,11 @@ class Fingerprint:
     sample_updates: int = 0
     sample_hash: str = ""
 
+    @property
+    def moment(self) -> str:
+        """A short name for this table after so many updates."""
+        return hashlib.sha256(str([self.origin, self.counts and self.counts[1]]).encode()).hexdigest()[:12]
+
     def __str__(self) -> str:
         if self.origin is None:
             return f"table {self.name!r}, which could not be read at the time"
