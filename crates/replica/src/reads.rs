@@ -152,7 +152,7 @@ impl Reads {
                 Caller::Worker { connection, history, seen, .. } => (connection, history, seen),
                 Caller::Operator { ticket } => {
                     core.out.push(Output::Submitted(ticket, Ok(())));
-                    self.held_bytes[*awaited as usize] -= bytes;
+                    self.held_bytes[*awaited as usize] -= *bytes;
                     return false;
                 }
             };
