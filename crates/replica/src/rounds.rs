@@ -55,6 +55,11 @@ struct FreeHost {
 }
 
 impl Rounds {
+    /// Since when a job has had its open round, if it has one.
+    pub fn opened_at(&self, job: JobId) -> Option<Time> {
+        self.open.get(&job).map(|round| round.opened_at)
+    }
+
     /// Stages a part that follows the writer's last `logged` push, or repeats one that is staged.
     pub fn stage(
         &mut self,

@@ -13,6 +13,7 @@ use embank_wire::{JobId, LogIndex, Time};
 use crate::Core;
 use crate::overflow::Overflow;
 use crate::primary::Primary;
+use crate::rounds::Rounds;
 use crate::service_time::ServiceTime;
 
 /// A row outlives its table's `ttl` by up to one part in this many, and by as much again for updates that are being held.
@@ -21,6 +22,8 @@ const SWEEPS_A_TTL: u32 = 16;
 const SLICE_PAUSE: Duration = Duration::from_millis(2);
 /// A busy shard compares its tables with their limits this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// After a round has closed, its hosts have this long to send what they hold.
+const SENDING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Sweeper {
@@ -31,6 +34,15 @@ pub(crate) struct Sweeper {
     next_step: Time,
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
+    postponed: BTreeMap<TableId, Postponement>,
+}
+
+/// Of the first eviction from a table with fixed leases.
+#[derive(Default)]
+struct Postponement {
+    /// When its limit was last seen to be new.
+    new_at: Time,
+    until: Time,
 }
 
 #[derive(Default)]
@@ -48,6 +60,23 @@ impl Sweeper {
     /// Whether other writes must wait, so that the applied state catches up with the log.
     pub fn needs_quiet_log(&self) -> bool {
         matches!(self.stage, Stage::Removing(_))
+    }
+
+    /// A first limit has hosts with fixed leases send what they hold. One that waits for others in a round cannot, so the
+    /// eviction waits for the rounds that were open while the limit was new.
+    pub fn await_open_rounds(&mut self, rounds: &Rounds, core: &Core) {
+        let Some(shard) = core.state.shard().filter(|_| core.now >= self.next_step) else { return };
+        let fixed = shard.catalog().tables.iter().filter(|it| !it.staleness.adaptive);
+        for table in fixed.filter(|it| shard.is_limit_new(it.id)) {
+            self.postponed.entry(table.id).or_default().new_at = core.now;
+        }
+        self.postponed.retain(|&table, it| {
+            let mut opened = shard.undrained_jobs(table).filter_map(|job| rounds.opened_at(job));
+            if opened.any(|at| at <= it.new_at) {
+                it.until = core.now + SENDING_TIME;
+            }
+            core.now < it.until
+        });
     }
 
     /// Returns the entries that remove rows, which must be logged before any other write.
@@ -134,6 +163,7 @@ impl Sweeper {
         let ttl = shard.time_to_live(table);
         let is_time = |ttl: Duration| self.swept.get(&table).is_none_or(|&at| now - at >= ttl / SWEEPS_A_TTL);
         let has_rows = || shard.table_stats(table).is_some_and(|stats| stats.rows > 0);
-        !shard.is_limit_new(table) && (shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows()))
+        let is_postponed = shard.is_limit_new(table) || self.postponed.contains_key(&table);
+        !is_postponed && (shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows()))
     }
 }

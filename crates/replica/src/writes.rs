@@ -162,6 +162,7 @@ impl Writes {
         if self.is_deletions_turn() && !self.sweeper.needs_quiet_log() {
             return;
         }
+        self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
         removals.into_iter().for_each(|entry| self.log(entry, primary, core));

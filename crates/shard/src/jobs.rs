@@ -54,7 +54,7 @@ impl Jobs {
 
 impl Shard {
     /// The synchronous jobs that have trained a table, and have neither drained nor ended.
-    pub(crate) fn undrained_jobs(&self, table: TableId) -> impl Iterator<Item = JobId> {
+    pub fn undrained_jobs(&self, table: TableId) -> impl Iterator<Item = JobId> {
         let since_ms = |index| self.timeline.now_ms() - self.timeline.span_ms(index).1;
         let is_there = move |job: &&Job| !job.writers.is_empty() || since_ms(job.closed_at) < REOPENING_MS;
         let holds = self.tables.get(&table).map(|it| &it.push_stats.holds);

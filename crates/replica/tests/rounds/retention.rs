@@ -430,3 +430,22 @@ fn a_lowered_limit_does_not_stop_pushes_until_the_table_fits() {
     (0..2).for_each(|_| cluster.update(0..10, 1));
     assert_eq!(cluster.rows(), 100_000);
 }
+
+#[test]
+fn a_first_eviction_waits_for_a_host_with_fixed_leases_that_is_held_up_in_a_round() {
+    let (mut cluster, [early, late]) = Cluster::with_held_update();
+    cluster.update(100..200, 1);
+    let parts = |host: Host| {
+        [(381, Part::First), (382, Part::Last)]
+            .map(|(sequence, part)| Push { tables: Vec::new(), ..host.part(sequence, 190, part, 0.0) })
+    };
+    parts(early).into_iter().for_each(|part| _ = cluster.push(early, part));
+    cluster.set_retention(None, Some(64));
+    cluster.wait(5 * SECOND);
+    parts(late).into_iter().for_each(|part| _ = cluster.push(late, part));
+    cluster.wait(SECOND);
+    assert_eq!(cluster.rows(), 101);
+    cluster.update(7..8, 50);
+    cluster.wait(2 * SECOND);
+    assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
+}
