@@ -8,4 +8,4 @@
 
 **What it cost.** A sweep or a round may wait for one commit more.
 
-**The test.** `test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction` in `tests/cluster/test_bounded_tables.py`.
+**The test.** `test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction` in `tests/cluster/test_bounded_tables.py`, and `crates/replica/tests/rounds/turns.rs` for rounds.
