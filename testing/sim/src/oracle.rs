@@ -192,6 +192,9 @@ impl Oracle {
 
     /// Notes a push as it leaves its worker, and returns its rows.
     pub fn send(&mut self, worker: usize, shard: ShardId, push: &Push) -> Vec<SentRow> {
+        // How far its host has heard of the log is no part of the update, and a retry brings that up to date.
+        let push = &mut push.clone();
+        push.tables.iter_mut().for_each(|block| block.rows.heard = Default::default());
         let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
                 table: block.table,
