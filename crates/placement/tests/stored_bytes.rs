@@ -27,6 +27,42 @@ fn a_map_is_stored_as_it_always_was() {
     check_pin::<ClusterMap>("map");
 }
 
+/// The files in `stored/earlier/` are never pinned anew.
+#[test]
+fn what_earlier_builds_stored_is_still_read() {
+    for commit in ["5dff9c7", "3db7a96"] {
+        check_earlier::<Catalog>(&format!("catalog-{commit}"));
+        check_earlier::<ClusterMap>(&format!("map-{commit}"));
+    }
+}
+
+/// Every field that there was has its old value, and no newer field adds a byte.
+fn check_earlier<T: Serialize + DeserializeOwned>(name: &str) {
+    fn has_all_of(new: &Value, old: &Value) -> bool {
+        match (new, old) {
+            (Value::Object(new), Value::Object(old)) => {
+                old.iter().all(|(name, old)| new.get(name).is_some_and(|new| has_all_of(new, old)))
+            }
+            (Value::Array(new), Value::Array(old)) => {
+                new.len() == old.len() && new.iter().zip(old).all(|(new, old)| has_all_of(new, old))
+            }
+            _ => new == old,
+        }
+    }
+    let stem = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/earlier").join(name);
+    let [json, hex] = ["json", "hex"].map(|kind| fs::read_to_string(stem.with_extension(kind)).unwrap());
+    let hex = hex.replace('\n', "");
+    let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap());
+    let bytes = Vec::from_iter(bytes);
+    let read: T = frame::deserialize(&bytes).unwrap();
+    let [new, old] =
+        [serde_json::to_string(&read).unwrap(), json].map(|it| serde_json::from_str(&it).unwrap());
+    assert!(has_all_of(&new, &old), "{name} is read as {new}");
+    let mut again = Vec::new();
+    frame::serialize(&read, &mut again);
+    assert_eq!(again, bytes, "{name}");
+}
+
 fn check_pin<T: Debug + PartialEq + Serialize + DeserializeOwned>(name: &str) {
     let stem = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(name);
     let (json_file, hex_file) = (stem.with_extension("json"), stem.with_extension("hex"));
