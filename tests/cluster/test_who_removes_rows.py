@@ -1,6 +1,7 @@
 """Workers may give a new table its retention, and cannot remove rows that were trained or imported."""
 
 import contextlib
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+import torch.distributed as dist
 
 import embank
 import embank.torch
@@ -100,3 +102,58 @@ def test_every_worker_may_give_a_converted_model_its_retention(clients: Clients,
         list(pool.map(lambda _: train(worker.table(name, retention=retention)), range(8)))
     assert retention_of(worker, name) == retention
     assert_kept(worker, name, [Retention(ttl=60)])
+
+
+def test_a_table_that_a_synchronous_job_has_trained_is_kept_too(clients: Clients) -> None:
+    _, worker = clients
+    table = worker.table("in-rounds", dim=4)
+    with worker.job("one", [table]) as job:
+        table.lookup(IDS)
+        table.update(IDS, ONES)
+        job.step()
+    assert_kept(worker, "in-rounds")
+
+
+def test_workers_that_set_a_retention_together_share_the_questions_to_the_shards(tmp_path: Path) -> None:
+    """Each question is a commit on every shard, and they would queue up for longer than a worker waits."""
+    workers, shards, env = 200, 24, {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker"}
+    with (
+        Cluster(tmp_path, shards=shards, coordinator_flags=["--failure-timeout", 10], env=env) as cluster,
+        embank.connect(cluster.address, token="worker", timeout=PATIENCE_S) as worker,
+    ):
+        together, info = threading.Barrier(workers), worker.table("ads", dim=4).info
+
+        def commits() -> int:
+            return sum(shard["committed"] for shard in cluster.status()["shards"])
+
+        def set_retention(_: int) -> None:
+            together.wait(PATIENCE_S)
+            worker._open_table(info, "ads", None, retention=Retention(ttl=600))
+
+        before = commits()
+        with ThreadPoolExecutor(workers) as pool:
+            list(pool.map(set_retention, range(workers)))
+        assert retention_of(worker, "ads") == Retention(ttl=600)
+        assert commits() - before < 20 * shards
+
+
+def roll_back_with_mixed_tokens(rank: int, address: str, folder: Path) -> None:
+    dist.init_process_group("gloo", f"file://{folder / 'store'}", rank=rank, world_size=2)
+    with embank.connect(address, token=["operator", "worker"][rank], timeout=PATIENCE_S) as client:
+        tables = [client.table(name, dim=4) for name in ("shared", f"own-{rank}")]
+        model = torch.nn.ModuleList(map(embank.torch.Embedding, tables))
+        for table in tables:
+            client.table(table.name, retention=Retention(ttl=7200))
+        saved = embank.torch.save_tables(model, folder / "saved")
+        for table in tables:
+            client.table(table.name, retention=Retention(ttl=600))
+        embank.torch.restore_tables(model, saved)
+        assert [it.retention for it in client.tables()] == [Retention(ttl=600)] * 3
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_a_roll_back_keeps_every_ranks_retention_with_the_first_ranks_token(tmp_path: Path) -> None:
+    env = {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker"}
+    with Cluster(tmp_path, servers=1, shards=2, env=env) as cluster:
+        torch.multiprocessing.spawn(roll_back_with_mixed_tokens, (cluster.address, tmp_path), nprocs=2)

@@ -88,23 +88,24 @@ def restore_tables(
 
     def restore() -> None:
         client._roll_back(url, wanted, sorted(names))
-        set_named()  # Before the other ranks, since a retention may need the operator's token too.
-
-    def set_named() -> None:
-        for name, settings in changes.items():
+        # For all ranks, since a retention may need the operator's token too.
+        for name, settings in named.items():
             if settings:
                 client.table(name, **settings)
 
-    def keep_named_settings() -> None:
-        set_named()
+    def keep_named_rates() -> None:
         for table in tables:
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
             past_of(table).note_restore()
 
     ranks.on_all(check)
+    named: dict[str, dict[str, Any]] = {name: {} for name in sorted(names)}
+    for theirs in ranks.gather(changes):
+        for name, settings in theirs.items():
+            named[name] |= settings
     with between_jobs(modules, rolls_back=True):
         ranks.on_first(restore)
-        ranks.on_all(keep_named_settings)
+        ranks.on_all(keep_named_rates)
         ranks.on_all(lambda: reopen(modules, saved))
 
 

@@ -89,8 +89,7 @@ struct Coordinator {
     refusals: servers::Refusals,
     workers: workers::Workers,
     security: Security,
-    /// Held while a worker's retention is checked with the shards.
-    tightening: tokio::sync::Mutex<()>,
+    trained: removal::Trained,
 }
 
 /// Runs a coordinator until it is asked to stop. `ready` is told its address once it answers there.
@@ -141,7 +140,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         refusals: servers::Refusals::default(),
         workers: workers::Workers::default(),
         security: settings.security,
-        tightening: Default::default(),
+        trained: removal::Trained::default(),
     });
     map_sync::start(coordinator.clone(), store, queue)?;
     let pinged = coordinator.clone();

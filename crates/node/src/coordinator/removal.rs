@@ -4,6 +4,9 @@
 //! get their retention only once they exist, and from whichever worker comes first. So workers may make such a change
 //! to a table that trainers have made, until it has been trained. Only the shards know when that is.
 
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
 use embank_link::Security;
 use embank_placement::ClusterMap;
 use embank_rows::{ShardId, TableId};
@@ -14,6 +17,26 @@ use tokio::task::JoinSet;
 use super::Coordinator;
 
 const SERVERS_AT_ONCE: usize = 8;
+
+/// What the shards last said of each table, and when they were asked. It is locked while they are.
+#[derive(Default)]
+pub(super) struct Trained(tokio::sync::Mutex<BTreeMap<TableId, (Instant, bool)>>);
+
+impl Trained {
+    /// All workers of a job ask at once, and a question is a commit on every shard. So those who have waited share one.
+    async fn ask(&self, coordinator: &Coordinator, table: TableId) -> Result<bool, Error> {
+        let arrived = Instant::now();
+        let mut answers = self.0.lock().await;
+        if let Some(&(_, is_trained)) = answers.get(&table).filter(|(asked, _)| *asked > arrived) {
+            return Ok(is_trained);
+        }
+        let (map, asked) = (coordinator.map(), Instant::now());
+        let is_trained = is_trained(&coordinator.security, &map, table).await?;
+        answers.retain(|&table, _| map.catalog.table(table).is_some());
+        answers.insert(table, (asked, is_trained));
+        Ok(is_trained)
+    }
+}
 
 /// The table of `map` that `call` would have keep fewer rows.
 pub(super) fn tightened<'a>(map: &'a ClusterMap, call: &Call) -> Option<&'a TableInfo> {
@@ -29,22 +52,14 @@ pub(super) async fn if_allowed<T>(
     call: &Call,
     change: impl AsyncFnOnce(Option<TableId>) -> Result<T, Error>,
 ) -> Result<T, Error> {
-    // Whoever has waited here mostly finds that another worker has made the same change.
-    let mut turn = None;
-    if tightened(&*coordinator.jobs.read().await?, call).is_some() {
-        turn = Some(coordinator.tightening.lock().await);
-    }
-    let map = coordinator.map();
-    let Some(table) = tightened(&map, call).filter(|_| turn.is_some()) else {
-        drop(turn);
-        return change(None).await;
-    };
+    let map = coordinator.jobs.read().await?;
+    let Some(table) = tightened(&map, call) else { return change(None).await };
     let why = match table.is_imported {
         true => "was imported or restored",
-        false if is_trained(&coordinator.security, &map, table.id).await? => "has been trained",
+        false if coordinator.trained.ask(coordinator, table.id).await? => "has been trained",
         false => return change(Some(table.id)).await,
     };
-    // It may have been trained by a worker that has just made this very change, through another coordinator.
+    // It may have been trained by a worker that has just made this very change.
     if tightened(&*coordinator.jobs.read().await?, call).is_none_or(|now| now.id != table.id) {
         return change(None).await;
     }
@@ -84,7 +99,7 @@ async fn is_trained(security: &Security, map: &ClusterMap, table: TableId) -> Re
 
 async fn ask(address: &str, security: &Security, calls: Vec<ServerCall>) -> anyhow::Result<bool> {
     /// Other workers' calls wait behind this one, and a silent primary is soon replaced.
-    const ANSWER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
+    const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
     let link = tokio::time::timeout(ANSWER_TIMEOUT, embank_link::connect(address, security, Role::Operator));
     let mut link = link.await??;
     for call in calls {
