@@ -15,10 +15,14 @@ A server bounded trainers' connections by its memory alone, and those that count
 shrinks when a server gets more shards. Trainers are refused at the bound. An eighth is kept for calls, where the oldest connection gives way, so that an operator always gets in.
 A coordinator gives a trainer for whom it has no room the routes once, so that the trainer polls and still follows a failover.
 
+A server whose limit was too low for its shards alone started well, and stopped once each replica had gone through a few log files. A coordinator now tells a joining server how many copies
+to expect after the death of one other. If six files for each do not fit, or four without peers, the server stops at once with the limit to set, before it has taken or opened a shard.
+
 ## What it cost
 
 A node turns trainers away before its files run out: with a limit of 1,024 and eight replicas, beyond about 530. A crowded server that gets more shards drops its newest trainers.
-A server whose limit is too low for its shards alone still stops, and says why.
+With sixteen it is 476, and a limit of 4,096 has room for 2,000.
+A server whose limit was enough only for a short run no longer starts. One that is left with the shards of several dead servers can still run out, and logs that as it takes them.
 
 ## The test
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -15,6 +16,7 @@ import embank
 from harness import NO_CACHE, Cluster, Node, wait_until
 from harness.process import PATIENCE_S
 from harness.wire import RawWorker
+from known_issues import OWN_NETWORK, in_own_process
 
 OPEN_FILES = 256
 WORKER, OPERATOR, COUNTER = 0, 1, 3
@@ -125,17 +127,41 @@ def test_a_crowded_coordinator_stores_a_failover_and_tells_late_workers(
         assert ("must poll" in coordinator.log.read_text()) == (first_call == WATCH)
 
 
-@pytest.mark.parametrize("first", ["", "e"], ids=["silent", "stalled"])
-def test_a_server_joins_among_a_strangers_idle_connections(tmp_path: Path, first: str) -> None:
+def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(tmp_path: Path) -> None:
+    """It would have enough for its own 26 copies, and stop once it got those of a dead server."""
+    cluster = Cluster(tmp_path, servers=3, shards=39, coordinator_flags=STEADY)
+    (coordinator,), (short, *others) = cluster.coordinators, cluster.servers
+    limit_open_files(short)
+    with coordinator, others[0], others[1], short:
+        wait_until(lambda: not short.running or cluster.describe(short), "it stops or joins")
+        assert not short.running and short.wait() == 1
+        assert not list(short.data.glob("shard-*"))
+        (advised,) = re.findall(r"raise the hard limit on open files to (\d+)", short.log.read_text())
+        limit_open_files(short, int(advised))
+        short.start()
+        cluster.wait_until_redundant()
+
+
+def assert_a_server_joins_among_idle_connections(folder: Path, first: str) -> None:
     idle = 4200  # The kernel queues 4,096.
-    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+    with Cluster(folder, servers=1, shards=1) as cluster:
         (server,) = cluster.servers
         command = [sys.executable, "-c", STRANGER, cluster.address, str(idle), first]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as stranger:
             assert stranger.stdout and stranger.stdout.readline()
             # A server might slip in by luck, if the stranger is kept from running for a second.
-            for joins in range(2, 7):
+            for joins in range(2, 12):
                 server.kill()
                 server.spawn()
-                wait_until(lambda n=joins: server.log.read_text().count(" serving ") == n, "it joins", 30)
+                wait_until(lambda n=joins: server.log.read_text().count(" serving ") == n, "it joins", 9)
             assert stranger.poll() is None
+
+
+@in_own_process(*OWN_NETWORK)
+def test_a_server_joins_among_a_strangers_idle_connections(tmp_path: Path) -> None:
+    assert_a_server_joins_among_idle_connections(tmp_path, first="")
+
+
+@in_own_process(*OWN_NETWORK)
+def test_and_among_those_that_stall_after_a_byte(tmp_path: Path) -> None:
+    assert_a_server_joins_among_idle_connections(tmp_path, first="e")

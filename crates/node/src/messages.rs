@@ -39,6 +39,10 @@ pub(crate) struct Joined {
     pub identity: Identity,
     /// How many shards the cluster has, which a replica must know before there is a map to obey.
     pub shards: u32,
+    /// How many copies the server is to expect, if one of the others dies.
+    pub copies: u32,
+    /// Whether there are others, to whom each copy has links.
+    pub has_peers: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,9 +1,13 @@
 //! How a node divides the files that it may have open, sockets included, so that no caller can take those it needs itself.
 
+use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit};
 
 /// For its standard streams, listeners, runtimes and small files, and its links to coordinators or to etcd.
 const BASIC_FILES: usize = 48;
+/// A replica that has run for a while has so many files open, and so many links to its partner.
+const REPLICA_FILES: usize = 4;
+const REPLICA_LINKS: usize = 2;
 /// Beyond this, other bounds come first.
 const AMPLE_FILES: u64 = 1 << 24;
 
@@ -16,6 +20,19 @@ impl OpenFiles {
     pub fn claim() -> Self {
         crate::host::allow_many_connections();
         Self(getrlimit(Resource::Nofile).current.map_or(AMPLE_FILES, |it| it.min(AMPLE_FILES)) as usize)
+    }
+
+    /// Fails if so many `copies` of shards would use them up. That may take hours of training, and stops the server.
+    pub fn check_room_for(self, copies: usize, has_peers: bool) -> Result<()> {
+        let needed = BASIC_FILES + copies * (REPLICA_FILES + if has_peers { REPLICA_LINKS } else { 0 });
+        ensure!(
+            needed <= self.0,
+            "this server may have to hold {copies} copies of shards, and {} open files are too few for that: raise the \
+             hard limit on open files to {} or more (`ulimit -Hn`, or systemd's LimitNOFILE)",
+            self.0,
+            1000 + 14 * copies
+        );
+        Ok(())
     }
 
     /// For connections that have proved nothing yet.

@@ -69,9 +69,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         }
         Err(error) => return Err(error.into()),
     };
-    link.sender
-        .send(&CoordinatorMessage::Joined(Joined { identity, shards: coordinator.map().settings.shards }))
-        .await?;
+    link.sender.send(&CoordinatorMessage::Joined(joined(&coordinator.map(), identity))).await?;
 
     let member = Member { server: identity.server, incarnation: join.incarnation };
     let Err(error) = exchange_messages(coordinator, link, identity, member, silence_timeout).await;
@@ -232,4 +230,11 @@ fn register_server(
     };
     registrations.insert(identity.server, registration);
     Some(connection)
+}
+
+fn joined(map: &ClusterMap, identity: Identity) -> Joined {
+    let others = map.servers.keys().filter(|&&other| other != identity.server).count() as u32;
+    let awaited = if map.is_blank() { map.settings.initial_servers.saturating_sub(1) } else { 0 };
+    let (shards, others) = (map.settings.shards, others.max(awaited));
+    Joined { identity, shards, copies: (2 * shards).div_ceil(others.max(2)), has_peers: others > 0 }
 }

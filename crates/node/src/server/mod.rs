@@ -163,10 +163,11 @@ pub async fn run(
         opening: Vec::new(),
         is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
     };
-    let Joined { identity, shards } = tokio::select! {
+    let Joined { identity, shards, copies, has_peers } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
+    listeners.open_files.check_room_for(data_dir.shards()?.len().max(copies as usize), has_peers)?;
     let saved_map = saved_map.filter(|map| map.cluster == identity.cluster);
     let clean_start = data_dir.begin_run(identity)?;
     let contact = Contact {
@@ -311,6 +312,10 @@ impl Server {
         if let Entry::Vacant(place) = replicas.entry(shard) {
             place.insert(None);
             self.leave_files_for(replicas.len());
+            let has_peers = self.map().is_some_and(|map| map.servers.len() > 1);
+            if let Err(error) = self.open_files.check_room_for(replicas.len(), has_peers) {
+                tracing::error!("{error}");
+            }
             disk::start(self.clone(), shard);
         }
     }
