@@ -15,4 +15,4 @@ A `degraded` shard, which serves and will not improve, counts too.
 
 ## The test
 
-`test_up_is_ready_after_a_restart_of_a_cluster_that_has_grown` in `tests/cluster/test_commands.py`.
+`test_up_is_ready_after_a_restart_of_a_cluster_that_has_grown` and the next in `tests/cluster/test_commands.py`.

@@ -10,6 +10,7 @@ import pytest
 import embank
 from harness import NO_CACHE, Node, run_embank, wait_until
 from harness.process import PATIENCE_S
+from known_issues import begin, ends_within, in_own_process
 
 IDS = np.arange(1000)
 
@@ -32,14 +33,24 @@ def test_a_folder_keeps_its_number_of_shards(tmp_path: Path, loses_map: bool) ->
             assert len(client.status()["shards"]) == 8
 
 
-def test_a_damaged_shard_is_named_and_its_loss_can_be_accepted(tmp_path: Path) -> None:
-    with embank.local(tmp_path) as client:
+def make_damaged(folder: Path) -> None:
+    with embank.local(folder) as client:
         for _ in range(5):
             add_one(client.address)
-    (log,) = (tmp_path / "server-0/shard-0").glob("log-*")
+    (log,) = (folder / "server-0/shard-0").glob("log-*")
     damaged = bytearray(log.read_bytes())
     damaged[len(damaged) // 3] ^= 1
     log.write_bytes(damaged)
+
+
+@in_own_process()
+def test_local_returns_or_raises_soon_on_a_damaged_folder(tmp_path: Path) -> None:
+    make_damaged(tmp_path / "tables")
+    assert ends_within(8, begin(lambda: embank.local(tmp_path / "tables", timeout=2))), "it hangs"
+
+
+def test_a_damaged_shard_is_named_and_its_loss_can_be_accepted(tmp_path: Path) -> None:
+    make_damaged(tmp_path)
     with pytest.warns(RuntimeWarning, match=r"shards \[0\]"):
         client = embank.local(tmp_path, timeout=PATIENCE_S)
     with client:

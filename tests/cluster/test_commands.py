@@ -2,15 +2,19 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
+import embank
 from harness import Cluster, Load, Node, run_embank, wait_until
 from harness.cluster import http_get
+from harness.process import PATIENCE_S
 
 
 def up(folder: Path, *flags: object) -> Node:
@@ -74,18 +78,44 @@ def test_a_server_of_up_that_died_is_brought_back_as_the_status_advises(tmp_path
 
 def test_up_is_ready_after_a_restart_of_a_cluster_that_has_grown(tmp_path: Path) -> None:
     def serves_with_the_third_server() -> bool:
-        shards = status_of(own.address)["shards"]
+        shards = json.loads(run_embank("status", own.address, "--json").stdout or "{}").get("shards", [])
         return any(3 in it["in_sync"] for it in shards) and all(it["state"] == "healthy" for it in shards)
 
-    # Or the others would take the third server's shards if it were late, and be ready by themselves.
     with (
-        up(tmp_path, "--servers", 2, "--failure-timeout", 2) as own,
+        up(tmp_path, "--servers", 2) as own,
         Node(tmp_path / "more", ["server", "--data", tmp_path / "more", "--coordinator", own.address]),
     ):
-        for _ in range(2):
-            wait_until(serves_with_the_third_server, "the third server has shards")
+        wait_until(serves_with_the_third_server, "the cluster has grown")
+        # If the third server is late, the others take its shards and are ready by themselves.
+        for _ in range(5):
+            own.stop(signal.SIGINT)
+            own.spawn()
+            wait_until(serves_with_the_third_server, "every shard is healthy again")
+            assert select.select([own.process.stdout], [], [], 4)[0], "it is silent"
+            own.wait_until_ready()
+
+
+def test_up_is_ready_also_if_a_second_copy_fits_nowhere(tmp_path: Path) -> None:
+    def is_degraded() -> bool:
+        return status_of(own.address)["shards"][0]["state"] == "degraded"
+
+    def has_two_copies(shard: Any) -> bool:
+        return shard["state"] == "healthy" and len(shard["in_sync"]) == 2
+
+    def server(name: str, *flags: object) -> Node:
+        folder = tmp_path / name
+        return Node(folder, ["server", "--data", folder, "--coordinator", own.address, *flags])
+
+    with up(tmp_path, "--servers", 1, "--shards", 1) as own:
+        with embank.connect(own.address, timeout=PATIENCE_S) as client:
+            client.import_table("ads", np.ones((3000, 64), np.float32), optimizer=embank.Sgd(1.0))
+        with server("large"):
+            wait_until(lambda: has_two_copies(status_of(own.address)["shards"][0]), "it has grown")
+        with server("small", "--memory", "1"):
+            wait_until(is_degraded, "the new server takes the log alone")
             own.stop(signal.SIGINT)
             own.start()
+            wait_until(is_degraded, "it is as before")
 
 
 def test_a_copy_rate_at_which_no_shard_would_be_rebuilt_is_refused(tmp_path: Path) -> None:
