@@ -11,7 +11,7 @@ Any read that succeeded cleared the trouble, and the status believed the map abo
 ## The fix
 
 The outcome of the last write is kept apart and shown, and a write is tried each second until one succeeds. A standby tries one when a
-failover is overdue. No shard is healthy if the coordinator has not heard one of its holders for two failure timeouts.
+failover is overdue, be it of a silent server or of one that has restarted. No shard is healthy if the coordinator has not heard one of its holders for two failure timeouts.
 
 ## What it cost
 

@@ -18,4 +18,4 @@ A client whose calls take over half a second makes up to four small calls a seco
 
 ## The test
 
-`test_an_operators_call_follows_the_failover_of_a_paused_primary` and the next in `tests/cluster/test_control_calls.py`.
+`test_a_checkpoint_follows_the_failover_of_a_paused_primary` and the next two in `tests/cluster/test_control_calls.py`.

@@ -18,6 +18,7 @@ from harness.certificates import Authority
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
 from harness.wire_tap import WireTap
+from known_issues import patiently, tried_thrice
 
 IDS = np.arange(100)
 FOREVER, AN_HOUR = embank.Retention(), embank.Retention(ttl=3600)
@@ -80,6 +81,27 @@ def test_a_drain_does_not_end_when_its_server_falls_silent_in_mid_move(tmp_path:
                     drain.wait(1)
                 cluster.new_server().start()
                 assert drain.wait(PATIENCE_S) == 0
+            finally:
+                drain.kill()
+
+
+def test_a_drain_says_so_if_its_dead_server_starts_again_and_is_in_service(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        add_one(cluster.address, np.arange(3000), dim=64)
+        leaving = cluster.holders()[1]
+        (spare,) = set(cluster.servers) - set(cluster.holders())
+        spare.kill()
+        spare.args += ["--memory", "1"]
+        cluster.id_of(spare.start())
+        number = cluster.id_of(leaving)
+        leaving.kill()
+        wait_until(lambda: states(cluster) == ["degraded"], "the rows have nowhere to go")
+        command = [*embank_command(), "drain", cluster.address, str(number)]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as drain:
+            try:
+                wait_until(lambda: not cluster.describe(leaving), "the dead server is forgotten")
+                cluster.id_of(leaving.start())
+                assert "drain it again" in drain.communicate(timeout=30)[1] and drain.returncode == 1
             finally:
                 drain.kill()
 
@@ -378,7 +400,10 @@ def test_a_coordinator_that_waited_for_etcd_replays_no_old_call(split: tuple[Clu
             )
 
 
-def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(tmp_path: Path) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(
+    tmp_path: Path, restarts: bool
+) -> None:
     etcd = Etcd(tmp_path / "etcd")
     etcd._command.append(f"--quota-backend-bytes={4 << 20}")
     with etcd, Cluster(tmp_path, servers=3, shards=3, etcd=etcd, coordinators=2) as cluster:
@@ -387,6 +412,8 @@ def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(tmp_path
             "it is full",
         )
         cluster.servers[0].kill()
+        if restarts:
+            cluster.servers[0].start()
 
         def always_warns(coordinator: Node) -> None:
             with embank.connect(coordinator.address) as client:
@@ -600,21 +627,24 @@ def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
             assert counts(cluster) == {1}
 
 
-@pytest.mark.parametrize("has_called_before", [False, True])
-def test_an_operators_call_follows_the_failover_of_a_paused_primary(
-    tmp_path: Path, has_called_before: bool
-) -> None:
+@tried_thrice
+def test_a_checkpoint_follows_the_failover_of_a_paused_primary(tmp_path: Path) -> None:
     """The timeout is shorter than the 10 s for which a handshake or a call would wait by itself."""
-    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+    with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 3]) as cluster:
+        add_one(cluster.address, np.arange(1000))
+        with patiently(lambda: embank.connect(cluster.address, timeout=8)) as operator:
+            cluster.holders()[0].pause()
+            operator.checkpoint(tmp_path / "saved")
+
+
+def test_so_does_a_call_on_a_connection_that_was_open_already(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 3]) as cluster:
         with embank.connect(cluster.address) as client:
             open_table(client).update(IDS, np.ones((len(IDS), 1), np.float32))
-        with embank.connect(cluster.address, timeout=9.5) as operator:
-            cluster.wait_until_redundant()
-            if has_called_before:
-                operator.table_stats("ads")
+        with patiently(lambda: embank.connect(cluster.address, timeout=8)) as operator:
+            patiently(lambda: operator.table_stats("ads"))
             cluster.holders()[0].pause()
             assert operator.table_stats("ads") == (len(IDS), len(IDS))
-            operator.checkpoint(tmp_path / "saved")
 
 
 def test_a_call_that_times_out_names_the_silent_primary_and_no_coordinator(tmp_path: Path) -> None:

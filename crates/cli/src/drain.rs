@@ -63,7 +63,10 @@ fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
             None if status.redundant && status.trouble.is_none() => break,
             None => progress
                 .set_message("the server is gone: waiting until every shard has two copies without it"),
-            Some((ServerCondition::Up, _)) if progress.length() > Some(0) => bail!("the drain was undone"),
+            Some((ServerCondition::Up, _)) if status.trouble.is_none() => bail!(
+                "server {server} is in service again, since the drain was undone or the server has restarted: \
+                 do not stop it, or drain it again"
+            ),
             Some((ServerCondition::Up, _)) => {}
             Some((_, left)) => {
                 let all = progress.length().unwrap_or(0).max(left.into());

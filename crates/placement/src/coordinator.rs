@@ -322,9 +322,11 @@ impl Coordinator {
     }
 
     /// Whether the leader, which is another coordinator, has left a server in the map that we have missed for so
-    /// many failure timeouts.
+    /// many failure timeouts, or that restarted so long ago.
     pub fn is_failover_overdue(&self, timeouts: u32) -> bool {
-        self.map.leader.is_some_and(|it| it != self.id) && !self.missed_servers(timeouts).is_empty()
+        self.map.leader.is_some_and(|it| it != self.id)
+            && (!self.missed_servers(timeouts).is_empty()
+                || self.monitor.has_unrecorded_restart(&self.map, timeouts))
     }
 
     /// Whether `server` reports, and has no copy that is not proven spare.

@@ -253,6 +253,15 @@ impl Monitor {
         self.report(member).is_none() && self.is_silent_for(member.server, self.timeout * timeouts)
     }
 
+    /// Whether some run has been reporting for so many `timeouts`, and `map` still has the one before it.
+    pub fn has_unrecorded_restart(&self, map: &ClusterMap, timeouts: u32) -> bool {
+        self.servers.iter().any(|(id, heard)| {
+            self.is_fresh(heard)
+                && self.now >= heard.since + self.timeout * timeouts
+                && map.servers.get(id).is_some_and(|it| it.incarnation != heard.report.member.incarnation)
+        })
+    }
+
     /// The active pair of `shard`, unless something shows that it can commit no more. Neither silence nor a
     /// refused connection does: a pair that a firewall cuts off from the coordinators serves on.
     pub fn pair_that_may_serve(&self, map: &ClusterMap, shard: ShardId) -> Option<Pair> {
