@@ -48,6 +48,10 @@ pub(crate) struct PushStats {
     pub holds: Holds,
     /// How many of the `updates` have set a row's values.
     pub overwrites: u64,
+    /// The shard's time when the table last went from no `max_rows` to one, while it was in use.
+    pub limited_ms: Option<u64>,
+    /// The latest [`crate::LogEntry::Fence`].
+    pub fenced_at: LogIndex,
 }
 
 impl PushStats {

@@ -139,6 +139,8 @@ pub enum ServerCall {
     IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
     /// Whether one shard has taken a gradient for a table: [`ServerAnswer::Trained`].
     IsTrained { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Shuts out the gradients that jobs have for a table now, unless they train on: [`ServerAnswer::Fenced`].
+    Fence { cluster: ClusterId, shard: ShardId, table: TableId },
 }
 
 impl ServerCall {
@@ -149,7 +151,7 @@ impl ServerCall {
 
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
-        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. }) {
+        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. } | Self::Fence { .. }) {
             Role::Counter
         } else {
             Role::Operator
@@ -194,6 +196,8 @@ pub enum ServerAnswer {
     Held(bool),
     /// Whether it has, be it applied or not admitted.
     Trained(bool),
+    /// The fence is committed, and all pushes that were logged ahead of it are applied.
+    Fenced,
 }
 
 impl From<Error> for Answer {

@@ -371,6 +371,13 @@ pub enum Refusal {
     /// Give up: the shard's log lacks the entry in [`Request::seen`].
     #[error("the shard has lost updates that it had acknowledged")]
     GoneBack,
+    /// The host has not heard that the table was given other rows at `fence`. If its job is over, give up on that table and send
+    /// the rest again. If not, send all again, as one who has heard of this `position`.
+    #[error(
+        "another process has since loaded a state dict into the table, and this job's gradients were from before"
+    )]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Fenced { table: TableId, fence: LogIndex, position: LogIndex },
 }
 
 impl Refusal {
@@ -386,6 +393,7 @@ impl Refusal {
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
+            Self::Fenced { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }
