@@ -28,7 +28,7 @@ class Reader:
     Any number of threads may call `lookup` while another calls `refresh`. Opening checks every row, and
     applies the deltas that are there already. An export on a local disk is mapped, so its files must not be
     written to while the reader lives. One on S3 or a network file system is read into memory. A forked
-    process may go on using it: the fork waits for the calls that other threads are making.
+    process may go on using it: the fork waits for other threads' lookups, but not for a download.
 
     Args:
         url: The folder of a full export, or `s3://bucket/prefix`.

@@ -77,6 +77,57 @@ def test_a_reader_works_after_a_fork_beside_another_threads_call(exported: Path,
     run(FORK, exported, call)
 
 
+STUCK = """
+from harness.faulty_s3 import FaultyS3
+
+def answer_when_told(method, key, stage):
+    if key.endswith(".safetensors") and not is_stuck.is_set():
+        is_stuck.set()
+        may_answer.wait()
+
+def fork(*_):
+    if (child := os.fork()) == 0:
+        signal.alarm(30)
+        os._exit(int(reader.refresh() != 1 or reader.lookup(ids).any()))
+    statuses.append(os.waitpid(child, 0)[1])
+    may_answer.set()
+
+def refresh():
+    applied.append(reader.refresh())
+
+def signal_beside_a_second_refresh():
+    is_stuck.wait()
+    s3.fault = lambda *_: has_asked.set() or is_forking.wait() and None
+    second.start()
+    has_asked.wait(1)  # Unless it waits for the first.
+    os.kill(os.getpid(), signal.SIGUSR1)
+
+s3, applied, statuses = FaultyS3(), [], []
+is_stuck, may_answer, has_asked, is_forking = (threading.Event() for _ in range(4))
+os.environ.update(s3.env)
+reader = embank.serving.Reader("full", deltas="s3://models/ads")
+for folder, _, names in os.walk("deltas"):
+    for path in (f"{folder}/{name}" for name in names):
+        s3.objects[path.replace("deltas", "ads", 1)] = open(path, "rb").read()
+s3.fault, second = answer_when_told, threading.Thread(target=refresh)
+if sys.argv[1] == "thread":
+    second.start()
+    is_stuck.wait()
+    fork()
+else:
+    signal.signal(signal.SIGUSR1, lambda *_: os.register_at_fork(after_in_parent=is_forking.set) or fork())
+    threading.Thread(target=signal_beside_a_second_refresh).start()
+    refresh()
+second.join()
+assert statuses == [0] and sum(applied) == 1 and not reader.lookup(ids).any(), (statuses, applied)
+"""
+
+
+@pytest.mark.parametrize("refresher", ["thread", "the thread whose signal handler forks"])
+def test_a_fork_does_not_wait_for_a_refresh_whose_s3_is_silent(exported: Path, refresher: str) -> None:
+    run(STUCK, exported, refresher, PYTHONPATH=os.pathsep.join(sys.path), AWS_TIMEOUT="1h")
+
+
 NFS = r"""
 #include <sys/syscall.h>
 #include <sys/vfs.h>

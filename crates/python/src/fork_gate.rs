@@ -25,18 +25,15 @@ struct Gate {
 static GATES: [Gate; 2] = [const { Gate { calls: AtomicUsize::new(0), forks: AtomicUsize::new(0) } }; 2];
 
 thread_local! {
-    /// This thread's calls at each gate. A signal handler can make another, or fork, in the middle of one.
-    static OWN_CALLS: [Cell<usize>; 2] = const { [const { Cell::new(0) }; 2] };
     /// Other hooks of this thread's fork may use a reader.
     static IS_FORKING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs `call` between forks. The caller must not hold the GIL.
+/// Runs `call` between forks. The caller must not hold the GIL, and `call` must not wait for a file or run Python.
 pub(crate) fn between_forks<T>(work: Work, call: impl FnOnce() -> T) -> T {
-    let is_awaited = IS_FORKING.get() || own_calls(work as usize) > 0;
     let _inside = loop {
         let inside = Inside::new(work as usize);
-        if is_awaited || GATES[work as usize].forks.load(SeqCst) == 0 {
+        if IS_FORKING.get() || GATES[work as usize].forks.load(SeqCst) == 0 {
             break inside;
         }
         drop(inside);
@@ -51,9 +48,9 @@ pub(crate) fn between_forks<T>(work: Work, call: impl FnOnce() -> T) -> T {
 pub(crate) fn before_fork(py: Python<'_>) {
     IS_FORKING.set(true);
     py.detach(|| {
-        for (number, gate) in GATES.iter().enumerate() {
+        for gate in &GATES {
             gate.forks.fetch_add(1, SeqCst);
-            while gate.calls.load(SeqCst) > own_calls(number) {
+            while gate.calls.load(SeqCst) > 0 {
                 std::thread::sleep(POLL_INTERVAL);
             }
         }
@@ -71,14 +68,10 @@ pub(crate) fn after_fork_in_parent() {
 #[pyfunction]
 pub(crate) fn after_fork_in_child() {
     IS_FORKING.set(false);
-    for (number, gate) in GATES.iter().enumerate() {
+    for gate in &GATES {
         gate.forks.store(0, SeqCst);
-        gate.calls.store(own_calls(number), SeqCst);
+        gate.calls.store(0, SeqCst);
     }
-}
-
-fn own_calls(gate: usize) -> usize {
-    OWN_CALLS.with(|calls| calls[gate].get())
 }
 
 /// One call, at the gate with this number.
@@ -86,7 +79,6 @@ struct Inside(usize);
 
 impl Inside {
     fn new(gate: usize) -> Self {
-        OWN_CALLS.with(|calls| calls[gate].update(|it| it + 1));
         GATES[gate].calls.fetch_add(1, SeqCst);
         Self(gate)
     }
@@ -94,7 +86,6 @@ impl Inside {
 
 impl Drop for Inside {
     fn drop(&mut self) {
-        OWN_CALLS.with(|calls| calls[self.0].update(|it| it - 1));
         GATES[self.0].calls.fetch_sub(1, SeqCst);
     }
 }

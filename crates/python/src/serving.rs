@@ -14,7 +14,8 @@ pub(crate) struct Reader(embank_serving::Reader);
 impl Reader {
     #[new]
     fn new(py: Python<'_>, url: &str, deltas_url: &str) -> PyResult<Self> {
-        detached(py, || embank_serving::Reader::open(url, deltas_url, interrupted).map(Self))
+        let reader = detached(py, || embank_serving::Reader::open(url, deltas_url, interrupted))?;
+        Ok(Self(reader.guarded_by(|step| between_forks(Work::Delta, step))))
     }
 
     fn table(&self) -> &str {
@@ -56,10 +57,10 @@ impl Reader {
     }
 
     fn refresh(&self, py: Python<'_>) -> PyResult<usize> {
-        detached(py, || between_forks(Work::Delta, || self.0.refresh(interrupted)))
+        detached(py, || self.0.refresh(interrupted))
     }
 
     fn apply(&self, py: Python<'_>, url: &str) -> PyResult<()> {
-        detached(py, || between_forks(Work::Delta, || self.0.apply(url, interrupted)))
+        detached(py, || self.0.apply(url, interrupted))
     }
 }

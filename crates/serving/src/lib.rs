@@ -24,7 +24,7 @@ use embank_planted::planted;
 use embank_rows::{RowId, ShardSalt, TableSpec};
 use embank_wire::{Cause, DeltaFault, Error, LogIndex, Result};
 use hashbrown::HashSet;
-use parking_lot::{Mutex, MutexGuard, RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::rows::Rows;
 
@@ -39,10 +39,14 @@ pub struct Reader {
     /// Where [`Self::refresh`] looks. It is opened anew each time, so that a forked process can do so too.
     deltas_url: String,
     shards: Vec<RwLock<Rows>>,
-    /// Locked for the whole of a delta, so that deltas take turns.
+    /// Locked while a delta changes the rows, so that deltas take turns, but not while it is read.
     cursor: Mutex<Cursor>,
     latest: Mutex<Latest>,
+    guard: Guard,
 }
+
+/// Runs one of those steps of a delta that hold a reader's locks. None waits for a file or asks for an interrupt.
+pub type Guard = fn(&mut dyn FnMut());
 
 /// The export or delta that a reader applied last.
 #[derive(Clone, Debug)]
@@ -65,7 +69,7 @@ impl Reader {
         }
         let count = index.cursor.positions.len();
         let map = |name: &str| location.check_interrupt().and_then(|()| location.map(name));
-        let shards = for_each_shard(&location, count, |shard| {
+        let shards = for_each_shard(Some(&location), count, |shard| {
             let parts = parts_of(&location, &index, shard, map)?;
             Ok(RwLock::new(Rows::new(index.spec, index.dtype, count, parts)))
         })?;
@@ -77,7 +81,13 @@ impl Reader {
             shards,
             cursor: Mutex::new(index.cursor),
             latest: Mutex::new(Latest { url: location.path(INDEX), created: index.created }),
+            guard: |step| step(),
         })
+    }
+
+    /// Has `guard` run those steps of [`Self::refresh`] and [`Self::apply`] that a fork must not fall into.
+    pub fn guarded_by(self, guard: Guard) -> Self {
+        Self { guard, ..self }
     }
 
     /// The table's name.
@@ -116,7 +126,7 @@ impl Reader {
     /// Applies the deltas that are new in its folder, and returns how many. It stops at the first that is bad.
     pub fn refresh(&self, interrupted: fn() -> bool) -> Result<usize> {
         let location = Location::open(&self.deltas_url)?.interrupted_by(interrupted);
-        let cursor = &mut *self.take_turn(&location)?;
+        let cursor = &self.cursor();
         // Walking back from the latest never meets the old ones, which may have been deleted.
         let mut due = Vec::new();
         for name in delta_numbers(&location)?.into_iter().rev().map(delta_index) {
@@ -131,56 +141,76 @@ impl Reader {
                 _ => due.push(name),
             }
         }
+        let mut applied = 0;
         for name in due.iter().rev() {
             location.check_interrupt()?;
-            self.advance(cursor, &location, name)?;
+            match self.advance(&location, name) {
+                // Another thread was quicker.
+                Err(Error::Refused(Cause::Delta { fault: DeltaFault::Repeated, .. })) => {}
+                outcome => applied += outcome.map(|()| 1)?,
+            }
         }
-        Ok(due.len())
+        Ok(applied)
     }
 
     /// Applies the delta whose index is at `url`. If that fails, nothing has changed.
     pub fn apply(&self, url: &str, interrupted: fn() -> bool) -> Result<()> {
         match split_index_url(url, interrupted)? {
-            (location, Some(name)) => self.advance(&mut *self.take_turn(&location)?, &location, name),
+            (location, Some(name)) => self.advance(&location, name),
             _ => Err(Error::Invalid(format!("name a delta's index, such as {}; got {url}", delta_index(1)))),
         }
     }
 
-    fn take_turn(&self, location: &Location) -> Result<MutexGuard<'_, Cursor>> {
-        loop {
-            match self.cursor.try_lock_for(INTERRUPT_CHECK_INTERVAL) {
-                Some(cursor) => return Ok(cursor),
-                None => location.check_interrupt()?,
-            }
-        }
+    fn guarded<T>(&self, step: impl Fn() -> T) -> T {
+        let mut outcome = None;
+        (self.guard)(&mut || outcome = Some(step()));
+        outcome.expect("a guard runs its step")
     }
 
-    fn advance(&self, cursor: &mut Cursor, location: &Location, name: &str) -> Result<()> {
+    fn cursor(&self) -> Cursor {
+        self.guarded(|| self.cursor.lock().clone())
+    }
+
+    fn advance(&self, location: &Location, name: &str) -> Result<()> {
         let advise = |error: Error| {
             error.reword_file_error(|why| format!("{why}. Copy it again, or {}", self.how_to_catch_up()))
         };
         let (delta, path) = (ExportIndex::read(location, name).map_err(advise)?, location.path(name));
-        if let Some((fault, why)) = self.fault(cursor, &delta) {
-            return Err(Cause::Delta { detail: format!("{path} {why}"), path, fault }.into());
-        }
+        let check = |cursor: &Cursor| match self.fault(cursor, &delta) {
+            Some((fault, why)) => {
+                Err(Error::from(Cause::Delta { detail: format!("{path} {why}"), path: path.clone(), fault }))
+            }
+            None => Ok(()),
+        };
+        let before = self.cursor();
+        check(&before)?;
         // The reader may be past the delta's end on some shards, if its full export was taken at the same time.
-        let is_ahead = |shard: usize| delta.cursor.positions[shard] > cursor.positions[shard];
+        let is_ahead =
+            |cursor: &Cursor, shard: usize| delta.cursor.positions[shard] > cursor.positions[shard];
         let read = |name: &str| location.read(name, 0..location.size(name)?);
-        let checked = for_each_shard(location, self.shards.len(), |shard| {
-            is_ahead(shard).then(|| parts_of(location, &delta, shard, read)).transpose()
+        let checked = for_each_shard(Some(location), self.shards.len(), |shard| {
+            is_ahead(&before, shard).then(|| parts_of(location, &delta, shard, read)).transpose()
         })
         .map_err(advise)?;
 
+        // Other deltas may have been applied meanwhile. They leave this one less to do, or nothing.
         let since = &delta.since.as_ref().expect("it fits, so it is a delta").positions;
-        for_each_shard(location, self.shards.len(), |shard| {
-            if let Some(parts) = &checked[shard] {
-                change_rows(&self.shards[shard], parts, since[shard] == LogIndex(0));
+        let found = self.guarded(|| {
+            let mut cursor = self.cursor.lock();
+            let found = cursor.clone();
+            let changed = for_each_shard(None, self.shards.len(), |shard| {
+                let parts = checked[shard].as_ref().filter(|_| is_ahead(&found, shard));
+                let change =
+                    |parts: &Vec<_>| change_rows(&self.shards[shard], parts, since[shard] == LogIndex(0));
+                Ok(parts.map(change).is_some())
+            });
+            if changed?.contains(&true) {
+                cursor.advance_to(&delta.cursor);
+                *self.latest.lock() = Latest { url: path.clone(), created: delta.created };
             }
-            Ok(())
+            Ok::<_, Error>(found)
         })?;
-        cursor.advance_to(&delta.cursor);
-        *self.latest.lock() = Latest { url: path, created: delta.created };
-        Ok(())
+        check(&found)
     }
 
     /// Why `delta` does not fit a reader at `cursor`, if it does not. The text follows the delta's name.
@@ -207,7 +237,7 @@ impl Reader {
     }
 
     fn how_to_catch_up(&self) -> String {
-        format!("catch up with a delta from `embank export --since {}`", self.latest().url)
+        format!("catch up with a delta from `embank export --since {}`", self.guarded(|| self.latest()).url)
     }
 
     /// Calls `visit` with each shard's rows in turn, and the places in `ids` of those that belong there.
@@ -263,7 +293,7 @@ fn change_rows(rows: &RwLock<Rows>, parts: &[Part], is_whole: bool) {
 ///
 /// The caller's thread takes part, and the first failure ends the work.
 fn for_each_shard<T: Send>(
-    location: &Location,
+    read_from: Option<&Location>,
     shards: usize,
     work: impl Fn(usize) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
@@ -287,9 +317,9 @@ fn for_each_shard<T: Send>(
         }
         take_shards();
         drop(at_work);
-        // Only this thread can hear of an interrupt, which ends the others' waits for `location`.
+        // Only this thread can hear of an interrupt, which ends the others' waits for files.
         while workers.recv_timeout(INTERRUPT_CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let _ = location.check_interrupt();
+            let _ = read_from.map(Location::check_interrupt);
         }
     });
     done.into_inner().into_values().collect()

@@ -113,3 +113,31 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
     }
     assert_eq!(outcomes.len(), 4, "{outcomes:?}");
 }
+
+#[test]
+fn threads_that_refresh_at_once_apply_each_delta_once_and_no_row_goes_back() {
+    let ids = Vec::from_iter((0..IDS).map(RowId));
+    let logs = Logs(std::array::from_fn(|shard| {
+        let is_here = |id: &RowId| id.shard(ShardSalt::of_table("t"), SHARDS as u32).0 as usize == shard;
+        ids.iter().copied().filter(is_here).cycle().take(ENTRIES).map(|id| (id, false)).collect()
+    }));
+    let folder = tempfile::tempdir().unwrap();
+    let url = folder.path().to_str().unwrap();
+    let location = Location::open(url).unwrap();
+    logs.export(&location, None, [5; SHARDS]);
+    for number in 1..20 {
+        logs.export(&location, Some((number as u64, [number * 5; SHARDS])), [number * 5 + 5; SHARDS]);
+    }
+    let reader = Reader::open(url, url, || false).unwrap().guarded_by(|step| {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        step();
+    });
+    let applied: usize = std::thread::scope(|scope| {
+        let threads = [(); 6].map(|()| scope.spawn(|| reader.refresh(|| false).unwrap()));
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, 100)));
+    let mut values = vec![f32::NAN; ids.len()];
+    reader.lookup(&ids, &mut values);
+    assert_eq!((applied, values), (19, expected.into_values().collect()));
+}
