@@ -262,3 +262,5 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md)
 - [`make chaos` refuted promise 9, with no wrong row](bug-audit-finds-calls-late.md)
 - [A `delete` that met a long eviction stopped all writes of its shard](bug-deletion-starved-by-a-sweep.md)
+- [Python was never told that a checkpoint was damaged](bug-python-never-saw-checkpoint-warnings.md)
+- [A save rested for training while all ranks waited for it](bug-checkpoint-rests-for-an-idle-shard.md)

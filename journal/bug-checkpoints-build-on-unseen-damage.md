@@ -13,6 +13,8 @@ Inherited files were checked only for their length. A prune read only those file
 Before it cuts any shard, a checkpoint reads all that it would inherit: on the servers if they write the files, and otherwise in the caller. A shard
 with a file that is damaged or cannot be read starts afresh, with a warning. The tables' settings are read afterwards, since this can take minutes. The notes `NAME.damaged` are no longer needed, and are gone.
 
+That check at first went through the code of a restore, and so kept every removed id in a server's memory, outside its budget. It now keeps one block.
+
 Reading a share of the files each time would be cheaper, but would still confirm some checkpoints that cannot be restored.
 
 ## What it cost
@@ -24,3 +26,4 @@ follows the rows that changed. `embank.torch.save` holds its ranks for that time
 
 `test_no_checkpoint_builds_on_damage_that_nobody_has_found` in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
 `test_a_checkpoint_has_the_settings_that_were_changed_while_it_read_its_base` in `tests/checkpoints/test_beside_others.py`.
+The memory is measured in `crates/checkpoint/tests/memory.rs`.

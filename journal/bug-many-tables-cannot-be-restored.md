@@ -16,6 +16,12 @@ The limit counts names, so a hidden table and the one that it will replace count
 
 During a restore the map can list twice as many tables.
 
+## What is still open
+
+The map is also [limited in bytes](bug-tables-filled-the-map.md), and both copies count against that. 4,096 tables with names of 40 bytes can be restored over themselves, but not with names of 128.
+The restore is refused before it changes anything, and the error says what to do. Keeping that room free would halve the tables that such a cluster takes, and a map of twice the size is more
+than etcd accepts. `all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies` in `crates/placement/tests/decisions.rs` shows it.
+
 ## The test
 
 The first test in `tests/checkpoints/test_tables_restored.py`, and `a_table_and_the_hidden_one_that_will_replace_it_count_once` in `crates/placement/tests/decisions.rs`.

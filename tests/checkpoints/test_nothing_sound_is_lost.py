@@ -3,7 +3,7 @@
 import os
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -240,3 +240,17 @@ def test_a_checkpoint_whose_name_something_else_has_taken_fails_and_says_so(
             taken.rmdir()
     assert set(url.glob("rows/*")) == before
     assert client.checkpoint(url).id == 2
+
+
+@pytest.mark.parametrize("harm", [flip_a_bit, Path.unlink])
+def test_python_is_told_that_the_checkpoint_before_is_damaged(
+    client: embank.Client, tmp_path: Path, caplog: pytest.LogCaptureFixture, harm: Callable[[Path], None]
+) -> None:
+    for _ in range(2):
+        client.checkpoint(tmp_path)
+    assert not caplog.records
+    harm(shared := max(tmp_path.glob("rows/*"), key=lambda it: it.stat().st_size))
+    assert client.checkpoint(tmp_path) == embank.verify_checkpoint(tmp_path)
+    (said,) = caplog.records
+    assert (said.name, said.levelname) == ("embank", "WARNING")
+    assert said.message.startswith("checkpoint 2 may be lost") and shared.name in said.message

@@ -156,7 +156,11 @@ impl Transfers {
             (base.cluster, base.shards.len()) == (self.id, self.shards as usize)
                 && can_add_to(base, catalog)
                 && base.shards.iter().all(|shard| shard.lags_ms.is_some())
-                && base.check_present(location).is_ok()
+                && (base.check_present(location))
+                    .inspect_err(|why| {
+                        tracing::warn!("checkpoint {id} may be lost, so all shards start afresh: {why}")
+                    })
+                    .is_ok()
         })
     }
 
@@ -168,7 +172,7 @@ impl Transfers {
         is_direct: bool,
     ) -> Result<Checkpoint> {
         let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
-        let sound = self.for_each_shard("verify", threads, |shard, on_progress| {
+        let faults = self.for_each_shard("verify", threads, |shard, on_progress| {
             let saved = &base.shards[shard.0 as usize];
             let verified = if !is_worth_adding_to(saved) {
                 Ok(())
@@ -179,18 +183,13 @@ impl Transfers {
                 row_file::verify(location, &saved.files, on_progress)
             };
             match verified {
-                Err(Error::Refused(Cause::File { detail, .. })) => {
-                    tracing::warn!(
-                        "checkpoint {} may be lost, so shard {shard} starts afresh: {detail}",
-                        base.id
-                    );
-                    Ok(false)
-                }
-                verified => verified.map(|()| true),
+                Err(Error::Refused(Cause::File { detail, .. })) => Ok(Some(detail)),
+                verified => verified.map(|()| None),
             }
         })?;
-        for (saved, _) in base.shards.iter_mut().zip(sound).filter(|(_, is_sound)| !is_sound) {
-            saved.files.clear();
+        for (shard, why) in faults.into_iter().enumerate().filter_map(|(shard, why)| Some((shard, why?))) {
+            tracing::warn!("checkpoint {} may be lost, so shard {shard} starts afresh: {why}", base.id);
+            base.shards[shard].files.clear();
         }
         Ok(base)
     }

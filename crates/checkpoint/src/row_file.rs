@@ -107,9 +107,18 @@ pub fn read(
     Ok(())
 }
 
-/// Checks every byte of `files`.
+/// Checks every byte of `files`. Unlike [`read`] it keeps no removed ids, for which a server has set no memory aside.
 pub fn verify(location: &Location, files: &[RowFile], on_progress: OnProgress<'_>) -> Result<()> {
-    read(location, files, |_, _, _, _| Ok(()), on_progress)
+    let (total, mut bytes_before) = (files.iter().map(|file| file.bytes as f32).sum::<f32>(), 0);
+    for file in files {
+        let mut reader = Reader::open(location, file)?;
+        while reader.next_block()?.is_some() {
+            let bytes = bytes_before + reader.offset();
+            on_progress(Progress { share: bytes as f32 / total, bytes })?;
+        }
+        bytes_before += file.bytes;
+    }
+    Ok(())
 }
 
 /// Passes the rows in the plan's files that belong to `shard`, and were not removed later, to `load`, from several threads.

@@ -345,6 +345,33 @@ fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: Thousands of tables with long names cannot be restored over themselves at once"
+)]
+fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = |number| Change::OpenTable {
+        name: format!("{number:x>128}"),
+        spec,
+        staleness: None,
+        retention: None,
+    };
+    assert!((0..3000).take_while(|&number| cluster.change(open(number)).is_ok()).count() > 2000);
+    let mut next = cluster.map().catalog.clone();
+    next.revision += 1;
+    for table in next.tables.clone() {
+        next.last_table = next.last_table.next();
+        let name = format!("{} (loading {:016x})", table.name, 0);
+        next.tables.push(embank_wire::TableInfo { id: next.last_table, name, loading: true, ..table });
+    }
+    if let Err(why) = cluster.change(Change::ReplaceCatalog(next)) {
+        assert!(why.contains("restore a few at a time"), "{why}");
+        panic!("known issue: Thousands of tables with long names cannot be restored over themselves at once");
+    }
+}
+
+#[test]
 fn nothing_is_decided_on_a_map_that_is_older_than_the_servers() {
     let mut cluster = Cluster::new(2, 3, 1);
     let mut report = cluster.report(0);

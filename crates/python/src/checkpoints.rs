@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::client::Client;
 use crate::config;
 use crate::errors::{Unforked, detached, interrupted};
+use crate::logs::with_warnings;
 
 type Any<'py> = Bound<'py, PyAny>;
 
@@ -39,7 +40,7 @@ impl Transfers {
         let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false });
         let typed = |(name, id, history)| (name, TableId(id), History(history));
         let needed = needed.map(|tables| Needed(tables.into_iter().map(typed).collect()));
-        detached(py, || {
+        with_warnings(py, || {
             Ok(json!(transfers.checkpoint_for(&open(url)?, options, needed.as_ref())?.summary()).to_string())
         })
     }
@@ -57,7 +58,7 @@ impl Transfers {
             self.0.get()?,
             RestoreOptions { checkpoint, tables, overwrite, relay: false, new_history_if_alone },
         );
-        detached(py, || Ok(json!(transfers.restore(&open(url)?, options)?.summary()).to_string()))
+        with_warnings(py, || Ok(json!(transfers.restore(&open(url)?, options)?.summary()).to_string()))
     }
 
     fn export(
@@ -69,7 +70,7 @@ impl Transfers {
         dtype: Option<&str>,
     ) -> PyResult<u64> {
         let transfers = self.0.get()?;
-        detached(py, || {
+        with_warnings(py, || {
             let options =
                 ExportOptions { since, dtype: dtype.map(str::parse).transpose().map_err(Error::Invalid)? };
             Ok(transfers.export(name, &open(url)?, &options)?.rows)
@@ -84,7 +85,7 @@ impl Transfers {
         options: ImportArguments<'_>,
     ) -> PyResult<u64> {
         let (transfers, options) = (self.0.get()?, import_options(name, options)?);
-        detached(py, || Ok(transfers.import(name, url, &options)?.rows))
+        with_warnings(py, || Ok(transfers.import(name, url, &options)?.rows))
     }
 
     fn import_rows(
@@ -99,7 +100,7 @@ impl Transfers {
         let ids = ids.as_ref().map(|ids| ids.as_slice()).transpose()?;
         let ids: Option<&[RowId]> = ids.map(|ids| zerocopy::transmute_ref!(ids));
         let (dim, weights) = (weights.shape()[1], weights.as_slice()?);
-        detached(py, || Ok(transfers.import_rows(name, ids, weights, dim, &options)?.rows))
+        with_warnings(py, || Ok(transfers.import_rows(name, ids, weights, dim, &options)?.rows))
     }
 
     fn import_matrices(
@@ -122,7 +123,7 @@ impl Transfers {
             })
         });
         let matrices = matrices.collect::<PyResult<Vec<_>>>()?;
-        detached(py, || transfers.import_matrices(&matrices).map(drop))
+        with_warnings(py, || transfers.import_matrices(&matrices).map(drop))
     }
 }
 
@@ -148,7 +149,7 @@ fn import_options(
 
 #[pyfunction]
 pub(crate) fn list_checkpoints(py: Python<'_>, url: &str) -> PyResult<Vec<String>> {
-    detached(py, || {
+    with_warnings(py, || {
         let listed = embank_admin::list(&open(url)?)?.into_iter();
         listed
             .map(|(_, checkpoint)| Ok(json!(checkpoint?.summary()).to_string()))
@@ -163,7 +164,7 @@ pub(crate) fn checkpoint_tables<'py>(
     url: &str,
     checkpoint: u64,
 ) -> PyResult<(String, Vec<Any<'py>>)> {
-    let found = detached(py, || Checkpoint::load(&open(url)?, Some(checkpoint)))?;
+    let found = with_warnings(py, || Checkpoint::load(&open(url)?, Some(checkpoint)))?;
     let tables =
         found.tables.iter().map(|it| config::describe(py, &it.name, it.spec, it.staleness, it.retention));
     Ok((json!(found.summary()).to_string(), tables.collect::<PyResult<_>>()?))
@@ -177,12 +178,15 @@ pub(crate) fn verify_checkpoint(
     progress: bool,
 ) -> PyResult<String> {
     let pool = TaskPool { show_progress: progress, interrupted };
-    detached(py, || Ok(json!(embank_admin::verify(&open(url)?, checkpoint, pool)?.summary()).to_string()))
+    with_warnings(
+        py,
+        || Ok(json!(embank_admin::verify(&open(url)?, checkpoint, pool)?.summary()).to_string()),
+    )
 }
 
 #[pyfunction]
 pub(crate) fn verify_added(py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
-    detached(py, || embank_admin::verify_added(&open(url)?, checkpoint, interrupted))
+    with_warnings(py, || embank_admin::verify_added(&open(url)?, checkpoint, interrupted))
 }
 
 #[pyfunction]
@@ -192,5 +196,5 @@ pub(crate) fn prune_checkpoints(
     keep: usize,
     verified: Option<u64>,
 ) -> PyResult<Vec<u64>> {
-    detached(py, || Ok(embank_admin::prune_after(&open(url)?, keep, verified, interrupted)?.checkpoints))
+    with_warnings(py, || Ok(embank_admin::prune_after(&open(url)?, keep, verified, interrupted)?.checkpoints))
 }

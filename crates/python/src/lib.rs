@@ -10,6 +10,7 @@ mod config;
 mod errors;
 mod fork_gate;
 mod job;
+mod logs;
 mod pooling;
 mod serving;
 mod spread;

@@ -43,6 +43,8 @@ pub struct Shard {
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
+    /// It is not saved, and only sets the pace of checkpoints.
+    pub(crate) last_trained: LogIndex,
 }
 
 impl Shard {
@@ -60,12 +62,18 @@ impl Shard {
             lineage: Lineage::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
+            last_trained: LogIndex(0),
         }
     }
 
     /// The last entry applied.
     pub fn applied(&self) -> LogIndex {
         self.applied
+    }
+
+    /// The last push or round that this process has applied. The log of an idle shard moves too, with the time.
+    pub fn last_trained(&self) -> LogIndex {
+        self.last_trained
     }
 
     /// Whether the state is exactly that after [`Self::applied`]. A shard loaded from a fuzzy scan is not,
@@ -165,6 +173,9 @@ impl Shard {
     pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) -> Option<u64> {
         assert_eq!(index, self.applied.next(), "entries are applied in order");
         self.applied = index;
+        if matches!(entry, LogEntry::Push(_) | LogEntry::Round(_)) {
+            self.last_trained = index;
+        }
         let at = ApplyContext { index, is_replay: index <= self.consistent_at };
         // An entry that an earlier one has made invalid since it was logged changes nothing.
         match entry {

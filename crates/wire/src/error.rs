@@ -141,7 +141,9 @@ pub enum Full {
     #[error("a shard has as many writers as it can take")]
     Writers,
     /// The tables that the map can hold.
-    #[error("the cluster has as many tables as it can hold: drop one first")]
+    #[error(
+        "the cluster has as many tables as it can hold: drop one first. A restore needs room beside the tables that it replaces, so drop those, or restore a few at a time"
+    )]
     Tables,
 }
 

@@ -45,7 +45,7 @@ def save(
 
     It drains the job first. A second save to the folder waits for the first. All ranks wait until the tables
     are written, so the process group's timeout must allow for that. The save replaces the folder's earlier
-    one, and writes only the rows that changed since.
+    one, and writes only the rows that changed since, but reads all the others to check them.
 
     Args:
         folder: Where rank 0 writes the dense state.

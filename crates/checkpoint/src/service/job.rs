@@ -18,7 +18,7 @@ const BLOCKS_PER_CHUNK: usize = 4;
 /// While its shard is being trained, a gentle job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
 const REST_PER_WORK: u32 = 11;
-/// A shard counts as being trained for this long after its log last moved.
+/// A shard counts as being trained for this long after its last push.
 const TRAINED_FOR: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_millis(500);
 /// A job stops resting once its snapshot's saved rows fill this share of their bound. It looks this often.
@@ -46,7 +46,7 @@ pub(super) struct SnapshotReader {
     snapshot: Snapshot,
     rows: u64,
     pace: Pace,
-    /// When rows were last taken, and where the log stood then.
+    /// When rows were last taken, and the position up to which all pushes had been noticed then.
     taken_at: Instant,
     position: LogIndex,
     trained_until: Instant,
@@ -55,20 +55,20 @@ pub(super) struct SnapshotReader {
 /// Keeps work that has no snapshot as gentle as that which has.
 pub(super) struct Pacer<'a> {
     primary: &'a dyn PrimaryReplica,
-    /// When it last rested, and where the log stood then.
+    /// When it last rested, and which push was the last then.
     last: Cell<(Instant, Option<LogIndex>)>,
     trained_until: Cell<Instant>,
 }
 
 impl<'a> Pacer<'a> {
     pub fn new(primary: &'a dyn PrimaryReplica) -> Self {
-        let (now, position) = (Instant::now(), visit(primary, |shard| Ok(shard.applied())).ok());
+        let (now, position) = (Instant::now(), visit(primary, |shard| Ok(shard.last_trained())).ok());
         Self { primary, last: Cell::new((now, position)), trained_until: Cell::new(now) }
     }
 
     pub fn rest(&self) {
         let (rested_at, before) = self.last.get();
-        let (now, position) = (Instant::now(), visit(self.primary, |shard| Ok(shard.applied())).ok());
+        let (now, position) = (Instant::now(), visit(self.primary, |shard| Ok(shard.last_trained())).ok());
         if position != before {
             self.trained_until.set(now + TRAINED_FOR);
         }
@@ -198,7 +198,8 @@ impl SnapshotReader {
 
     fn take(&mut self, shard: &Shard) -> Result<RowChunk> {
         self.taken_at = Instant::now();
-        if std::mem::replace(&mut self.position, shard.applied()) != shard.applied() {
+        if shard.last_trained() > self.position {
+            self.position = shard.last_trained();
             self.trained_until = self.taken_at + TRAINED_FOR;
         }
         let mut chunk = RowChunk { dropped: self.snapshot.leave_out_dropped(shard), ..RowChunk::default() };
@@ -217,5 +218,58 @@ impl SnapshotReader {
         }
         chunk.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
         Ok(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use embank_rows::{ShardId, TableId};
+    use embank_shard::{LogEntry, Round, ShardConfig};
+    use embank_wire::Refusal;
+
+    use super::*;
+
+    impl PrimaryReplica for Mutex<Shard> {
+        fn visit(&self, visit: &mut dyn FnMut(&mut Shard)) {
+            visit(&mut self.lock());
+        }
+
+        fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
+            let shard = &mut *self.lock();
+            shard.apply(shard.applied().next(), &entry);
+            Ok(())
+        }
+
+        fn held_tables(&self, _: &[TableId]) -> BTreeSet<TableId> {
+            BTreeSet::new()
+        }
+    }
+
+    #[test]
+    fn a_job_rests_for_training_and_not_because_time_is_logged() {
+        let primary = Mutex::new(Shard::new(ShardConfig::new(ShardId(0), 1, 0)));
+        let round = LogEntry::Round(Round {
+            step: None,
+            hosts: 1,
+            rates: Vec::new(),
+            pushes: Vec::new(),
+            is_exact: true,
+            overlaps: Default::default(),
+            rules: Round::RULES,
+        });
+        primary.submit(round.clone()).unwrap();
+        primary.submit(LogEntry::Epoch).unwrap();
+        let snapshot = primary.lock().snapshot(&[]).unwrap();
+        let mut reader = SnapshotReader::new(snapshot, primary.lock().applied(), Pace::Gentle);
+        let pacer = Pacer::new(&primary);
+        for (entry, rests) in [(LogEntry::Tick { elapsed_ms: 1000 }, false), (round, true)] {
+            let before = [reader.trained_until, pacer.trained_until.get()];
+            primary.submit(entry).unwrap();
+            reader.take(&primary.lock()).unwrap();
+            pacer.rest();
+            assert_eq!([reader.trained_until > before[0], pacer.trained_until.get() > before[1]], [rests; 2]);
+        }
     }
 }
