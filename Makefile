@@ -48,7 +48,7 @@ twin: setup .venv/test.installed ## Train beside plain PyTorch through 1,000 ran
 # For example: make drills DRILLS=7. A seed takes about two minutes on four cores.
 DRILLS ?= 0-14
 drills: setup .venv/test.installed ## Cut the power under users of every kind, on disks that lose what was not synced
-	DRILL_SEEDS=$(DRILLS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/drills $(ARGS)
+	DRILL_SEEDS=$(DRILLS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/drills -k 'not planted' $(ARGS)
 
 # Needs `rustup target add aarch64-unknown-linux-gnu`, and Debian's qemu-user and gcc-aarch64-linux-gnu.
 .PHONY: test-arm

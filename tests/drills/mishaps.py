@@ -9,9 +9,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from drills.users import SHARED_TABLE, TTL_S, WORKERS_TOKEN, Site
+from drills.users import S3_URL, SHARED_TABLE, TTL_S, WORKERS_TOKEN, Site
 from harness import Cluster, Node, embank_command, run_embank, wait_until
 from harness.certificates import Authority
+from harness.faulty_s3 import FaultyS3
 from harness.power import PowerDisk
 
 
@@ -22,13 +23,16 @@ class Mishaps:
         self._draw, files = random.Random(seed), folder / "files"
         files.mkdir()
         env = {"EMBANK_TOKEN": "the-operators-secret", "EMBANK_WORKER_TOKEN": WORKERS_TOKEN}
+        s3, flakes = FaultyS3(), random.Random(seed)
+        s3.fault = lambda *_: 500 if flakes.random() < 0.02 else None
+        env |= s3.env
         if seed % 2:
             authority = Authority(folder / "authority")
             paths = authority.certificate, *authority.issue("node")
             env |= {
                 f"EMBANK_TLS_{it}": str(path) for it, path in zip(["CA", "CERT", "KEY"], paths, strict=True)
             }
-        flags = ["--checkpoint-root", files] if seed % 3 else []
+        flags = ["--checkpoint-root", files, "--checkpoint-root", S3_URL] if seed % 3 else []
         self.cluster = cluster = Cluster(folder, servers=3, shards=2, server_flags=flags, env=env)
         self._nodes = cluster.coordinators + cluster.servers
         self._disks = {node: self._give_disk(node) for node in self._nodes}

@@ -17,6 +17,8 @@ from drills import mishaps, users
 from harness import wait_until
 from harness.process import PATIENCE_S
 
+PLANTED = Path(__file__).parents[2] / "target" / "planted"
+
 
 def seeds() -> range:
     first, _, last = os.environ.get("DRILL_SEEDS", "1").partition("-")
@@ -63,4 +65,12 @@ def play(folder: Path, seed: int, names: Sequence[str]) -> None:
 @pytest.mark.parametrize("seed", seeds())
 def test_users_get_what_they_were_promised_through_power_cuts(tmp_path: Path, seed: int) -> None:
     everything = random.Random(seed).sample(mishaps.NAMES, len(mishaps.NAMES))
-    play(tmp_path, seed, everything if "DRILL_SEEDS" in os.environ else ["blackout_that_ruins_a_disk"])
+    play(tmp_path, seed, everything if "DRILL_SEEDS" in os.environ else ["blackout_in_a_rebuild"])
+
+
+def test_a_planted_bug_is_noticed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert PLANTED.exists(), "run `make planted` first"
+    monkeypatch.setenv("PYTHONPATH", str(PLANTED))
+    monkeypatch.setenv("EMBANK_PLANTED", "acknowledged-but-dropped")
+    with pytest.raises(AssertionError, match="lacks"):
+        play(tmp_path, 0, ["blackout"] * 3)

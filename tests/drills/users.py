@@ -23,11 +23,11 @@ import numpy as np
 import embank
 import embank.serving
 from drills.books import Books, add_one, counters, require_between
-from harness.faulty_s3 import FaultyS3
 from harness.process import PATIENCE_S, wait_until
 
 WORKERS_TOKEN = "the-workers-secret"
 SHARED_TABLE = "shared"
+S3_URL = "s3://bucket"
 TTL_S = 3.0
 
 Turns = Iterator[float]
@@ -51,8 +51,6 @@ class Users:
         self._site, self._books = site, Books(300)
         self._clients = contextlib.ExitStack()
         self._shared = counters(self._connect(), SHARED_TABLE)
-        self._s3 = FaultyS3()
-        os.environ.update(self._s3.env)
 
     def thread(self, draw: np.random.Generator) -> Turns:
         """Shares its client and its cache with another."""
@@ -159,9 +157,8 @@ class Users:
 
     def saver(self, draw: np.random.Generator) -> Turns:
         """Saves to a folder or to a flaky S3, reads that back, and rolls its own table back."""
-        client, books, flakes = self._connect(), self._books, np.random.default_rng(self._site.seed)
-        url = str(draw.choice(["s3://bucket/checkpoints", str(self._site.files / "checkpoints")]))
-        self._s3.fault = lambda *_: 500 if flakes.random() < 0.02 else None
+        client, books = self._connect(), self._books
+        url = str(draw.choice([f"{S3_URL}/checkpoints", str(self._site.files / "checkpoints")]))
         table, count, ids = counters(client, "rolled"), 0, np.arange(100)
         while True:
             add_one(table, ids)
@@ -176,7 +173,8 @@ class Users:
             table.flush()
             client.restore(url, tables=["rolled"], overwrite=True, progress=False)
             table = client.table("rolled")
-            assert (table.read(ids)[0] == count).all(), "a table that was rolled back has other rows"
+            counts = np.full(len(ids), count)
+            require_between(counts, table.read(ids)[0], counts, "a table that was rolled back")
             yield 0.3
 
     def reader(self, draw: np.random.Generator) -> Turns:
@@ -231,7 +229,7 @@ NAMES = [name for name in vars(Users) if not name.startswith("_")]
 
 def run(site: Site, pipe: Connection) -> None:
     """Answers "turns" with each user's so far, or with the first failure. Any other word ends it."""
-    os.environ.update(site.env)
+    os.environ.update(site.env, TMPDIR=str(site.files))
     warnings.simplefilter("ignore", embank.StalenessWarning)
     users, turns, failures, is_over = Users(site), Counter(), [], threading.Event()
 
