@@ -65,7 +65,7 @@ def play(folder: Path, seed: int, names: Sequence[str]) -> None:
 @pytest.mark.parametrize("seed", seeds())
 def test_users_get_what_they_were_promised_through_power_cuts(tmp_path: Path, seed: int) -> None:
     everything = random.Random(seed).sample(mishaps.NAMES, len(mishaps.NAMES))
-    play(tmp_path, seed, everything if "DRILL_SEEDS" in os.environ else ["blackout_in_a_rebuild"])
+    play(tmp_path, seed, everything if users.IS_LONG else ["blackout_in_a_rebuild"])
 
 
 def test_a_planted_bug_is_noticed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

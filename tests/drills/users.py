@@ -25,6 +25,7 @@ import embank.serving
 from drills.books import Books, add_one, counters, require_between
 from harness.process import PATIENCE_S, wait_until
 
+IS_LONG = "DRILL_SEEDS" in os.environ
 WORKERS_TOKEN = "the-workers-secret"
 SHARED_TABLE = "shared"
 S3_URL = "s3://bucket"
@@ -80,8 +81,8 @@ class Users:
             yield 0.3
 
     def large_job(self, draw: np.random.Generator) -> Turns:
-        """Two synchronous hosts whose steps are large enough for logs to be trimmed."""
-        counts, exact = np.zeros(20_000), embank.Staleness(slack=0)
+        """Two synchronous hosts whose steps, in a long drill, are large enough for logs to be trimmed."""
+        counts, exact = np.zeros(20_000 if IS_LONG else 200), embank.Staleness(slack=0)
         tables = [counters(self._connect(), "large", 128, staleness=exact) for _ in range(2)]
         jobs = [it.client.job("large", [it], host=host, hosts=2) for host, it in enumerate(tables)]
         while True:
