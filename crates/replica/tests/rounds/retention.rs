@@ -17,7 +17,7 @@ use crate::{Cluster, Host, SPEC, TABLE, member};
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    fn update(&mut self, ids: Range<u64>, occurrences: u32) {
+    pub fn update(&mut self, ids: Range<u64>, occurrences: u32) {
         let (host, mut rows) = (self.open(JobId(0), 0, 1), PushedRowsBuilder::new(Format::F32, 1, 1.0, 0));
         ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
@@ -25,13 +25,13 @@ impl Cluster {
         assert_eq!(self.shard().writer(host.writer), WriterState::Open { applied: Sequence(1) });
     }
 
-    fn set_retention(&mut self, ttl: Option<f64>, max_rows: Option<u64>) {
+    pub fn set_retention(&mut self, ttl: Option<f64>, max_rows: Option<u64>) {
         self.change_catalog(|catalog| {
             catalog.tables[0].retention = Retention { min_count: None, ttl, max_rows }
         });
     }
 
-    fn rows(&self) -> u64 {
+    pub fn rows(&self) -> u64 {
         self.shard().table_stats(TABLE).unwrap().rows
     }
 
@@ -73,7 +73,7 @@ impl Cluster {
     }
 
     /// A new call to delete row 7.
-    fn deletion(&self, id: u64) -> Deletion {
+    pub fn deletion(&self, id: u64) -> Deletion {
         let ticket = self.shard().deletion_ticket(DeletionId(id));
         Deletion { table: TABLE, ids: vec![RowId(7)], ticket, ..Default::default() }
     }
@@ -429,4 +429,23 @@ fn a_lowered_limit_does_not_stop_pushes_until_the_table_fits() {
     cluster.set_retention(None, Some(1000));
     (0..2).for_each(|_| cluster.update(0..10, 1));
     assert_eq!(cluster.rows(), 100_000);
+}
+
+#[test]
+fn a_first_eviction_waits_for_a_host_with_fixed_leases_that_is_held_up_in_a_round() {
+    let (mut cluster, [early, late]) = Cluster::with_held_update();
+    cluster.update(100..200, 1);
+    let parts = |host: Host| {
+        [(381, Part::First), (382, Part::Last)]
+            .map(|(sequence, part)| Push { tables: Vec::new(), ..host.part(sequence, 190, part, 0.0) })
+    };
+    parts(early).into_iter().for_each(|part| _ = cluster.push(early, part));
+    cluster.set_retention(None, Some(64));
+    cluster.wait(5 * SECOND);
+    parts(late).into_iter().for_each(|part| _ = cluster.push(late, part));
+    cluster.wait(SECOND);
+    assert_eq!(cluster.rows(), 101);
+    cluster.update(7..8, 50);
+    cluster.wait(2 * SECOND);
+    assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
 }
