@@ -24,13 +24,15 @@ The limit is still 2.5 s. A drain now records how long an onlooking thread waits
 That is a little under the median of those runs. With free cores it comes to a few tenths of a second for a whole drain, and a wait for a stranger does not raise it.
 No single step may wait 2.5 s, whatever the cores do. With two cores for a run the rule can still be refuted by the machine.
 Three stories in `testing/audit/tests/test_job_rules.py` show that it convicts a slow drain on free cores, one that busy cores do not explain, and one long step.
+With `waits-for-slow-worker` planted, under the whole load on busy cores, the old rule and the new convict the same number of drains: 20 of 82.
 
 ## Stuck lookups and flushes: a deletion that met a sweep
 
 With three runs on six cores, single shards fell silent for 1.5 to 2 s while the others of their server went on. In 23,000 calls there were 276 timeouts.
 With the workers' `delete` calls taken out there were none in 27,000, until the operator's own first deletion. A deletion waits until the log is quiet, and all
-writes wait behind it, but the search for expired rows took every quiet moment first. That is a bug of embank's, which busy cores only made longer,
-and it has a test of its own: `test_other_tables_take_updates_while_a_deletion_meets_a_long_eviction`. The records of the first failures were not kept, so it is likely, and not proved, that theirs was the same.
+writes wait behind it, but the search for expired rows took every quiet moment first. That was a bug of embank's, which busy cores only made longer,
+and it [is fixed](bug-deletion-starved-by-a-sweep.md): the same three runs, deletions included, then had no timeout in 26,000 calls, and no call took a second.
+The records of the first failures were not kept, so it is likely, and not proved, that theirs was the same.
 
 The rule also counts the time between a lookup that timed out and the next as waiting, though a trainer takes steps meanwhile. That is how a stall of 1.5 s
 was reported as one of 3.5 s. It stays, since nothing shows that the stall ended sooner.
