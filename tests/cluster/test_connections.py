@@ -142,6 +142,18 @@ def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(t
         cluster.wait_until_redundant()
 
 
+def test_and_warns_as_it_takes_more_than_that_before_its_files_run_out(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=4, shards=39, coordinator_flags=STEADY)
+    short, _, *leaving = cluster.servers
+    limit_open_files(short)
+    with cluster:
+        assert "open files" not in short.log.read_text()
+        for server in leaving:
+            server.stop()
+        wait_until(lambda: "raise the hard limit on open files" in short.log.read_text(), "it warns")
+        assert short.running
+
+
 def assert_a_server_joins_among_idle_connections(folder: Path, first: str) -> None:
     idle = 4200  # The kernel queues 4,096.
     with Cluster(folder, servers=1, shards=1) as cluster:
