@@ -46,7 +46,8 @@ pub(super) struct Buffers {
     requests: Semaphore,
     /// Whoever holds these holds as many of `requests`, or is about to.
     slow_requests: Semaphore,
-    /// For the beginnings of frames that have stepped aside. They hold nothing of `requests`.
+    /// For the beginnings of frames that have stepped aside. They hold nothing of `requests`, and are rare, so
+    /// they count against the memory budget only while the kernel shows them.
     requests_aside: Semaphore,
     reply_bytes: AtomicUsize,
     slow_replies: Semaphore,
@@ -223,13 +224,12 @@ impl Buffers {
 
     /// What both pools hold.
     pub fn bytes(&self) -> usize {
-        let aside = self.pool_bytes / 2 - self.requests_aside.available_permits();
-        self.pool_bytes - self.requests.available_permits() + aside + self.reply_bytes.load(Relaxed)
+        self.pool_bytes - self.requests.available_permits() + self.reply_bytes.load(Relaxed)
     }
 
     /// What both pools could still take. The last reply overshoots its pool, and is copied once while it is made.
     pub fn unused_bytes(&self) -> usize {
-        (2 * self.pool_bytes + self.pool_bytes / 2 + 2 * MAX_ROWS_BYTES).saturating_sub(self.bytes())
+        (2 * self.pool_bytes + 2 * MAX_ROWS_BYTES).saturating_sub(self.bytes())
     }
 
     /// A frame that waits for room takes all that is left meanwhile.
