@@ -376,7 +376,8 @@ class Client:
             source: The URL of an export or of a `.safetensors` file, or a matrix such as the `weight`
                 of an `nn.Embedding`.
             ids: One for each row of a matrix. By default 0, 1, 2 and so on.
-            tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix.
+            tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix
+                if no tensor is larger.
             optimizer: How the table will be trained. Needed unless the source is an export.
             init: The values of all other rows. By default as in the export, or as for `table`.
             overwrite: Replace a table of this name.
