@@ -15,7 +15,7 @@ from testing.audit import clocks, deltas, fleeting, large, oracle, workers
 from testing.audit.cluster import BEACON, SHARDS, Cluster
 from testing.audit.episodes import SCENARIOS, Episode
 from testing.audit.faults import Faults
-from testing.audit.hosts import Network
+from testing.audit.hosts import Network, await_ready
 from testing.audit.jobs import episodes as job_episodes
 from testing.audit.jobs.crew import calm_cluster
 from testing.audit.jobs.kinds import KINDS
@@ -137,6 +137,7 @@ def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, 
     holders[1].send(signal.SIGSTOP)  # Or it would find a new backup while a large disk is being wiped.
     with faults.wipe(holders[0]), (faults.wipe if disks_lost == 2 else faults.kill)(holders[1]):
         pass
+    await_ready(holders)  # A shard is not lost while its holder reads its disk.
     time.sleep(4.0)
     lost = [shard["id"] for shard in operator.status()["shards"] if shard["state"] == "lost"]
     with cluster.recorder.call("salvage", name="what was salvaged"):

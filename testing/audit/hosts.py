@@ -140,12 +140,17 @@ class Process:
         self.more_flags: list[str] = []
         """For its next lives."""
         self._child: subprocess.Popen[bytes] | None = None
+        self._earlier_log_bytes = 0
 
     def start(self) -> None:
         assert self._child is None
         with self.log.open("ab") as log:
-            command = [*self._command, *self.more_flags]
+            command, self._earlier_log_bytes = [*self._command, *self.more_flags], log.tell()
             self._child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def is_ready(self) -> bool:
+        """Whether it has said so in this life."""
+        return b"ready" in self.log.read_bytes()[self._earlier_log_bytes :]
 
     def send(self, number: int) -> None:
         if self._child:
@@ -178,10 +183,10 @@ class Process:
 
 def await_ready(starting: Sequence[Process]) -> None:
     deadline = time.monotonic() + _START_S
-    for worker in starting:
-        while "ready" not in worker.log.read_text():
-            if time.monotonic() > deadline or worker.exit_status() is not None:
-                raise RuntimeError(f"a worker did not start: see {worker.log}")
+    for process in starting:
+        while not process.is_ready():
+            if time.monotonic() > deadline or process.exit_status() is not None:
+                raise RuntimeError(f"{process.name} did not start: see {process.log}")
             time.sleep(0.05)
 
 
