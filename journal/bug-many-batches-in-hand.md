@@ -6,12 +6,14 @@
 **The cause.** A trainer's 33rd batch released its oldest at once. In a job, whether those rows were read again then depended on what the host's other trainers had pinned at that moment.
 Without a job, the release was sent before the order that pinned the same batch.
 
-**The fix.** A synchronous job keeps older batches too, as long as they fit in the trainer's share of half of `bytes`, which is what rows that only pass through may take. Some bound is needed, since a trainer
-may look up for ever and never step. Each batch that it forces out counts as an unrepeatable event. A batch that is released already is no longer prefetched.
+**The fix.** Only the release of an announced batch matters: its rows were read ahead, and a second read finds newer ones. Any other is read again with the same result.
+So a synchronous job keeps what was announced until its step. Some bound is needed, since a trainer may announce for ever and never step. Beyond 32 batches of a table and its share
+of half of `bytes`, further announcements are ignored. That follows from the trainer's own calls: a step's room is free once this trainer has handed it over, whether or not the others have.
+Without a job, a batch that is released already is no longer prefetched.
 
-Serving the excess by exact reads would repeat without a bound. It was not built, since a later lookup could then be served an older version from the cache.
+A first fix released the oldest batch beyond that room, and counted an unrepeatable event. That made the promise weaker, and 10 of 25 random settings with small caches still gave other bits.
 
-**The cost.** Such a job pins more rows, and gives other bits than it did. Logs and checkpoints are read as before.
+**The cost.** Such a job pins more rows, and gives other bits than it did. A lookup whose announcement was ignored waits for its rows. Logs and checkpoints are read as before.
 
 **The test.** `tests/jobs/test_many_batches.py`, `test_many_announced_batches_of_one_table_stay_within_the_caches_bytes` in `tests/cache/test_memory.py`, and
-`a_synchronous_job_that_looks_up_and_never_steps_lets_go_of_its_batches` in `crates/cache`.
+the two tests of a job that never steps in `crates/cache/tests/cache/memory.rs`.

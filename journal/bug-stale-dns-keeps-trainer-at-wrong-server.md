@@ -9,4 +9,4 @@ again. Operators' calls no longer keep a connection whose answer was `Unavailabl
 
 **The cost.** While a shard has no working primary, workers may dial its server, or look its name up, every 2 s.
 
-**The test.** `tests/client/test_stale_names.py`.
+**The test.** `tests/client/test_stale_names.py`, and the one in `crates/client/src/host/doubt.rs`.

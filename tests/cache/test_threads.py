@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import embank
 from harness import Cluster, wait_until
@@ -25,16 +26,19 @@ def test_a_wide_update_gets_its_turn_among_narrow_ones(tmp_path):
         narrow = [pool.submit(update_for_ever, row) for row in range(64)]
         try:
             wait_until(lambda: table.stats().updates_accepted > 200, "the threads are under way")
-            for _ in range(5):
+            for _ in range(20):
+                began = time.monotonic()
                 table.update(np.arange(1000, 2000), np.ones((1000, 1), np.float32))
+                assert time.monotonic() - began < 4
         finally:
             stop.set()
         assert not any(it.exception() for it in narrow)
 
 
-def test_a_read_ends_though_the_bounds_change_while_it_waits(cluster, name):
+@pytest.mark.parametrize("pause_s", [0.5, 2, 8])
+def test_a_read_ends_though_the_bounds_change_while_it_waits(cluster, name, pause_s):
     with (
-        embank.connect(cluster.address, timeout=20) as first,
+        embank.connect(cluster.address, timeout=40) as first,
         embank.connect(cluster.address) as second,
         ThreadPoolExecutor() as pool,
     ):
@@ -42,8 +46,8 @@ def test_a_read_ends_though_the_bounds_change_while_it_waits(cluster, name):
         jobs = [it.client.job(name, [it], host=host, hosts=2) for host, it in enumerate(tables)]
         jobs[0].step([(tables[0], [1], [[1]])])
         read = pool.submit(tables[0].read, [1])
-        time.sleep(0.5)  # Nothing tells when the read has reached its shard, or the shard has the bounds.
+        time.sleep(pause_s)  # Nothing tells when the read has reached its shard, or the shard has the bounds.
         first.table(name, staleness=embank.Staleness(read_bound=100))
-        time.sleep(0.5)
+        time.sleep(pause_s)
         jobs[1].step()
-        assert read.result()[1] == [1]
+        assert read.result(timeout=4)[1] == [1]

@@ -38,7 +38,7 @@ def test_a_client_looks_a_name_up_again_if_another_server_answers(tmp_path, call
     compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", resolver]
     subprocess.run(compiler, input=STALE_RESOLVER, text=True, check=True)
     env = os.environ | {"LD_PRELOAD": str(resolver), "STALE_FLAG": str(stale)}
-    source = f"import embank, sys; embank.connect(sys.argv[1], timeout=30).{call}"
+    source = f"import embank, sys; embank.connect(sys.argv[1], timeout=8).{call}"
     with cluster:
         with embank.connect(cluster.address) as client:
             client.table("counts", 1).update(range(1000), np.ones((1000, 1), np.float32))

@@ -283,6 +283,22 @@ def test_close_waits_for_one_timeout_in_all_and_counts_every_caches_loss(tmp_pat
         assert time.monotonic() - began < 2 * timeout
 
 
+def test_flush_waits_for_one_timeout_in_all(connect, name):
+    timeout, delay = 6, 5
+    client, other = connect(timeout), connect()
+    for job in "ab":
+        step(declare_job(client, f"{name}-{job}", host=0, hosts=2))
+    late, absent = (declare_job(other, f"{name}-{job}", host=1, hosts=2) for job in "ab")
+    began, timer = time.monotonic(), threading.Timer(delay, late.job.step)
+    timer.start()
+    with pytest.raises(embank.Unavailable, match="host 1"):
+        client.flush()
+    waited = time.monotonic() - began
+    timer.join()
+    absent.job.step()
+    assert timeout <= waited < timeout + delay
+
+
 def test_a_signal_ends_the_wait_of_every_cache_that_is_closing(tmp_path):
     with (
         Cluster(tmp_path, servers=1, shards=1) as cluster,

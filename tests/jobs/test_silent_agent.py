@@ -189,6 +189,8 @@ def test_a_trainer_reads_nothing_in_place_of_its_dead_agents_note(start, tmp_pat
         "old note": lambda: secret.rename(note),
     }[planted]()
     kill(agent)
+    began = time.monotonic()
     with pytest.raises(embank.UpdatesLost, match="has died") as lost:
         trainer.run("table.lookup([1])")
+    assert time.monotonic() - began < 4
     assert "hunter2" not in str(lost.value)

@@ -12,10 +12,13 @@ use crate::batch::{BatchId, SplitBatch};
 use crate::command::{JointStep, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
 
-/// A trainer may always have so many batches of one table at a time. Older ones are released, unless there is room for them.
-const SURE_BATCHES: usize = 32;
-/// However small they are, a trainer has room for no more older ones than this, since each lookup searches them.
-const MAX_OLDER_BATCHES: u64 = 4096;
+/// A trainer has at most so many batches of one table at a time. Beyond that the oldest is released.
+///
+/// That leaves out what a synchronous job has announced. Those rows are read ahead, so after an early release it would
+/// depend on timing whether another trainer is served them or newer ones. It ignores further announcements instead.
+const MAX_BATCHES: usize = 32;
+/// However small they are, a trainer has room for no more further announcements than this, since each lookup searches them.
+const MAX_FURTHER_BATCHES: u64 = 4096;
 
 pub(super) struct Batches {
     /// Oldest first.
@@ -27,12 +30,9 @@ pub(super) struct Batches {
     last_id: BatchId,
     released: Vec<BatchId>,
     discarded: Vec<Ticket>,
-    /// What each trainer's older batches take, and may take. Only a synchronous job has room for any: which rows it reads
-    /// again after an early release depends on what the host's other trainers have pinned just then.
-    older_bytes: Vec<u64>,
+    /// What each trainer's announcements beyond [`MAX_BATCHES`] of a table take, and may take.
+    further_bytes: Vec<u64>,
     room_bytes: u64,
-    /// The table of each batch that a synchronous job has had to release before its step.
-    crowded: Vec<Handle>,
 }
 
 struct Known {
@@ -47,14 +47,14 @@ struct Known {
     /// It is released as soon as no lookup needs it.
     is_over: bool,
     lookups: u32,
-    /// Its share of its trainer's `older_bytes`.
+    /// It is not released before its step.
+    is_promised: bool,
+    /// Its share of its trainer's `further_bytes`.
     bytes: u64,
 }
 
 impl Batches {
     pub fn new(config: &HostConfig) -> Self {
-        // Rows that only pass through may take half of a cache.
-        let room_bytes = config.cache.row_budget() / 2 / u64::from(config.trainers());
         Self {
             known: BTreeMap::new(),
             has_job: config.job.is_some(),
@@ -63,9 +63,9 @@ impl Batches {
             last_id: BatchId::default(),
             released: Vec::new(),
             discarded: Vec::new(),
-            older_bytes: vec![0; config.trainers() as usize],
-            room_bytes: if config.mode() == Mode::Synchronous { room_bytes } else { 0 },
-            crowded: Vec::new(),
+            further_bytes: vec![0; config.trainers() as usize],
+            // Rows that only pass through may take half of a cache.
+            room_bytes: config.cache.row_budget() / 2 / u64::from(config.trainers()),
         }
     }
 
@@ -75,7 +75,7 @@ impl Batches {
         Arc::new(SplitBatch::new(self.last_id, table, batch.clone(), self.shards))
     }
 
-    /// Notes a batch that a trainer in `step` will use so many `steps_ahead`, unless it is too late for that.
+    /// Notes a batch that a trainer in `step` will use so many `steps_ahead`, unless there is no time or room for that.
     pub fn announce(
         &mut self,
         rank: Rank,
@@ -91,7 +91,23 @@ impl Batches {
         let lead = if self.mode != Mode::Solo && table.longest_lease == 0 { 1 } else { 2 };
         let used_in = step + u64::from(steps_ahead);
         let announce_in = self.has_job.then_some(step.max(used_in.saturating_sub(lead)));
-        Some(self.add(rank, table, batch, used_in, announce_in).batch.clone())
+        if self.mode != Mode::Synchronous {
+            self.make_room(rank, table);
+            return Some(self.add(rank, table, batch, used_in, announce_in).batch.clone());
+        }
+        let bytes = self.take_room(rank, table, batch, step)?;
+        let it = self.add(rank, table, batch, used_in, announce_in);
+        (it.is_promised, it.bytes) = (true, bytes);
+        Some(it.batch.clone())
+    }
+
+    /// Frees the room of the batches of a step that a trainer has handed over. The others may hand it over at any time.
+    pub fn note_handover(&mut self, rank: Rank, step: u64) {
+        let taken = &mut self.further_bytes[rank.0 as usize];
+        if *taken > 0 {
+            let own = self.known.iter_mut().filter(|(key, _)| key.1 == rank).flat_map(|(_, known)| known);
+            own.filter(|it| it.step <= step).for_each(|it| *taken -= std::mem::take(&mut it.bytes));
+        }
     }
 
     /// Finds or adds the batch of a lookup, which must be [ended](Self::end_lookup). Also returns its early fetch.
@@ -112,7 +128,10 @@ impl Batches {
         }
         let it = match found {
             Some(i) => &mut known[i],
-            None => self.add(rank, table, batch, step, None),
+            None => {
+                self.make_room(rank, table);
+                self.add(rank, table, batch, step, None)
+            }
         };
         (it.is_looked_up, it.lookups) = (true, it.lookups + 1);
         let found = (it.batch.clone(), it.early.take());
@@ -220,11 +239,6 @@ impl Batches {
         std::mem::take(&mut self.discarded)
     }
 
-    /// The tables whose runs may no longer repeat, once for each batch that there was no room for.
-    pub fn take_crowded(&mut self) -> Vec<Handle> {
-        std::mem::take(&mut self.crowded)
-    }
-
     /// Whether a batch has not been released.
     pub fn has(&mut self, rank: Rank, batch: &SplitBatch) -> bool {
         self.find(rank, batch).is_some()
@@ -239,7 +253,6 @@ impl Batches {
         announce_in: Option<u64>,
     ) -> &mut Known {
         let (key, batch) = ((table.handle, rank), self.split(table, batch));
-        self.make_room(rank, table);
         let new = Known {
             batch,
             step,
@@ -248,6 +261,7 @@ impl Batches {
             is_looked_up: false,
             is_over: false,
             lookups: 0,
+            is_promised: false,
             bytes: 0,
         };
         self.known.entry(key).or_default().push_mut(new)
@@ -255,23 +269,22 @@ impl Batches {
 
     /// Releases as many of a trainer's oldest batches of a table as it takes for another.
     fn make_room(&mut self, rank: Rank, table: &Table) {
-        let (key, taken) = ((table.handle, rank), &mut self.older_bytes[rank.0 as usize]);
-        let known = self.known.entry(key).or_default();
-        let older = known.len().saturating_sub(SURE_BATCHES - 1);
-        for it in known[..older].iter_mut().filter(|it| it.bytes == 0 && !it.is_over) {
-            let bytes = it.batch.rows() as u64 * u64::from(table.row_bytes);
-            it.bytes = bytes.max(self.room_bytes / MAX_OLDER_BATCHES + 1);
-            *taken += it.bytes;
+        let known = self.known.entry((table.handle, rank)).or_default().iter_mut();
+        known.rev().filter(|it| !it.is_promised).skip(MAX_BATCHES - 1).for_each(|it| it.is_over = true);
+        self.sweep((table.handle, rank));
+    }
+
+    /// The bytes that a trainer in `step` takes for an announcement, if it has room. That follows from its own calls alone.
+    fn take_room(&mut self, rank: Rank, table: &Table, batch: &Batch, step: u64) -> Option<u64> {
+        let known = self.known.get(&(table.handle, rank)).into_iter().flatten();
+        if known.filter(|it| it.is_promised && it.bytes == 0 && it.step >= step).count() < MAX_BATCHES {
+            return Some(0);
         }
-        for it in known[..older].iter_mut().filter(|it| !it.is_over) {
-            if *taken <= self.room_bytes {
-                break;
-            }
-            *taken -= std::mem::take(&mut it.bytes);
-            it.is_over = true;
-            self.crowded.extend((self.mode == Mode::Synchronous).then_some(table.handle));
-        }
-        self.sweep(key);
+        let bytes = batch.distinct().len() as u64 * u64::from(table.row_bytes);
+        let bytes = bytes.max(self.room_bytes / MAX_FURTHER_BATCHES + 1);
+        let taken = &mut self.further_bytes[rank.0 as usize];
+        *taken = Some(*taken + bytes).filter(|&all| all <= self.room_bytes)?;
+        Some(bytes)
     }
 
     fn find(&mut self, rank: Rank, batch: &SplitBatch) -> Option<&mut Known> {
@@ -281,7 +294,7 @@ impl Batches {
     fn sweep(&mut self, key: (Handle, Rank)) {
         let known = self.known.get_mut(&key).into_iter();
         for it in known.flat_map(|known| known.extract_if(.., |it| it.is_over && it.lookups == 0)) {
-            self.older_bytes[key.1.0 as usize] -= it.bytes;
+            self.further_bytes[key.1.0 as usize] -= it.bytes;
             self.released.push(it.batch.id);
             self.discarded.extend(it.early);
         }

@@ -406,11 +406,7 @@ impl Group {
                 (Vec::from_iter(tables.iter().zip(&*gradients).map(split)), self.out.ticket());
             if self.config.job.is_none() {
                 let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.positions(shard).is_empty());
-                self.turns.begin(
-                    now,
-                    ticket,
-                    (0..self.config.shards).map(ShardId).filter(is_needed).collect(),
-                );
+                self.turns.begin(now, ticket, (0..self.config.shards).map(ShardId).filter(is_needed));
             }
             *progress = Progress::Split(ticket, batches);
         }
@@ -429,6 +425,7 @@ impl Group {
         let parts = Vec::from_iter(parts);
         parts.iter().for_each(|part| self.tables.count_accepted(part.table.handle, part.batch.rows()));
         self.turns.take(now, *ticket);
+        self.batches.note_handover(rank, self.steps.current(rank));
         self.steps.hand_over(rank, parts);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
@@ -535,7 +532,6 @@ impl Group {
     }
 
     fn release_batches(&mut self) {
-        self.batches.take_crowded().into_iter().for_each(|table| self.tables.count_unrepeatable(table));
         self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));
         let released = self.batches.take_released();
         if !released.is_empty() {

@@ -224,10 +224,6 @@ impl Tables {
         self.pending += updates as u64;
     }
 
-    pub fn count_unrepeatable(&mut self, handle: Handle) {
-        self.all[handle.0 as usize].stats.unrepeatable_events += 1;
-    }
-
     pub fn pending(&self) -> u64 {
         self.pending
     }

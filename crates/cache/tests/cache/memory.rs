@@ -104,14 +104,29 @@ fn settings_that_could_not_be_kept_are_refused_with_the_reason() {
     assert!(reason(CacheConfig { flush_interval, ..CacheConfig::default() }).contains("flush_interval"));
 }
 
+fn synchronous_host() -> Rig {
+    Rig::in_job_of(2, true, fixed(1000, 64), CacheConfig { bytes: BYTES, ..CacheConfig::default() })
+}
+
 #[test]
 fn a_synchronous_job_that_looks_up_and_never_steps_lets_go_of_its_batches() {
-    let mut rig =
-        Rig::in_job_of(2, true, fixed(1000, 64), CacheConfig { bytes: BYTES, ..CacheConfig::default() });
-    let released_after = (0..).position(|number| {
+    let mut rig = synchronous_host();
+    let mut ids_asked_for = |number: u64| {
         rig.lookup(0, &batch(number * BATCH..(number + 1) * BATCH));
-        assert!(number < 100, "so many rows are over the cache's bytes");
-        rig.workers[0].stats().unrepeatable_events > 0
-    });
-    assert!(released_after > Some(32), "{released_after:?}");
+        rig.take_ids_sent() as u64
+    };
+    (0..33).for_each(|number| assert_eq!(ids_asked_for(number), BATCH));
+    assert_eq!((ids_asked_for(2), ids_asked_for(0)), (0, BATCH));
+    assert_eq!(rig.workers[0].stats().unrepeatable_events, 0);
+}
+
+#[test]
+fn a_synchronous_job_that_announces_and_never_steps_keeps_what_it_has_room_for() {
+    let mut rig = synchronous_host();
+    (0..1000).for_each(|number| rig.prefetch(0, &batch(number * BATCH..(number + 1) * BATCH)));
+    rig.update(0, &batch([]));
+    rig.settle();
+    let stats = rig.workers[0].stats();
+    assert!((33 * BATCH..100 * BATCH).contains(&stats.rows_requested), "{stats:?}");
+    assert_eq!(stats.unrepeatable_events, 0);
 }

@@ -50,7 +50,7 @@ fn race(tick: Duration, is_alive: impl Fn(u32) -> bool) -> (bool, u32) {
 
 #[test]
 fn a_wide_update_gets_its_turn_among_narrow_ones() {
-    for tick in [TICK, 50 * TICK] {
+    for tick in [TICK, 50 * TICK, 1000 * TICK] {
         let (is_accepted, narrow) = race(tick, |_| true);
         assert!(is_accepted && narrow > 90, "{is_accepted} and {narrow} with shards that take {tick:?}");
     }

@@ -2,18 +2,19 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, SendProgress, Sender};
-use embank_wire::{IdShortener, MAX_ROWS_BYTES, Refusal, Reply, ReplyBody, Request, RingSize, Role};
+use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
-use tokio::net::{TcpStream, lookup_host};
-use tokio::sync::{Notify, mpsc};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::doubt::Doubt;
 use super::event::{ConnectionId, Event};
 use super::queues::{Message, Outbox};
 use super::shared::Shared;
@@ -26,8 +27,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// How often a connection that gets replies looks whether other requests have yet to leave.
 const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A server that says for longer that it is not the primary may not be the one that the routes mean.
-const DOUBTS_SERVER_AFTER: Duration = Duration::from_secs(2);
 
 /// What all of a client's connections have in common.
 pub(super) struct Connector {
@@ -53,8 +52,7 @@ impl Connection {
             reply_due: Mutex::default(),
             servers,
             ring_size: OnceLock::new(),
-            not_primary: Notify::new(),
-            has_served: AtomicBool::new(false),
+            doubt: Doubt::default(),
         };
         let address = address.to_owned();
         let task = tokio::spawn(async move {
@@ -80,10 +78,7 @@ struct Task {
     servers: usize,
     /// Known once the server has said how many ids it will remember.
     ring_size: OnceLock<RingSize>,
-    /// Told whenever the server says that it is not some shard's primary.
-    not_primary: Notify,
-    /// Whether it has ever said anything else.
-    has_served: AtomicBool,
+    doubt: Doubt,
 }
 
 impl Task {
@@ -100,23 +95,7 @@ impl Task {
             biased;
             failed = self.write(link.sender, requests) => failed,
             failed = self.read(link.receiver, link.progress, link.peer) => failed,
-            failed = self.doubt(address, link.peer) => failed,
-        }
-    }
-
-    /// Ends a connection that a stale name has led to another server. One that serves other shards is kept for as
-    /// long as the name leads to it, since their pushes would have to start again.
-    async fn doubt(&self, address: &str, peer: SocketAddr) -> Result<Infallible, Error> {
-        loop {
-            self.not_primary.notified().await;
-            sleep(DOUBTS_SERVER_AFTER).await;
-            self.not_primary.notified().await;
-            let has_moved = async || lookup_host(address).await.is_ok_and(|mut all| all.all(|it| it != peer));
-            if !self.has_served.load(Relaxed) || has_moved().await {
-                return Err(Error::Io(std::io::Error::other(format!(
-                    "the server at {peer} is not the primary"
-                ))));
-            }
+            failed = self.doubt.until_misled(address, link.peer) => failed,
         }
     }
 
@@ -183,14 +162,7 @@ impl Task {
                     *self.reply_due.lock() = None;
                     self.connector.shared.traffic.lock().frames_received += 1;
                     let replies = self.take_own(replies?);
-                    for reply in &replies {
-                        match reply.body {
-                            ReplyBody::Refused { refusal: Refusal::NotPrimary, .. } => {
-                                self.not_primary.notify_one()
-                            }
-                            _ => self.has_served.store(true, Relaxed),
-                        }
-                    }
+                    replies.iter().for_each(|reply| self.doubt.handle_reply(&reply.body));
                     self.connector.shared.partitions.deliver(self.id, replies);
                     if !std::mem::replace(&mut has_answered, true) {
                         self.report(Event::Answered(self.id)).await;

@@ -4,6 +4,7 @@
 //! it. One more thread, the router, owns every socket and follows the routes.
 
 mod connection;
+mod doubt;
 mod event;
 mod partitions;
 mod queues;
