@@ -21,5 +21,6 @@ closes it. `test_a_client_that_a_childs_finalizer_makes_is_flushed` shows it.
 
 **A sibling: exit handlers that are run or cleared early.** After `atexit._run_exitfuncs()` or `atexit._clear()` Python has forgotten ours, so a later loss left the status at 0. A forked
 child of such a program did not even flush, since `multiprocessing` took its finalizers for done. Now a hook of `threading`, which runs just before the handlers and cannot be cleared, puts ours back,
-and has such a child's connections closed after its last thread. A program that ends with `os._exit` still has the status that it gives.
+and has such a child's connections closed after its last thread. If a thread that outlives the main one clears them, a last thread does what the hook did.
+A program that ends with `os._exit` still has the status that it gives.
 `test_a_program_that_runs_or_clears_its_exit_handlers_early_still_flushes` shows it.

@@ -152,6 +152,9 @@ class _AfterExitHandlers:
         if self._has_run or sys._getframe().f_back is None:
             _close_all(list(_open_connections))
             _set_exit_status()
+        caller, main = threading.current_thread(), threading.main_thread()
+        if caller is not main and not caller.daemon and not main.is_alive():
+            _start_last_thread()  # `_before_exit_handlers` has had its turn.
 
 
 def _before_exit_handlers() -> None:
@@ -214,8 +217,11 @@ def _close_after_other_threads() -> None:
         it for it in threading.enumerate() if it.is_alive() and not it.daemon and it.name != _LAST_THREAD
     ]:
         others[0].join()
-    _close_all(list(_late_connections))
-    _exit_child_if_failed()
+    if multiprocessing.parent_process():
+        _close_all(list(_late_connections))
+        _exit_child_if_failed()
+    else:
+        _before_exit_handlers()
 
 
 def _close_all(connections: list[Connection]) -> None:

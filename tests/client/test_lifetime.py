@@ -434,6 +434,8 @@ def test_a_client_that_a_childs_finalizer_makes_is_flushed(client, new_table, na
         "atexit.register(train); atexit._run_exitfuncs()",
         "atexit._run_exitfuncs(); in_child(train)",
         "in_child(lambda: [atexit._run_exitfuncs(), train()])",
+        "after_main_thread(train, atexit._clear)",
+        "after_main_thread(atexit._run_exitfuncs, train)",
     ],
 )
 def test_a_program_that_runs_or_clears_its_exit_handlers_early_still_flushes(
@@ -441,7 +443,9 @@ def test_a_program_that_runs_or_clears_its_exit_handlers_early_still_flushes(
 ):
     table = new_table(staleness=BOUNDS_ONLY)
     done = start_python(f"""
-        import atexit, multiprocessing
+        import atexit, multiprocessing, threading
+        def after_main_thread(*calls):
+            threading.Thread(target=lambda: [it() for it in (threading.main_thread().join, *calls)]).start()
         def train():
             global table
             table = embank.connect({client.address!r}).table({name!r})
