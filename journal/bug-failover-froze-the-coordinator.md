@@ -11,6 +11,7 @@ The load and the free space were counted anew after each new pair, and each repl
 ## The fix
 
 The counts are brought up to date for the one shard that has changed, and reports are sorted and bisected.
+At first each candidate's replicas were still searched for a stalled disk. That took four fifths of the time, and failed the test once on a busy machine. It is now done once for each report.
 
 ## The test
 

@@ -69,6 +69,8 @@ struct LastReport {
     informed: Time,
     /// When its disk last had room.
     had_disk_space: Time,
+    /// Whether any of its replicas says so. A failover asks that for every shard.
+    disk_stalled: bool,
 }
 
 impl Monitor {
@@ -133,9 +135,19 @@ impl Monitor {
             self.note_complaints(map, report.member, replica);
         }
         self.slow_disks.handle_report(self.now, &report);
+        let disk_stalled = report.replicas.iter().any(|replica| replica.disk_stalled);
         self.servers.insert(
             report.member.server,
-            LastReport { report, at: self.now, pinged, refused: None, since, informed, had_disk_space },
+            LastReport {
+                report,
+                at: self.now,
+                pinged,
+                refused: None,
+                since,
+                informed,
+                had_disk_space,
+                disk_stalled,
+            },
         );
     }
 
@@ -352,7 +364,7 @@ impl Monitor {
             let map_timeouts = if self.now < heard.pinged + self.timeout { EXCUSED_TIMEOUTS } else { 1 };
             report.leaving
                 || report.hung
-                || report.replicas.iter().any(|replica| replica.disk_stalled)
+                || heard.disk_stalled
                 || heard.at >= heard.informed + self.timeout * map_timeouts
         })
     }
