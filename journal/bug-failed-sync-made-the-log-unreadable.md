@@ -13,6 +13,9 @@ A server that was killed in its failing sync, and whose pages were evicted befor
 acknowledged updates in silence, since a bad sector takes the seal along with the records. So a small file, `unsynced`, now says which bytes were written after the last sync. It is written before each
 append and after each sync, and never synced. A restart cuts off what it cannot read within those bytes, unless a later header says that they were synced. Any other read error is damage.
 
+At first the note was trusted after a power cut too. One that the kernel had written back in mid-commit then excused a bad sector under records that were acknowledged later, and the log was cut in silence.
+It now counts only in the boot and the folder that wrote it.
+
 **What it cost.** A server whose disk has failed may take half a second longer to stop. Each commit takes two more writes of 40 bytes or less to the page cache, and no more syncs.
 
-**The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read`, `a_log_is_sound_though_a_failed_syncs_pages_...` and `a_bad_sector_under_...` in `crates/store/tests/recovery.rs`.
+**The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read`, `a_log_is_sound_though_a_failed_syncs_pages_...`, `a_note_from_before_a_power_cut_...` and `a_bad_sector_under_...` in `crates/store/tests/recovery.rs`.

@@ -545,3 +545,23 @@ fn a_bad_sector_under_the_last_synced_records_is_still_damage() {
         assert!(Disk::open(fs, SMALL).unwrap().1.damage.is_some(), "{is_note_old}, {records}");
     }
 }
+
+#[test]
+fn a_note_from_before_a_power_cut_excuses_no_bad_sector() {
+    let (mut disk, _) = Disk::open(fill(SimFs::default()), DiskConfig::default()).unwrap();
+    let name = disk.fs_mut().list().unwrap().into_iter().rfind(|name| name.starts_with("log")).unwrap();
+    let start = disk.fs_mut().size(&name).unwrap() as usize;
+    disk.run(append(2, [12], 11)).unwrap();
+    // The kernel happens to write the note back now, and not again.
+    disk.fs_mut().sync("unsynced").unwrap();
+    disk.fs_mut().sync_names().unwrap();
+    disk.run_batch([SYNC]).unwrap();
+    disk.run_batch([append(2, [13], 12), SYNC]).unwrap();
+    for seed in 0..16 {
+        let mut fs = disk.fs_mut().clone();
+        fs.crash(seed);
+        fs.spoil(&name, start..usize::MAX).unwrap();
+        let found = Disk::open(fs, SMALL).unwrap().1;
+        assert!(found.damage.is_some(), "seed {seed}: the log ends at {:?}", found.last);
+    }
+}

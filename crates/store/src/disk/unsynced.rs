@@ -3,7 +3,8 @@
 //! If a write fails and the kernel then forgets its pages, reading them gives an error, just as a bad sector does. A server
 //! cuts them off, unless it is killed first. The log cannot tell the two apart, since its seal lies in the same pages.
 //!
-//! The note is never synced. A power cut may leave an old one, but then later records show that its bytes were synced.
+//! The note is never synced. A power cut may leave an old one, whose bytes were synced and acknowledged afterwards. So it
+//! counts only until the machine boots again, by when a failed write can be read anyway.
 
 use std::io;
 use std::ops::Range;
@@ -38,7 +39,8 @@ impl UnsyncedNote {
         if !self.exists && fs.free_bytes()? > 0 {
             self.exists = fs.create(NOTE).is_ok();
         }
-        let note = [file.serial, self.synced_bytes, file.sealed_bytes()].map(U64::new);
+        let of = file.serial ^ fs.boot_id().unwrap_or_default();
+        let note = [of, self.synced_bytes, file.sealed_bytes()].map(U64::new);
         if !self.exists || !fs.write_if_room(NOTE, 0, &checked::wrap(note.as_bytes()))? {
             self.exists = false;
             fs.remove(NOTE)?;
@@ -73,10 +75,10 @@ pub(super) fn cut_if_unreadable(fs: &mut impl Fs, serial: u64) -> io::Result<()>
     if file.bytes() >= unsynced.start { fs.truncate(&name, file.bytes()) } else { Ok(()) }
 }
 
-/// A note that is missing or damaged says nothing.
+/// A note that is missing, damaged or of another boot says nothing.
 fn noted(fs: &mut impl Fs, serial: u64) -> Option<Range<u64>> {
     let bytes = fs.read(NOTE, 0, size_of::<[U64; 3]>() + WRAPPING_BYTES).ok()?;
     let [of, start, end] =
         <[U64; 3]>::read_from_bytes(checked::unwrap(NOTE, &bytes).ok()?).ok()?.map(U64::get);
-    (of == serial && end < u64::MAX / 2).then_some(start..end)
+    (of == serial ^ fs.boot_id()? && end < u64::MAX / 2).then_some(start..end)
 }

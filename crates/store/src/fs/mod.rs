@@ -61,6 +61,9 @@ pub trait Fs {
     /// How many more bytes the disk would take.
     fn free_bytes(&mut self) -> io::Result<u64>;
 
+    /// A number that changes with each boot of the machine, and in a copy of the folder, if the system tells.
+    fn boot_id(&mut self) -> Option<u64>;
+
     /// Makes the finished file `draft` durable under the name `to`. A crash leaves the old file or the new.
     fn publish(&mut self, draft: &str, to: &str) -> io::Result<()> {
         self.sync(draft)?;
@@ -121,6 +124,10 @@ impl<F: Fs> Fs for &mut F {
 
     fn free_bytes(&mut self) -> io::Result<u64> {
         (**self).free_bytes()
+    }
+
+    fn boot_id(&mut self) -> Option<u64> {
+        (**self).boot_id()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use super::{Fs, close_to_others, create_folder, found_room, is_full};
@@ -20,6 +20,7 @@ const FULL_DISK_RETRY_DELAY: std::time::Duration = std::time::Duration::from_mil
 #[derive(Debug)]
 pub struct RealFs {
     folder: PathBuf,
+    boot_id: Option<u64>,
     open: BTreeMap<String, File>,
 }
 
@@ -30,7 +31,7 @@ impl RealFs {
         create_folder(&folder)?;
         // The data folder around it may be a volume of another user's, and open to all.
         close_to_others(&folder);
-        Ok(Self { folder, open: BTreeMap::new() })
+        Ok(Self { boot_id: boot_id(&folder), folder, open: BTreeMap::new() })
     }
 
     fn file(&mut self, name: &str) -> io::Result<&File> {
@@ -148,6 +149,17 @@ impl Fs for RealFs {
         let disk = rustix::fs::statvfs(&self.folder)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
+
+    fn boot_id(&mut self) -> Option<u64> {
+        self.boot_id
+    }
+}
+
+fn boot_id(folder: &Path) -> Option<u64> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|it| !it.is_empty())?;
+    let folder = folder.metadata().ok()?;
+    let words = boot.into_iter().map(u64::from).chain([folder.dev(), folder.ino()]);
+    Some(words.fold(0, |hash, word| embank_rows::mix(hash ^ word)))
 }
 
 /// Starts writing a file's dirty pages, and drops its clean ones from memory. It is only advice.

@@ -19,6 +19,7 @@ const SECTOR_BYTES: usize = 32;
 pub struct SimFs {
     files: BTreeMap<u64, File>,
     files_made: u64,
+    crashes: u64,
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
     changes_until_failure: Option<u64>,
@@ -57,6 +58,7 @@ impl SimFs {
             file.tear(&mut rng, survival);
         }
         self.changes_until_failure = None;
+        self.crashes += 1;
     }
 
     /// Lets `changes` more operations change the disk, and fails all later ones until the next crash.
@@ -246,5 +248,9 @@ impl Fs for SimFs {
 
     fn free_bytes(&mut self) -> io::Result<u64> {
         Ok(self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used_bytes())))
+    }
+
+    fn boot_id(&mut self) -> Option<u64> {
+        Some(embank_rows::mix(self.crashes))
     }
 }
