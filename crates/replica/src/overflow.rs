@@ -2,21 +2,28 @@
 //!
 //! A table that was far over its limit already, as when that is lowered, is not stopped until it fits. It may gain one row
 //! for every two that it loses.
+//!
+//! The first write that gets through may fill the table again. So whenever there is room, all who have waited get one turn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
-use embank_wire::{LogIndex, TablePush};
+use embank_wire::{JobId, LogIndex, TablePush};
 
 /// A table may pass its limit by half, or by so many rows if that is more.
 const MIN_MARGIN_ROWS: u64 = 1 << 16;
+
+/// A job's rounds, or else plain pushes, whose writers take turns among themselves.
+pub(crate) type Source = Option<JobId>;
 
 /// The tables that are over their limits, or have pushes that are not yet applied.
 #[derive(Default)]
 pub(crate) struct Overflow {
     watched: BTreeMap<TableId, Watch>,
     overflowing: Option<TableId>,
+    /// Those who may log one entry even so.
+    turns: BTreeSet<Source>,
 }
 
 #[derive(Default)]
@@ -33,6 +40,15 @@ impl Overflow {
     /// A table for which writes have to wait.
     pub fn table(&self) -> Option<TableId> {
         self.overflowing
+    }
+
+    /// Whether rows from `source` may be logged now.
+    pub fn admits(&self, source: Source) -> bool {
+        self.overflowing.is_none() || self.turns.contains(&source)
+    }
+
+    pub fn end_turn(&mut self, source: Source) {
+        self.turns.remove(&source);
     }
 
     /// Notes an entry that has just been logged at `index`.
@@ -55,9 +71,9 @@ impl Overflow {
         }
     }
 
-    /// Takes in what has been applied.
-    pub fn update(&mut self, shard: &Shard) {
-        self.overflowing = None;
+    /// Takes in what has been applied, and which jobs have open rounds.
+    pub fn update(&mut self, shard: &Shard, jobs: impl Iterator<Item = JobId>) {
+        let was_overflowing = self.overflowing.take().is_some();
         self.watched.retain(|&id, watch| {
             let Some((stored, limit)) = shard.rows_and_limit(id) else { return false };
             while let Some((_, rows)) = watch.pending.pop_front_if(|(index, _)| *index <= shard.applied()) {
@@ -68,6 +84,9 @@ impl Overflow {
             }
             stored > limit || !watch.pending.is_empty()
         });
+        if was_overflowing && self.overflowing.is_none() {
+            self.turns = jobs.map(Some).chain([None]).collect();
+        }
     }
 }
 

@@ -90,7 +90,6 @@ impl Sweeper {
         let Some(shard) = core.state.shard() else { return Vec::new() };
         let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
-        self.overflow.update(shard);
         let urgent = self.overflow.table().filter(|&table| shard.is_over_limit(table));
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Idle if urgent.is_none() && self.interrupted.is_some() => {

@@ -162,6 +162,11 @@ impl Writes {
         if self.is_deletions_turn() && !self.sweeper.needs_quiet_log() {
             return;
         }
+        if let Some(shard) = core.state.shard() {
+            let jobs =
+                std::iter::successors(self.rounds.next_job(None), |&job| self.rounds.next_job(Some(job)));
+            self.sweeper.overflow.update(shard, jobs);
+        }
         self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
@@ -210,7 +215,8 @@ impl Writes {
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) || self.is_deletions_turn() {
+            let is_its_turn = self.sweeper.overflow.admits(Some(job)) && !self.is_deletions_turn();
+            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) || !is_its_turn {
                 continue;
             }
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
@@ -231,6 +237,7 @@ impl Writes {
                     None => self.rounds.last_free_round = index,
                 }
                 self.log(round.close(), primary, core);
+                self.sweeper.overflow.end_turn(Some(job));
                 self.growth.add(index, growth);
                 core.out.stats.rounds += 1;
             }
@@ -253,7 +260,6 @@ impl Writes {
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
-            && (self.sweeper.overflow.table().is_none() || self.is_deletions_turn())
             && (is_quiet || !self.is_deleting())
     }
 
@@ -263,6 +269,7 @@ impl Writes {
         while let Some((spare_bytes, fullest)) = spare
             && self.may_log(primary, core)
             && let Some(next) = self.held.peek().filter(|write| !awaits_checkpoint(write, core))
+            && (next.entry.pushes().is_empty() || self.sweeper.overflow.admits(None))
             && let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry))
             && !self.growth.delays(growth, spare_bytes)
             && let Some(write) = self.held.pop()
@@ -282,6 +289,9 @@ impl Writes {
                     // A checkpoint begins with this entry, and must find the rows' ages up to date.
                     if write.entry == LogEntry::Epoch {
                         self.time.tick(primary, core);
+                    }
+                    if !write.entry.pushes().is_empty() {
+                        self.sweeper.overflow.end_turn(None);
                     }
                     self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);

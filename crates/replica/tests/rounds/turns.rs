@@ -1,11 +1,13 @@
 //! A deletion needs a moment at which all that is logged is applied. It, sweeps and rounds must not starve each other.
+//! Nor must the writes that wait for an eviction.
 
 use std::time::Duration;
 
-use embank_shard::LogEntry;
-use embank_wire::Part;
+use embank_rows::{Format, RowId};
+use embank_shard::{LogEntry, WriterState};
+use embank_wire::{JobId, Part, Push, PushedRow, PushedRowsBuilder};
 
-use crate::Cluster;
+use crate::{Cluster, Host};
 
 impl Cluster {
     /// The stalled disks do what has been asked of them so far, which takes 10 ms.
@@ -72,4 +74,38 @@ fn deletions_that_follow_each_other_starve_neither_rounds_nor_an_eviction() {
     }
     assert_eq!(cluster.updates(), 1000 + 18);
     assert!(cluster.rows() <= 100 && cluster.submitted.len() > 100);
+}
+
+#[test]
+fn a_job_that_floods_a_bounded_table_starves_no_other_job_or_worker() {
+    let mut cluster = Cluster::new();
+    cluster.set_retention(None, Some(1000));
+    cluster.update(0..1, 1);
+    cluster.wait(Duration::from_secs(3));
+    let ([flooder], [other], plain) = (cluster.job(1), cluster.job(2), cluster.open(JobId(0), 0, 1));
+    let applied = |cluster: &Cluster, host: Host| match cluster.shard().writer(host.writer) {
+        WriterState::Open { applied } => applied.0,
+        state => panic!("{state:?}"),
+    };
+    let flood = |cluster: &mut Cluster, sequence: u64| {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 1);
+        let ids = (0..70_000).map(|it| RowId(sequence * 100_000 + it));
+        ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0));
+        let mut push = flooder.part(sequence, sequence, Part::Free, 1.0);
+        push.tables[0].rows = rows.finish();
+        cluster.push(flooder, push);
+    };
+    cluster.stalled_disk = Some(Vec::new());
+    flood(&mut cluster, 1);
+    cluster.push(other, other.part(1, 1, Part::Free, 1.0));
+    cluster.push(plain, Push { tag: None, ..plain.part(1, 1, Part::Free, 1.0) });
+    for sequence in 2..=4 {
+        flood(&mut cluster, sequence);
+        let is_applied = |_| {
+            cluster.let_disks_catch_up();
+            applied(&cluster, flooder) >= sequence - 1
+        };
+        assert!((0..100).any(is_applied), "the flood is stuck");
+    }
+    assert_eq!([other, plain].map(|host| applied(&cluster, host)), [1, 1]);
 }
