@@ -20,15 +20,17 @@ def ones(count: int, dim: int = 1) -> np.ndarray:
 
 
 def test_eviction_keeps_up_with_clients_that_push_flat_out(tmp_path: Path) -> None:
-    limit, batch, most = 100_000, 20_000, 0
+    limit, batch, most, end = 100_000, 20_000, 0, time.monotonic() + 90
     cluster = Cluster(tmp_path, servers=1, shards=1)
     disk = FaultyDisk(cluster.servers[0], slow_sync_ms=100)
 
     def push(seed: int) -> None:
         with embank.connect(cluster.address, cache=NO_CACHE) as client:
             table, random = client.table("counts"), np.random.default_rng(seed)
-            for _ in range(4 * limit // batch):
+            pushed = 0
+            while pushed < 4 * limit or time.monotonic() < end:
                 table.update(random.integers(1 << 62, size=batch), ones(batch))
+                pushed += batch
 
     with cluster, embank.connect(cluster.address) as client, ThreadPoolExecutor() as pool:
         client.table("counts", **COUNTING, retention=embank.Retention(max_rows=limit))
@@ -60,12 +62,16 @@ def test_dropped_tables_do_not_use_up_the_kernels_mappings(tmp_path: Path) -> No
         client.flush()
         before = mappings()
         list(pool.map(client.drop_table, [table.name for table in tables[::2]]))
+        assert mappings() <= before + 400
         # Every shard has dropped them by now. This table gets their memory, and must find it cleared.
         table = client.table("later", **COUNTING)
         table.update(ids[::2], ones(len(ids) // 2))
         table.flush()
         assert table.read(ids)[0][:, 0].tolist() == [-1, 0] * (len(ids) // 2)
-        assert mappings() <= before + 400
+        end = time.monotonic() + 40
+        while time.monotonic() < end:
+            assert mappings() <= before + 400
+            time.sleep(0.05)
 
 
 def test_counting_rows_puts_nothing_in_the_log(tmp_path: Path) -> None:
