@@ -15,7 +15,11 @@ that of the job's last lease. All of its restored rows go that much later.
 
 At first only a primary's memory of its connections told a paused job from one that had ended. After a failover in the pause, 197 of 200 rows expired. The log now tells (`crates/shard/src/jobs.rs`):
 a job is there while a writer of its last round is open. A paused host keeps its writer open by asking for news once a second, on whichever connection it has. A silent one's writer is not closed within `ttl`,
-unless its connection has ended and it has not come back within an eighth of that. Nothing can tell a longer cut from a crash, and waiting for every crashed job would double the life of mature rows.
+unless its connection was closed or reset and it has not come back within an eighth of that. At first a connection that timed out counted too, so a long cut of the network passed for a crash.
+
+**What stays open.** Hosts that hang up and come back later than that, as behind a proxy that is down, still lose such a row. Until they return, the shard has seen exactly what it sees of a crashed job, whose rows
+must expire on time. `a_job_that_has_drained_or_gone_...` and the expected failure `hosts_that_come_back_long_after_a_reset_...` differ only in what comes afterwards, so no rule passes both.
+Waiting a whole `ttl` for every host was tried: it passes the second, and fails the first, since it doubles the life of mature rows after each crash. A host cannot put the row back either, as it lacks the optimizer's state.
 
 Hosts also asked for news only once in `max_read_delay`, or not at all about a table that they had stopped looking up, and so missed the notice of a new `ttl`. They now ask after a second without news of any table whose updates they hold.
 
@@ -25,7 +29,7 @@ Other workers had a smaller form of the same fault. They held an update for up t
 and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so rows are no later than they were.
 
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
-After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.
+After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if its machine went silent, or the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.
 
 **The tests.** `test_rows_are_not_saved_as_idle_...` in `tests/checkpoints/test_retention_restored.py`, `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
-`a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the four tests after it, and `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.
+`a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the six tests after it, and `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.

@@ -84,6 +84,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the other end has fallen silent. If it had closed the connection, or its process had died, it would have said so.
+    pub fn is_silence(&self) -> bool {
+        use std::io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+        matches!(self, Self::Io(error) if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown))
+    }
+
     /// Whether the node passed this side's checks, and then refused its token.
     pub fn is_token_refused(&self) -> bool {
         matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.ends_with(it)))

@@ -227,6 +227,14 @@ impl Replica {
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if let Role::Primary(_, service) = &mut self.role {
             service.disconnect(connection);
+            service.note_hang_up(connection);
+        }
+    }
+
+    /// As [`Self::handle_disconnect`], if the other end has only stopped answering. Its host may be cut off and still alive.
+    pub fn handle_timeout(&mut self, connection: ConnectionId) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.disconnect(connection);
         }
     }
 

@@ -63,6 +63,10 @@ impl WorkerService {
         self.reads.disconnect(connection);
     }
 
+    pub fn note_hang_up(&mut self, connection: ConnectionId) {
+        self.writes.note_hang_up(connection);
+    }
+
     pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
         self.writes.note_slow_frame(connection, now);
     }

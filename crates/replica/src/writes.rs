@@ -73,7 +73,7 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
-    /// The last one that it was heard on, and whether that has ended.
+    /// The last one that it was heard on, and whether it has hung up on that.
     connection: Option<ConnectionId>,
     is_disconnected: bool,
 }
@@ -120,6 +120,10 @@ impl Writes {
         self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
         self.rounds.disconnect(connection);
         self.holders.disconnect(connection);
+    }
+
+    /// Notes that a connection was closed or reset, as it is when its process dies.
+    pub fn note_hang_up(&mut self, connection: ConnectionId) {
         let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
         writers.for_each(|writer| writer.is_disconnected = true);
     }

@@ -153,6 +153,34 @@ fn nor_does_a_broken_connection_if_a_host_comes_back() {
 }
 
 #[test]
+fn nor_does_a_long_cut_of_the_network() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    cluster.wait(10 * SECOND);
+    hosts.iter().for_each(|host| cluster.replica().handle_timeout(host.connection));
+    cluster.wait(180 * SECOND);
+    assert_eq!(cluster.rows(), 1);
+    cluster.wait(30 * SECOND);
+    assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
+}
+
+/// Until they come back, the shard sees just what it sees of a job that has crashed, whose rows must expire.
+#[test]
+#[should_panic(
+    expected = "known issue: A row can expire under a job whose connections are reset and stay down"
+)]
+fn hosts_that_come_back_long_after_a_reset_find_the_rows_whose_updates_they_hold() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
+    cluster.wait(110 * SECOND);
+    cluster.update(7..8, 1);
+    assert_eq!(
+        cluster.row().1,
+        -2.0,
+        "known issue: A row can expire under a job whose connections are reset and stay down"
+    );
+}
+
+#[test]
 fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
     for is_drained in [true, false] {
         let (mut cluster, hosts) = Cluster::with_held_update();
