@@ -115,7 +115,10 @@ impl WorkerService {
                 self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
                 self.writes.admit(primary, core);
             } else if shard.catalog().revision >= self.catalog.revision {
-                self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
+                // Whoever changed the retention has been told that it is in force, and must see no row that is about to go.
+                if shard.applied() >= self.writes.last_sweep.min(core.log.tip()) {
+                    self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
+                }
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;

@@ -47,6 +47,8 @@ pub(crate) struct Writes {
     admission: Admission,
     pub time: ServiceTime,
     sweeper: Sweeper,
+    /// The last entry in which a sweep removed rows.
+    pub last_sweep: LogIndex,
     /// Whether the latest write in the log is a deletion.
     has_just_deleted: bool,
     commit_timer: CommitTimer,
@@ -174,7 +176,10 @@ impl Writes {
         self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
-        removals.into_iter().for_each(|entry| self.log(entry, primary, core));
+        for entry in removals {
+            self.log(entry, primary, core);
+            self.last_sweep = core.log.tip();
+        }
     }
 
     /// Stages the parts that have come, and logs the rounds that are due.

@@ -12,7 +12,7 @@ use embank_wire::{
     Staleness, TablePush,
 };
 
-use crate::{Cluster, Host, SPEC, TABLE, member};
+use crate::{Cluster, Host, SPEC, TABLE, member, row_in};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -476,4 +476,25 @@ fn a_first_eviction_waits_for_a_host_with_fixed_leases_that_is_held_up_in_a_roun
     cluster.update(7..8, 50);
     cluster.wait(2 * SECOND);
     assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
+}
+
+/// The call that lifts a limit returns once the primary has heard of it, before its server has saved the new catalog.
+#[test]
+fn no_row_that_is_read_after_a_limit_was_lifted_is_evicted_later() {
+    let mut cluster = Cluster::new();
+    cluster.update(7..8, 1);
+    cluster.wait(20 * SECOND);
+    cluster.update(100..200, 1);
+    let reader = cluster.open(JobId(0), 0, 1);
+    cluster.set_retention(None, Some(64));
+    cluster.stalled_disk = Some(Vec::new());
+    while cluster.replica().stats().retention.rows_evicted == 0 {
+        cluster.let_disks_catch_up();
+    }
+    cluster.map.retention_change.catalog = cluster.map.catalog.revision + 1;
+    cluster.obey();
+    let mut replies = cluster.read(reader, ReadKind::Plain, 0);
+    (0..3).for_each(|_| cluster.let_disks_catch_up());
+    replies.extend(cluster.told(reader));
+    assert_eq!(row_in(&replies), row_in(&cluster.read(reader, ReadKind::Plain, 0)));
 }

@@ -11,7 +11,7 @@ use crate::{Cluster, Host};
 
 impl Cluster {
     /// The stalled disks do what has been asked of them so far, which takes 10 ms.
-    fn let_disks_catch_up(&mut self) {
+    pub fn let_disks_catch_up(&mut self) {
         self.wait(Duration::from_millis(10));
         for (at, command) in self.stalled_disk.replace(Vec::new()).unwrap() {
             self.run_on_disk(at, command);
