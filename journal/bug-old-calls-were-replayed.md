@@ -20,10 +20,12 @@ A write for each such call would have every trainer that starts change the map, 
 of settings, a drop, a drain or a `forget` first notes an intent in the map, and is made only when its caller asks again after that. A call that confirms
 the old state removes the intent, and writes only if there is one. A late first message then leaves only an intent, and a late second one finds none.
 
+An intent that nobody took up stayed for good, so in an outage of the store days later no trainer could open that table. The leader now drops it after 30 s.
+
 ## What it cost
 
 A new field in the map. Of two changes at the same moment, one takes a second attempt. Those changes take two writes and two round trips.
-A call that confirms the old state waits up to 0.25 s for a change that is under way, and needs the store if one was left unfinished.
+A call that confirms the old state waits up to 0.25 s for a change that is under way, and needs the store if one was left unfinished in the 30 s before the store went.
 
 ## The test
 
@@ -32,3 +34,4 @@ A call that confirms the old state waits up to 0.25 s for a change that is under
 mode.
 `test_a_late_change_does_not_outlive_a_call_that_takes_it_back`, and
 `a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state` in `crates/placement/tests/decisions.rs`.
+`a_drop_that_was_given_up_does_not_make_later_opens_need_the_store`, in the same file.

@@ -22,8 +22,12 @@ know: it looks whether the process has ended, and whether the folder is locked (
 
 `--without` is not `forget`, which would vouch for the other holder's disk and so keep the history, even if the operator knows that disk to be old.
 
+Other shards had the same gap. One whose pair was cut off counted as not running, so `accept-loss` and a drop returned while it went on serving and acknowledging
+for the old history, or the dropped table. Now `accept-loss` is refused until one holder of each such pair reports or is known to have stopped, and a drop waits for it.
+
 ## What it cost
 
+A drop raises `Unavailable`, though it is stored, while a shard is down whose holders may only be cut off.
 Across machines, the operator has to name the holders that are off, also if only their processes were killed. A change of retention raises `Unavailable`
 while such a primary is neither replaced, back nor forgotten. The map has a new field for each server.
 
@@ -32,3 +36,4 @@ while such a primary is neither replaced, back nor forgotten. The map has a new 
 In `tests/cluster/test_control_calls.py`: `test_no_loss_is_accepted_while_its_holders_may_be_serving_unheard`,
 `test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted_loss`, and for a holder that starts unheard,
 `test_a_copy_that_turns_up_after_an_accepted_loss_is_set_aside`. `a_primary_that_refuses_connections_is_not_taken_for_stopped` in `crates/placement/tests/decisions.rs`.
+For other shards, `test_no_pair_that_is_cut_off_serves_on_after_a_call_has_ended_its_table` and `a_drop_waits_for_a_pair_that_is_only_unheard`.

@@ -19,17 +19,19 @@ to 2 once every shard has two whole copies, and one copy is `redundant` only in 
 The other places that delete rows were looked at too. A folder that had lost its identity a second time had its earlier `orphan-N` deleted,
 and now keeps both.
 
-A former holder that is made backup does drop rows that are too old to catch up, before the new ones have come. That loses no update: the primary has them all,
+A former holder that is made backup dropped rows that were too old to catch up, before the new ones have come. That loses no update: the primary has them all,
 and should it be lost, the new backup's log and the last backup's rows make up the shard. The old rows matter only if both of those are gone for good. They
-are better than none then, so such a server is now the last choice for a backup.
+are better than none then, so such a server is now the last choice for a backup. If it is chosen, it keeps them as `former-N` until the new ones are whole, and
+for good if the loss is accepted first (`node/src/server/former_copy.rs`). They give way on a disk that is down to twice its reserve, since the new copy matters more.
 
 ## What it cost
 
 An old copy goes about one heartbeat later, and a move takes two more changes of the map. The map has a new field. A grown cluster no longer
-takes writes with one machine.
+takes writes with one machine. A stale backup has two copies on its disk for a while, if there is room.
 
 ## The test
 
 The first four in `testing/sim/tests/operator.rs`, and the simulator's `operator` mode.
 `a_replica_that_is_set_aside_never_replaces_an_earlier_one` in `crates/node`.
 `rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_can_be_the_backup` in `crates/placement/tests/decisions.rs`.
+`test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole` in `tests/cluster/test_control_calls.py`.

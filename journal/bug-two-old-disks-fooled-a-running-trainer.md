@@ -19,11 +19,19 @@ A trainer whose writer is newer than the snapshot, or that only reads, had no su
 names the shard's last applied entry, with the random mark of the primary that logged it, and every request shows the latest of those. A primary whose log
 has another mark there refuses the request before it applies or reads anything. A client that is new cannot know.
 
+A snapshot of a running machine resumes the same primary, with the same mark. So a primary also refuses a position beyond its own, and logs a new mark, mixed with the
+time, once it has had no turn for two failure timeouts.
+
+That fails if the machine's clock is put back too, and the log has grown past the trainer's position before the trainer asks. The process is then in a state that it
+has really been in, and gets the inputs of an ordinary day. To tell the two logs apart at any old position it would have to remember something of every entry. A mark
+for each connection, or each minute, would use up the 1,024 that checkpoints and deltas rely on. It is a known issue.
+
 ## What it cost
 
-About 15 bytes in each request and each reply.
+About 15 bytes in each request and each reply. A long pause uses up one of a shard's marks, as a failover does.
 
 ## The test
 
 `a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`, and the test after it.
 `test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back` in `tests/cluster/test_control_calls.py`.
+The three tests of snapshots and pauses at the end of `crates/replica/tests/pair.rs`.

@@ -271,7 +271,11 @@ class Client:
         return stats.rows, stats.updates
 
     def drop_table(self, name: str) -> None:
-        """Delete a table and all its rows. This needs the operator's token."""
+        """Delete a table and all its rows. This needs the operator's token.
+
+        If a shard is silent, and so may still be serving the table, it raises `Unavailable` at the
+        `timeout`. The drop may be stored all the same.
+        """
         self._connect().drop_table(name)
 
     def checkpoint(self, url: Url, *, full: bool = False, progress: bool = True) -> Checkpoint:

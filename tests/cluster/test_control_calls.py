@@ -660,3 +660,85 @@ def test_a_call_that_times_out_names_the_silent_primary_and_no_coordinator(tmp_p
 
         # On a busy machine the coordinator may be the one that is late.
         wait_until(names_the_server, "the error names the server", 30)
+
+
+@pytest.mark.parametrize("call", ["accept-loss", "drop"])
+def test_no_pair_that_is_cut_off_serves_on_after_a_call_has_ended_its_table(
+    tmp_path: Path, call: str
+) -> None:
+    cluster = Cluster(tmp_path, servers=4, shards=2)
+    with tapped(cluster) as links:
+        add_one(cluster.address)
+        cluster.wait_until_redundant()
+        lost, unheard = cluster.holders(0), cluster.holders(1)
+        assert not set(lost) & set(unheard)
+        ids = sorted(map(cluster.id_of, unheard))
+        for server in unheard:
+            server.pause()
+        for server in unheard:
+            links[server].cut()
+        if call == "drop":
+            wait_until(lambda: states(cluster)[1] == "lost", "the shard is lost")
+            for server in unheard:
+                server.resume()
+            with patiently(lambda: embank.connect(cluster.address, timeout=2)) as client:
+                while patiently(client.tables):
+                    with pytest.raises(embank.Unavailable):
+                        client.drop_table("ads")
+            return
+        for server in lost:
+            server.pause()
+        for server in lost:
+            server.destroy()
+        for server in lost:
+            cluster.id_of(server.start())
+        wait_until(lambda: states(cluster) == ["lost", "lost"], "both shards are lost")
+        for server in unheard:
+            server.resume()
+
+        def is_refused() -> bool:
+            done = run_embank("accept-loss", cluster.address, 0)
+            assert done.returncode != 0
+            return done.stderr.endswith(f"pass --without {ids[0]},{ids[1]}\n")
+
+        wait_until(is_refused, "the other pair is named")
+        assert cluster.status()["history"] == 0
+        for server in unheard:
+            server.pause()
+        assert "EMPTY" in cluster.run("accept-loss", 0, "--without", f"{ids[0]},{ids[1]}")
+
+
+@pytest.mark.parametrize("fate", ["copied", "lost", "lost after a restart"])
+def test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole(tmp_path: Path, fate: str) -> None:
+    flags = [] if fate == "copied" else ["--copy-rate", "64KiB"]
+    with Cluster(tmp_path, servers=3, shards=1, server_flags=flags) as cluster:
+        add_one(cluster.address, dim=256)
+        stale = cluster.holders()[1]
+        stale.kill()
+        cluster.wait_until_redundant(without=[stale])
+        (log,) = (stale.data / "shard-0").glob("log-*")
+        old_rows = log.read_bytes()[: len(IDS) * 256 * 4]
+        primary, backup = cluster.holders()
+
+        def is_log_trimmed() -> bool:
+            add_one(cluster.address, np.arange(25_000), dim=256)
+            return not (primary.data / "shard-0" / log.name).exists()
+
+        wait_until(is_log_trimmed, "the old copy could not catch up")
+        backup.destroy()
+        stale.start()
+        wait_until(lambda: "keeping a replica's old rows" in stale.log.read_text(), "a copy has begun")
+        if fate == "copied":
+            cluster.wait_until_redundant(without=[backup])
+            wait_until(lambda: [it.name for it in stale.data.glob("*-0")] == ["shard-0"], "the old rows go")
+            return
+        wait_until(lambda: states(cluster) == ["rebuilding"], "the shard serves again")
+        primary.destroy()
+        if fate == "lost after a restart":
+            stale.kill()
+            stale.start()
+        for server in primary, backup:
+            cluster.id_of(server.start())
+        wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        wait_until(lambda: not (stale.data / "former-0").exists(), "the old rows are set aside")
+        assert any(it.read_bytes().startswith(old_rows) for it in stale.data.glob(f"orphan-0*/{log.name}"))

@@ -7,6 +7,7 @@
 //! The store may have been restored from a backup, which only the servers can tell. So a coordinator that has just
 //! started changes no shard and no table until it has heard from them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use embank_planted::planted;
@@ -177,6 +178,7 @@ impl Coordinator {
         }
         let mut next = ClusterMap::clone(&self.map);
         next.leader = Some(self.id);
+        next.intents.retain(|&(intent, _)| !self.intents.is_abandoned(now, intent));
         self.monitor.update_servers(&mut next);
         balance::place_initial_shards(&mut next, &self.monitor);
         // Workers follow only rising revisions, and may have outlived maps that neither the store nor a server has.
@@ -291,17 +293,24 @@ impl Coordinator {
         })
     }
 
-    /// A shard whose newest pair runs, and whose active primary does not go by this `revision` of the catalog yet.
-    pub fn running_shard_without_catalog(&self, revision: u64) -> Option<ShardId> {
-        self.shard_behind(revision, |shard, _| {
-            self.map
-                .placement(shard)
-                .newest()
-                .iter()
-                .flat_map(Pair::members)
-                .all(|it| self.map.is_running(it))
+    /// A shard that may be serving, or is about to, and whose active primary does not go by this `revision` of the
+    /// catalog yet. The servers in `stopped` are known not to run.
+    pub fn shard_without_catalog(&self, revision: u64, stopped: &[ServerId]) -> Option<ShardId> {
+        self.shard_behind(revision, |shard, pair| {
+            let newest = self.map.placement(shard).newest();
+            let runs = newest.iter().flat_map(Pair::members).all(|it| self.map.is_running(it));
+            (runs || pair.members().all(|it| !stopped.contains(&it.server)))
                 && self.monitor.pair_that_may_serve(&self.map, shard).is_some()
         })
+    }
+
+    /// The holders of all pairs that may be serving workers, though neither of the two reports or is among the `stopped`.
+    pub fn unheard_pairs(&self, stopped: &[ServerId]) -> Vec<ServerId> {
+        let is_unheard = |it: Member| self.monitor.report(it).is_none() && !stopped.contains(&it.server);
+        let pairs = self.map.placements().flat_map(|(it, _)| self.monitor.pair_that_may_serve(&self.map, it));
+        let unheard = pairs.filter(|pair| pair.members().all(is_unheard));
+        let servers = unheard.flat_map(|pair| Vec::from_iter(pair.members())).map(|it| it.server);
+        BTreeSet::from_iter(servers).into_iter().collect()
     }
 
     /// Whether both holders of a shard have reported after `time`, and no server has a newer map than ours. Nobody can

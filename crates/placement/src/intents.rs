@@ -18,6 +18,8 @@ use crate::map::ClusterMap;
 const MAX_INTENTS: usize = 1024;
 /// An intent is left alone for this long, or a stream of calls that confirm the old state would starve its change.
 const GRACE: Duration = Duration::from_millis(250);
+/// An intent is dropped after this long, or its table could not be opened in whichever later outage of the store.
+const LIFETIME: Duration = Duration::from_secs(30);
 
 /// What a caller is about to change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,6 +80,10 @@ impl KnownIntents {
 
     pub fn since(&self, intent: Intent) -> Option<Time> {
         self.0.get(&intent).map(|&(_, since)| since)
+    }
+
+    pub fn is_abandoned(&self, now: Time, intent: Intent) -> bool {
+        self.since(intent).is_some_and(|since| now >= since + LIFETIME)
     }
 
     pub fn is_fresh(&self, now: Time, intent: Intent) -> bool {

@@ -586,3 +586,39 @@ fn rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_ca
     }
     assert!(!cluster.map().names(ShardId(0), ServerId(stale)));
 }
+
+#[test]
+fn a_drop_waits_for_a_pair_that_is_only_unheard() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
+    cluster.run(1);
+    let pair = cluster.map().shards[0].active.unwrap();
+    cluster.servers.retain(|&server, _| pair.members().all(|holder| holder != member(server)));
+    cluster.run(3);
+    cluster.change(Change::DropTable { name: "ads".into() }).unwrap();
+    cluster.run(1);
+    let (revision, coordinator) = (cluster.map().catalog.revision, &mut cluster.coordinator);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), Some(ShardId(0)));
+    assert_eq!(coordinator.unheard_pairs(&[]).len(), 2);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[pair.primary.server]), None);
+    assert_eq!(coordinator.unheard_pairs(&[pair.primary.server]), []);
+    coordinator.handle_exited(pair.primary);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), None);
+    assert_eq!(coordinator.unheard_pairs(&[]), []);
+}
+
+#[test]
+fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
+    cluster.change(open.clone()).unwrap();
+    let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
+    let noted = cluster.coordinator.change_asked_at(now, now, &drop).unwrap().next.unwrap();
+    cluster.coordinator.handle_stored(now, Arc::new(noted));
+    cluster.run(20);
+    assert_eq!(cluster.map().intents.len(), 1);
+    cluster.run(11);
+    assert_eq!(cluster.change(open), Ok(false));
+}

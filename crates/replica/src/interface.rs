@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use embank_placement::Position;
 use embank_rows::ShardId;
 use embank_shard::SaveConfig;
 use embank_store::Command;
@@ -102,6 +103,8 @@ pub enum Output {
     Retire,
     /// Keep the files as they are for an operator, and give all later commands to an empty disk.
     SetAside,
+    /// The same, for rows that are too old to catch up and whose log ends here. They are needed until a copy is whole.
+    Supersede(Position),
 }
 
 /// Counts since the replica started, and its present backlogs.

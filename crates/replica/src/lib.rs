@@ -478,7 +478,9 @@ impl Core {
 
     /// Discards the log and the rows, and starts a new log after `base`.
     fn start_after(&mut self, base: Position) {
-        self.set_aside_if_given_up();
+        if !self.set_aside_if_given_up() && self.has_rows() && self.log.tip().0 > 0 {
+            self.out.push(Output::Supersede(self.log.outline.tip));
+        }
         self.log.reset(base, &mut self.out);
         self.state.restart(&self.log, &mut self.out);
     }
@@ -494,11 +496,14 @@ impl Core {
     }
 
     /// Keeps files that are about to go, if they may be the only ones with what an accepted loss went on without.
-    fn set_aside_if_given_up(&mut self) {
-        if !self.is_set_aside && self.given_up.is_some_and(|it| it.includes(self.log.outline.tip)) {
+    /// Returns whether it did.
+    fn set_aside_if_given_up(&mut self) -> bool {
+        let is_due = !self.is_set_aside && self.given_up.is_some_and(|it| it.includes(self.log.outline.tip));
+        if is_due {
             self.is_set_aside = true;
             self.out.push(Output::SetAside);
         }
+        is_due
     }
 
     fn flush(&mut self) {

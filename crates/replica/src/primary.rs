@@ -25,6 +25,9 @@ const LEASE_TRUSTED: u32 = 9;
 /// The most failure timeouts for which a copy waits for the holder that it replaces.
 const COPY_DELAY_TIMEOUTS: u32 = 10;
 
+/// After so many failure timeouts without a turn, a primary goes on under a new mark.
+const PAUSE_TIMEOUTS: u32 = 2;
+
 pub(crate) struct Primary {
     pub epoch: Epoch,
     is_active: bool,
@@ -32,6 +35,8 @@ pub(crate) struct Primary {
     is_spread: bool,
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
+    /// When it last had a turn.
+    ran_at: Time,
     /// The backup gets no rows before this.
     copy_after: Time,
     backup: Option<Progress>,
@@ -54,6 +59,7 @@ impl Primary {
             is_active: false,
             is_spread,
             start: None,
+            ran_at: core.now,
             copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
             backup,
             is_backup_log_only: false,
@@ -89,6 +95,13 @@ impl Primary {
 
     /// Opens the epoch if it is time, and commits what both holders have saved.
     pub fn commit(&mut self, core: &mut Core) {
+        // A machine that has stood still may have been resumed from a snapshot of its memory, and not for the first time.
+        let has_paused = core.now > self.ran_at + core.settings.failure_timeout * PAUSE_TIMEOUTS;
+        self.ran_at = core.now;
+        if has_paused && self.start.is_some() {
+            let seed = embank_rows::mix(core.config.mark_seed ^ self.epoch.0);
+            self.log(&LogEntry::Mark(Mark(embank_rows::mix(seed ^ core.now.0))), core);
+        }
         if self.start.is_none() {
             let granted_lease = core.granted_lease.filter(|&(_, until)| core.now < until);
             planted!(Bug::NoLeaseWait, let granted_lease = None);

@@ -13,8 +13,9 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
 use embank_wire::{
-    ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, RemovalCause, ReplyBody,
-    Request, RequestBody, RequestId, Sequence, ServerId, Staleness, TableInfo, TablePush, Time, WriterId,
+    ClusterId, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, RemovalCause,
+    ReplyBody, Request, RequestBody, RequestId, Sequence, ServerId, Staleness, TableInfo, TablePush, Time,
+    WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -142,7 +143,7 @@ impl Pair {
                     }
                     _ => self.run_on_disk(at, command),
                 },
-                Output::Submitted(_, Ok(())) => {}
+                Output::Submitted(_, Ok(())) | Output::Supersede(_) => {}
                 other => panic!("{other:?}"),
             }
         }
@@ -162,13 +163,12 @@ impl Pair {
     }
 
     fn ask(&mut self, ask: RequestBody) -> Option<ReplyBody> {
-        let request = Request {
-            seen: Default::default(),
-            shard: ShardId(0),
-            cluster: ClusterId(1),
-            history: History(0),
-            body: ask,
-        };
+        self.ask_having_seen(Landmark::default(), ask)
+    }
+
+    fn ask_having_seen(&mut self, seen: Landmark, ask: RequestBody) -> Option<ReplyBody> {
+        let request =
+            Request { seen, shard: ShardId(0), cluster: ClusterId(1), history: History(0), body: ask };
         self.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         self.settle();
         self.answers.pop()
@@ -663,4 +663,53 @@ fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let taken = pair.replicas[1].0.memory_bytes();
     assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
     assert!(refused > Some(100) && taken < budget + 50_000, "{refused:?}: {taken} of {budget}");
+}
+
+/// What a worker is told after its pair was resumed from a snapshot of both machines' memory, which was taken `age` ago
+/// by their clocks, and others have since made so many `pushes`.
+fn refusal_after_a_snapshot_is_resumed(age: Duration, pushes: u64) -> Option<Refusal> {
+    let [(mut original, writer), (mut resumed, _)] = [(); 2].map(|()| {
+        let mut pair = Pair::new();
+        let writer = pair.open();
+        (pair, writer)
+    });
+    (1..=5).for_each(|sequence| drop(original.push(writer, sequence, 1.0)));
+    let seen = original.replicas[0].0.shard().unwrap().landmark();
+    resumed.now = resumed.now + age;
+    resumed.settle();
+    (1..=pushes).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    refusal(resumed.ask_having_seen(seen, RequestBody::Open(RequestId(1))))
+}
+
+#[test]
+fn a_pair_that_is_resumed_from_a_snapshot_of_its_memory_is_noticed() {
+    for (age_s, pushes) in [(60, 0), (60, 20), (0, 0)] {
+        let refusal = refusal_after_a_snapshot_is_resumed(Duration::from_secs(age_s), pushes);
+        assert_eq!(refusal, Some(Refusal::GoneBack), "{age_s} s, {pushes} pushes");
+    }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: A trainer may not notice that servers' memory and clocks were put back"
+)]
+fn a_pair_that_is_resumed_with_its_clocks_put_back_is_noticed() {
+    assert!(
+        refusal_after_a_snapshot_is_resumed(Duration::ZERO, 20).is_some(),
+        "known issue: A trainer may not notice that servers' memory and clocks were put back"
+    );
+}
+
+#[test]
+fn a_pair_that_was_only_paused_serves_its_workers_on() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    for sequence in 1..4 {
+        let seen = pair.replicas[0].0.shard().unwrap().landmark();
+        pair.now = pair.now + Duration::from_secs(3);
+        let answer = pair.ask_having_seen(seen, RequestBody::Open(RequestId(1)));
+        assert!(matches!(answer, Some(ReplyBody::Opened { .. })));
+        assert_eq!(refusal(pair.push(writer, sequence, 1.0)), None);
+    }
+    assert_eq!(pair.updates(), 6);
 }

@@ -31,7 +31,7 @@ impl Shard {
     /// Refuses a worker that has `seen` an entry which this log lacks. If that is beyond the end, it may be a later
     /// primary's, unless this one `is_current`.
     pub fn check_seen(&self, seen: Landmark, is_current: bool) -> Result<(), Refusal> {
-        match self.lineage().contradicts(seen) {
+        match seen.position > self.applied() || self.lineage().contradicts(seen) {
             false => Ok(()),
             true if is_current || seen.position <= self.applied() => Err(Refusal::GoneBack),
             true => Err(Refusal::Busy),

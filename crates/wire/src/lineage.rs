@@ -1,8 +1,8 @@
 //! Tells a shard's log from that of a copy which has gone its own way.
 //!
 //! A data folder that is put back from a copy has the same cluster, history and epochs as the original, and fills the same
-//! positions with other entries. So each primary begins its epoch with a random [`Mark`]. Two logs that have the same
-//! mark at a position are the same up to there.
+//! positions with other entries. So each primary begins its epoch with a random [`Mark`], and takes another after a
+//! pause. Two logs that have the same mark at a position are the same up to there.
 
 use embank_rows::number;
 use serde::{Deserialize, Serialize};

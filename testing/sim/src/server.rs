@@ -444,7 +444,7 @@ impl Hosted {
                     }
                 }
                 // Nothing in a simulated cluster would read those files again.
-                Output::SetAside => {}
+                Output::SetAside | Output::Supersede(_) => {}
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));
                     self.add_counters(env);

@@ -199,7 +199,7 @@ async fn change(
             if coordinator.jobs.change(asked, planner(call)).await?.is_none() {
                 return Ok(Answer::AskAgain);
             }
-            await_catalog(coordinator, "the table is dropped").await.map(|()| Answer::Done)
+            await_catalog(coordinator, "the table is dropped", &[]).await.map(|()| Answer::Done)
         }
         Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
@@ -207,7 +207,9 @@ async fn change(
                 check_stopped(coordinator, shard, &without).await?;
             }
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
-            await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
+            await_catalog(coordinator, "the loss is accepted", &without)
+                .await
+                .map(|()| Answer::LossAccepted(loss))
         }
         Call::RewriteMap { without, token } => {
             coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
@@ -240,13 +242,14 @@ async fn open_as_worker(
 }
 
 /// Fails if a holder of `shard` may be running where the coordinators cannot hear it. It may have the only copy, or go on
-/// acknowledging the updates of the workers on its side, all of which a new history throws away.
+/// acknowledging the updates of the workers on its side, all of which a new history throws away. Another shard's pair would go on
+/// serving workers of the old history, too.
 async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[ServerId]) -> Result<(), Error> {
-    let (map, holders) = {
+    let (map, holders, others) = {
         let mut placement = coordinator.placement.lock();
         // Or the shard could become lost between this check and the change.
         placement.change(host::now(), &Change::AcceptLoss { shard })?;
-        (placement.map().clone(), placement.unheard_holders(shard))
+        (placement.map().clone(), placement.unheard_holders(shard), placement.unheard_pairs(without))
     };
     let mut doubtful = Vec::new();
     for server in holders.into_iter().filter(|server| !without.contains(server)) {
@@ -255,8 +258,18 @@ async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[Ser
             doubtful.push(server.to_string());
         }
     }
-    if doubtful.is_empty() {
+    if doubtful.is_empty() && others.is_empty() {
         return Ok(());
+    }
+    if doubtful.is_empty() {
+        let list = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ServerId::to_string)).join(",");
+        return Err(Cause::Other(format!(
+            "server {} held other shards and does not report, but may only be paused or cut off, and still serving trainers \
+             that the new history has to end: bring it back or, once you know that it is stopped or switched off, pass --without {}",
+            list(&others),
+            list(&[without, &others].concat())
+        ))
+        .into());
     }
     Err(Cause::Other(format!(
         "server {0} held shard {shard} and does not report, but may only be paused or cut off, with all of its rows and still \
@@ -266,10 +279,10 @@ async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[Ser
     .into())
 }
 
-/// Waits until the shards that run go by the present catalog. The others get it before they serve again.
-async fn await_catalog(coordinator: &Coordinator, what: &str) -> Result<(), Error> {
+/// Waits until the shards that may be serving go by the present catalog. The others get it before they serve again.
+async fn await_catalog(coordinator: &Coordinator, what: &str, stopped: &[ServerId]) -> Result<(), Error> {
     let revision = coordinator.map().catalog.revision;
-    await_shards(coordinator, what, |placement| placement.running_shard_without_catalog(revision)).await
+    await_shards(coordinator, what, |placement| placement.shard_without_catalog(revision, stopped)).await
 }
 
 /// Waits until no shard is `behind` with a change, of which `what` tells.

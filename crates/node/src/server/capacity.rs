@@ -20,7 +20,7 @@ use super::Server;
 use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// What a rebuild or a restore has freed goes back to the kernel within this time. Each time takes about a millisecond.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -39,6 +39,8 @@ pub(super) struct Capacity {
     /// The part of the overhead that is charged to the budget.
     overhead_bytes: AtomicU64,
     disk_free_bytes: AtomicU64,
+    /// Files that go as soon as their room is needed.
+    reclaimable_bytes: AtomicU64,
 }
 
 impl Capacity {
@@ -52,6 +54,7 @@ impl Capacity {
             owed_bytes: 0.into(),
             overhead_bytes: 0.into(),
             disk_free_bytes,
+            reclaimable_bytes: 0.into(),
         })
     }
 
@@ -76,8 +79,22 @@ impl Capacity {
         Space {
             memory_budget_bytes: self.memory_budget_bytes,
             memory_bytes: self.free_memory_bytes(),
-            disk_bytes: self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes),
+            disk_bytes: (self
+                .disk_free_bytes
+                .load(Relaxed)
+                .saturating_add(self.reclaimable_bytes.load(Relaxed)))
+            .saturating_sub(self.disk_reserve_bytes),
         }
+    }
+
+    /// Whether what can be reclaimed has to go now, so that no write is refused.
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.disk_free_bytes.load(Relaxed) / 2 <= self.disk_reserve_bytes
+    }
+
+    /// Notes that more or less can be reclaimed.
+    pub fn count_reclaimable(&self, before: u64, after: u64) {
+        self.reclaimable_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
     }
 
     pub fn free_memory_bytes(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! map            the newest cluster map that the server has seen
 //! shard-7/       one replica's log, extents and manifest
+//! former-7/      one that was too old to catch up, until the copy in shard-7 is whole
 //! orphan-7/      one that had no identity, or that an accepted loss gave up, kept for an operator. The next is orphan-7.2
 //! ```
 
@@ -27,6 +28,7 @@ const FORMAT: u32 = 5;
 /// Its logs and extents are still read. The first run raises it, since an older release could not apply what is logged then.
 const OLDEST_FORMAT: u32 = 4;
 const REPLICA: &str = "shard-";
+const FORMER: &str = "former-";
 const RETIRED: &str = "retired-";
 const ORPHAN: &str = "orphan-";
 
@@ -52,7 +54,7 @@ impl DataDir {
             let stem = name.split('.').next().unwrap_or(name);
             stem == MAP_FILE
                 || number(stem, ORPHAN).is_some()
-                || [REPLICA, RETIRED].iter().any(|kind| number(name, kind).is_some())
+                || [REPLICA, FORMER, RETIRED].iter().any(|kind| number(name, kind).is_some())
         };
         let folder = LockedDir::open_knowing(path, FILE, is_ours)?;
         let found = match folder.read_either(FILE) {
@@ -86,6 +88,14 @@ impl DataDir {
     /// Makes the folder `identity`'s, and returns whether the last run stopped cleanly.
     pub fn begin_run(&mut self, identity: Identity) -> Result<bool> {
         let was_clean = std::mem::take(&mut self.record.stopped_cleanly);
+        for shard in self.numbered(FORMER)? {
+            // The last run ended before it had made the new folder.
+            if !self.replica_path(shard).exists() {
+                std::fs::rename(self.former_path(shard), self.replica_path(shard))?;
+            } else if self.record.identity.is_none() {
+                self.set_aside_from(&self.former_path(shard), shard)?;
+            }
+        }
         if self.record.identity.replace(identity).is_none() {
             self.set_replicas_aside()?;
         }
@@ -127,24 +137,44 @@ impl DataDir {
         self.path().join(format!("{REPLICA}{shard}"))
     }
 
+    pub fn former_path(&self, shard: ShardId) -> PathBuf {
+        self.path().join(format!("{FORMER}{shard}"))
+    }
+
+    /// Moves a replica's folder to [`Self::former_path`].
+    pub fn supersede(&self, shard: ShardId) -> std::io::Result<()> {
+        std::fs::rename(self.replica_path(shard), self.former_path(shard))?;
+        std::fs::File::open(self.path())?.sync_all()
+    }
+
     /// Renames a replica's folder, so that no crash leaves half a replica. Returns it, to be deleted.
     pub fn retire(&self, shard: ShardId) -> std::io::Result<PathBuf> {
+        self.retire_from(&self.replica_path(shard), shard)
+    }
+
+    /// The same, for any `folder` of that shard.
+    pub fn retire_from(&self, folder: &Path, shard: ShardId) -> std::io::Result<PathBuf> {
         let retired = self.path().join(format!("{RETIRED}{shard}"));
         // The shard's last replica here may still be on its way out.
         while retired.exists() {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
-        std::fs::rename(self.replica_path(shard), &retired)?;
+        std::fs::rename(folder, &retired)?;
         std::fs::File::open(self.path())?.sync_all()?;
         Ok(retired)
     }
 
     /// Renames a replica's folder for good, and returns it. It is the operator's to delete, like any earlier one.
     pub fn set_aside(&self, shard: ShardId) -> std::io::Result<PathBuf> {
+        self.set_aside_from(&self.replica_path(shard), shard)
+    }
+
+    /// The same, for any `folder` of that shard.
+    pub fn set_aside_from(&self, folder: &Path, shard: ShardId) -> std::io::Result<PathBuf> {
         let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!(".{number}")));
         let mut names = suffixes.map(|suffix| self.path().join(format!("{ORPHAN}{shard}{suffix}")));
         let orphan = names.find(|name| !name.exists()).expect("some name is free");
-        std::fs::rename(self.replica_path(shard), &orphan)?;
+        std::fs::rename(folder, &orphan)?;
         std::fs::File::open(self.path())?.sync_all()?;
         Ok(orphan)
     }

@@ -12,7 +12,9 @@ use embank_rows::ShardId;
 use embank_store::{Completion, Disk, DiskConfig, RealFs, Recovered};
 
 use super::Server;
+use super::capacity::POLL_INTERVAL;
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
+use super::former_copy::FormerCopy;
 use super::hosted::HostedReplica;
 
 /// How long a server whose disk has failed waits for its other replicas' syncs, which are likely to fail too.
@@ -90,14 +92,22 @@ fn run_requests(
     disk: &mut Disk<RealFs>,
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<Shutdown> {
+    let mut former = FormerCopy::find(server, hosted.shard, None)?;
     loop {
-        let (mut commands, mut shutdown, mut sets_aside) = (Vec::new(), None, false);
-        let first = requests.recv().expect("a queue ends with its last request");
-        for request in std::iter::once(first).chain(requests.try_iter()) {
+        let (mut commands, mut shutdown, mut sets_aside, mut superseded) = (Vec::new(), None, false, None);
+        let first = match former {
+            Some(_) => requests.recv_timeout(POLL_INTERVAL).ok(),
+            None => Some(requests.recv().expect("a queue ends with its last request")),
+        };
+        for request in first.into_iter().chain(requests.try_iter()) {
             match request {
                 DiskRequest::Run(command) => commands.push(command),
                 DiskRequest::SetAside => {
                     sets_aside = true;
+                    break;
+                }
+                DiskRequest::Supersede(tip) => {
+                    superseded = Some(tip);
                     break;
                 }
                 DiskRequest::Last(last) => shutdown = Some(last),
@@ -117,6 +127,15 @@ fn run_requests(
                 "a replica may have updates that an accepted loss gave up: it is set aside, and may be deleted"
             );
             *disk = open(server, hosted.shard)?.0;
+        }
+        let is_replaced = superseded.is_some() || matches!(shutdown, Some(Shutdown::Retire(_)));
+        let has_ended =
+            |it: &mut FormerCopy| is_replaced || (shutdown.is_none() && it.is_due(server, hosted));
+        former.take_if(has_ended).map_or(Ok(()), |former| former.end(server))?;
+        if superseded.is_some() && !server.capacity.is_disk_nearly_full() {
+            server.data_dir.supersede(hosted.shard)?;
+            *disk = open(server, hosted.shard)?.0;
+            former = FormerCopy::find(server, hosted.shard, superseded)?;
         }
         if let Some(shutdown) = shutdown {
             return Ok(shutdown);

@@ -3,6 +3,7 @@
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
+use embank_placement::Position;
 use embank_replica::Replica;
 use embank_store::Command;
 
@@ -10,6 +11,8 @@ pub(super) enum DiskRequest {
     Run(Command),
     /// Move the files out of the way, and go on in an empty folder.
     SetAside,
+    /// The same, but only until the new folder has rows. The old log ends here.
+    Supersede(Position),
     Last(Shutdown),
 }
 
@@ -33,6 +36,10 @@ impl DiskQueue {
 
     pub fn set_aside(&self) {
         self.send(DiskRequest::SetAside);
+    }
+
+    pub fn supersede(&self, tip: Position) {
+        self.send(DiskRequest::Supersede(tip));
     }
 
     pub fn stop(self) -> Synced {

@@ -196,6 +196,7 @@ impl HostedReplica {
                     running.submitted.remove(&ticket).map(|caller| caller.send(outcome));
                 }
                 Output::SetAside => running.disk.set_aside(),
+                Output::Supersede(tip) => running.disk.supersede(tip),
                 Output::Retire => has_retired = true,
             }
         }

@@ -17,6 +17,7 @@ mod capacity;
 pub(crate) mod data_dir;
 mod disk;
 mod disk_queue;
+mod former_copy;
 mod hosted;
 mod mailbox;
 mod map_file;

@@ -1,0 +1,68 @@
+//! A replica's files that were too old to catch up, kept until the copy that replaces them is whole.
+//!
+//! Should both holders be lost meanwhile, they are all that is left of the shard. But they must never keep the new copy
+//! out. So their room is reported as free, and they go before the disk is full.
+
+use std::io;
+
+use embank_placement::{Position, RowsHeld};
+use embank_rows::ShardId;
+
+use super::Server;
+use super::hosted::HostedReplica;
+
+pub(super) struct FormerCopy {
+    shard: ShardId,
+    /// Where its log ends, unless an earlier run of the server left it.
+    tip: Option<Position>,
+    bytes: u64,
+}
+
+impl FormerCopy {
+    /// The one of `shard` that is in the data folder, if any.
+    pub fn find(server: &Server, shard: ShardId, tip: Option<Position>) -> io::Result<Option<Self>> {
+        let files = match std::fs::read_dir(server.data_dir.former_path(shard)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            files => files?,
+        };
+        let bytes = files.map(|file| Ok(file?.metadata()?.len())).sum::<io::Result<u64>>()?;
+        server.capacity.count_reclaimable(0, bytes);
+        tracing::info!(shard = shard.0, bytes, "keeping a replica's old rows until the new ones are here");
+        Ok(Some(Self { shard, tip, bytes }))
+    }
+
+    /// Whether it is time to [`Self::end`] it.
+    pub fn is_due(&self, server: &Server, hosted: &HostedReplica) -> bool {
+        let report = hosted.drive(|replica, _| replica.report());
+        let has_rows = report.is_some_and(|it| it.rows == RowsHeld::Ready && it.tip.index.0 > 0);
+        has_rows || server.capacity.is_disk_nearly_full() || self.was_given_up(server)
+    }
+
+    /// Deletes it, unless it may have what an accepted loss went on without.
+    pub fn end(self, server: &Server) -> io::Result<()> {
+        server.capacity.count_reclaimable(self.bytes, 0);
+        let path = server.data_dir.former_path(self.shard);
+        if self.was_given_up(server) {
+            let orphan = server.data_dir.set_aside_from(&path, self.shard)?;
+            tracing::error!(
+                ?orphan,
+                "a replica's old rows may have updates that an accepted loss gave up: they are set aside, and may be deleted"
+            );
+            return Ok(());
+        }
+        // The log's syncs must not wait for this. What is left at the next start goes then.
+        let retired = server.data_dir.retire_from(&path, self.shard)?;
+        let delete = move || {
+            if let Err(error) = std::fs::remove_dir_all(retired) {
+                tracing::error!(%error, "the disk failed, so the server stops");
+                std::process::exit(1);
+            }
+        };
+        std::thread::Builder::new().name("delete".into()).spawn(delete).map(drop)
+    }
+
+    fn was_given_up(&self, server: &Server) -> bool {
+        let given_up = server.map().and_then(|map| map.given_up.get(&self.shard).copied());
+        given_up.is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
+    }
+}
