@@ -34,4 +34,4 @@ takes writes with one machine. A stale backup has two copies on its disk for a w
 The first four in `testing/sim/tests/operator.rs`, and the simulator's `operator` mode.
 `a_replica_that_is_set_aside_never_replaces_an_earlier_one` in `crates/node`.
 `rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_can_be_the_backup` in `crates/placement/tests/decisions.rs`.
-`test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole` in `tests/cluster/test_control_calls.py`.
+`test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole` in `tests/cluster/test_control_calls.py`, and the test after it.

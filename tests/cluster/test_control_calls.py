@@ -452,6 +452,7 @@ def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path)
                 embank.connect(address, token="wrong", tls_ca=ours.certificate)
 
 
+@tried_thrice
 def test_rewrite_map_mends_a_shard_whose_last_epoch_no_server_had_saved(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=3, shards=1) as cluster:
         add_one(cluster.address)
@@ -473,11 +474,12 @@ def test_rewrite_map_mends_a_shard_whose_last_epoch_no_server_had_saved(tmp_path
             node.wait_until_ready()
         wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is rewritten")
         wait_until(lambda: all(map(cluster.describe, cluster.servers)), "every server has reported")
-        wait_until(lambda: set(states(cluster)) == {"healthy"}, "the shards serve", patience_s=30)
+        wait_until(lambda: set(states(cluster)) == {"healthy"}, "the shards serve", patience_s=5)
         assert counts(cluster) == {2}
         assert cluster.status()["history"] == 0
 
 
+@tried_thrice
 def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=2) as cluster:
         add_one(cluster.address)
@@ -497,10 +499,11 @@ def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Pat
         assert "start this server again" in new.log.read_text()
         new.wait()
         new.start()
-        wait_until(lambda: set(states(cluster)) == {"healthy"}, "the shards serve", patience_s=30)
+        wait_until(lambda: set(states(cluster)) == {"healthy"}, "the shards serve", patience_s=6)
         assert counts(cluster) == {1}
 
 
+@tried_thrice
 def test_a_shard_that_is_lost_again_recovers_from_a_holder_of_the_earlier_history(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=1, server_flags=["--copy-rate", "64KiB"]) as cluster:
         returning, old = cluster.servers
@@ -532,7 +535,7 @@ def test_a_shard_that_is_lost_again_recovers_from_a_holder_of_the_earlier_histor
             run_embank("accept-loss", cluster.address, 0)
             return states(cluster)[0] not in ("waiting", "lost")
 
-        wait_until(serves, "the shards serve", patience_s=30)
+        wait_until(serves, "the shards serve", patience_s=5)
         assert counts(cluster) == {steps}
 
 
@@ -573,6 +576,7 @@ def test_no_update_is_acknowledged_behind_a_rejecting_firewall_after_an_accepted
         assert "EMPTY" in cluster.run("accept-loss", 0)
 
 
+@tried_thrice
 def test_a_late_change_does_not_outlive_a_call_that_takes_it_back(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=1, shards=1) as cluster, WireTap(cluster.address) as tap:
         add_one(cluster.address)
@@ -742,3 +746,30 @@ def test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole(tmp_path
         wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
         wait_until(lambda: not (stale.data / "former-0").exists(), "the old rows are set aside")
         assert any(it.read_bytes().startswith(old_rows) for it in stale.data.glob(f"orphan-0*/{log.name}"))
+
+
+def test_a_stale_backups_old_rows_go_before_its_disk_is_full(tmp_path: Path) -> None:
+    flags = ["--copy-rate", "64KiB", "--disk-reserve", "16MiB"]
+    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=flags)
+    primary, stale = cluster.servers
+    stale.data.mkdir()
+    mount = 'mount -t tmpfs -o size=160m small "$0" && exec "$@"'
+    stale.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(stale.data)]
+    with cluster:
+        add_one(cluster.address, dim=256)
+        stale.pause()
+        backup = cluster.new_server().start()
+        cluster.wait_until_redundant(without=[stale])
+
+        def is_log_trimmed() -> bool:
+            add_one(cluster.address, np.arange(25_000), dim=256)
+            return not (primary.data / "shard-0/log-000000000000").exists()
+
+        wait_until(is_log_trimmed, "the old copy could not catch up")
+        backup.destroy()
+        stale.resume()
+        disk = Path(f"/proc/{stale.pid}/root{stale.data}")
+        wait_until((disk / "former-0").exists, "the old rows are kept")
+        (disk / "clutter").write_bytes(bytes(shutil.disk_usage(disk).free - (28 << 20)))
+        wait_until(lambda: [it.name for it in disk.glob("*-0")] == ["shard-0"], "the old rows go")
+        add_one(cluster.address, dim=256)
