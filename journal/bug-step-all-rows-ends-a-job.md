@@ -7,4 +7,8 @@
 **The fix.** Once it has declared its job, `Optimizer` counts what each shard would get (`check_dense_step`). If that would end the job, it closes it and raises `ValueError` on every rank, before any step.
 A job whose tables all have slack is not refused, since it only gets a warning. Other tables' batches cannot be known then, and can still take a step past its share.
 
-**The test.** `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job` in `tests/pytorch/test_jobs.py`.
+**A fault of that fix.** It added up all such tables, and so refused jobs that had worked: those with a large frozen table, or with tables that take turns, as a model's two heads may.
+Now `Optimizer` refuses only a trained table that is too large alone. If the tables would not all fit together, each `step()` counts those that have a gradient, and raises before it hands any over.
+That is one rank's count, so ranks that share a host and step different tables can still exceed its share, as large batches can.
+
+**The tests.** `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job` and `test_step_all_rows_counts_only_the_tables_that_step_together` in `tests/pytorch/test_jobs.py`.

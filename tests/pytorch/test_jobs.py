@@ -295,16 +295,53 @@ def step_all_rows_of(table, rank):
                 assert "more shards" in str(error) and model[0].table.job is None
                 outcomes.append("refused")
                 continue
-            for _ in range(2):
-                optimizer.zero_grad()
-                sum(it(torch.tensor([rank])).sum() for it in model).backward()
-                optimizer.step()
+            try:
+                for _ in range(2):
+                    optimizer.zero_grad()
+                    sum(it(torch.tensor([rank])).sum() for it in model).backward()
+                    optimizer.step()
+            except ValueError as error:
+                assert "more shards" in str(error) and optimizer.job.next_step == 0
+                optimizer.drain()
+                assert all((it.table.read([0, 1, 1000])[0] == 1).all() for it in model)
+                outcomes.append("first step refused")
+                continue
             optimizer.drain()
             outcomes.append(round(float(model[0].table.read([1000])[0].mean()), 4))
     return outcomes
 
 
+def step_some_of_all_rows(table, rank):
+    """Each of the first two tables fits in a step, but not both. The third never would, and is frozen."""
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
+        model = nn.ModuleList(
+            nn.Embedding.from_pretrained(torch.ones(rows, 64), freeze=freeze)
+            for rows, freeze in [(65_000, False), (65_000, False), (160_000, True)]
+        )
+        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        optimizer, ids = Optimizer(model), torch.tensor([rank])
+
+        def step(*used):
+            optimizer.zero_grad()
+            sum(model[it](ids).sum() for it in used).backward()
+            optimizer.step()
+
+        step(0, 2)
+        step(1, 2)
+        with pytest.raises(ValueError, match="more shards"):
+            step(0, 1)
+        step(0, 2)
+        optimizer.drain()
+        return [round(float(it.table.read([1000])[0].mean()), 4) for it in model]
+
+
+def test_step_all_rows_counts_only_the_tables_that_step_together(tmp_path):
+    with embank.local(shards=2) as client:
+        outcomes = on_ranks(2, step_some_of_all_rows, client.table("unused", 1), tmp_path)
+    assert outcomes == [[0.9801, 0.99, 1]] * 2
+
+
 def test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job(tmp_path):
     with embank.local(shards=2) as client:
         outcomes = on_ranks(2, step_all_rows_of, client.table("unused", 1), tmp_path)
-    assert outcomes == [["refused", "refused", 0.9801]] * 2
+    assert outcomes == [["refused", "first step refused", 0.9801]] * 2

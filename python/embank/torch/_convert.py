@@ -87,7 +87,7 @@ def convert(
             gradient, as PyTorch does unless the module has ``sparse=True``. Weight decay and Adam then
             compute what PyTorch's do. A step costs as much as a batch of all the rows, so every table must
             be small. ``staleness`` is then ``Staleness(slack=0)`` by default. On several hosts,
-            :class:`Optimizer` refuses such tables if they exceed about shards x 32 MiB / hosts together.
+            :class:`Optimizer` refuses a step in which such tables exceed about shards x 32 MiB / hosts.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:

@@ -9,7 +9,7 @@ from __future__ import annotations
 import uuid
 import warnings
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -39,6 +39,7 @@ class Membership:
         self.ranks, self._tables, self._synchronous = ranks, tables, synchronous
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
+        self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
         ranks.on_all(self._check_tables)
         self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
 
@@ -53,24 +54,31 @@ class Membership:
                 stacklevel=4,
             )
 
-    def check_all_rows(self, rows: Sequence[int]) -> None:
-        """Ends the job and raises, on every rank, if it cannot step so many rows of each table at once."""
+    def check_all_rows(self, rows: Mapping[Table, int], trained: Sequence[Table]) -> None:
+        """Takes note of the tables that step so many rows at once.
+
+        Ends the job and raises, on every rank, if a ``trained`` one would not fit in a step even alone. Which
+        tables step together shows only in :meth:`check_step`.
+        """
 
         def check() -> None:
-            tables = [(table._open(), count) for table, count in zip(self._tables, rows, strict=True)]
             try:
-                self.job._native.check_dense_step(tables)
-            except ValueError as error:
-                raise ValueError(
-                    f"the tables are too large for step_all_rows in this job: {error}. Convert fewer of them "
-                    "with step_all_rows, or use a cluster with more shards."
-                ) from None
+                self._check_rows(rows)
+            except ValueError:
+                self._all_rows = rows
+                for table in trained:
+                    self.check_step([table])
 
         try:
             self.ranks.on_all(check)
         except BaseException:
             self.job.close()
             raise
+
+    def check_step(self, tables: Sequence[Table]) -> None:
+        """Raises if ``step_all_rows`` would have a step of these tables end the job."""
+        if rows := {table: self._all_rows[table] for table in tables if table in self._all_rows}:
+            self._check_rows(rows)
 
     def open_job(self) -> Job:
         if self.job.closed and not self._tables[0].client.closed:
@@ -82,6 +90,16 @@ class Membership:
 
     def is_shared(self, table: Table) -> bool:
         return self._users[table.name] > 1
+
+    def _check_rows(self, rows: Mapping[Table, int]) -> None:
+        tables = [(table._open(), rows.get(table, 0)) for table in self._tables]
+        try:
+            self.job._native.check_dense_step(tables)
+        except ValueError as error:
+            raise ValueError(
+                f"the tables are too large for step_all_rows in this job: {error}. Convert fewer of them "
+                "with step_all_rows, or use a cluster with more shards."
+            ) from None
 
     def _check_tables(self) -> None:
         if len({table.client for table in self._tables}) > 1:

@@ -143,8 +143,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+            stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
             self._membership.check_all_rows(
-                [len(it.all_rows[0]) if it.all_rows else 0 for it in self._by_table]
+                {table: len(rows) for table, (rows, _) in stepped.items()},
+                trained=[table for table, (_, module) in stepped.items() if module.anchor.requires_grad],
             )
         else:
             end_earlier_jobs(self.tables, self._ranks)
@@ -409,6 +411,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
+        if self._membership:
+            self._membership.check_step(tables)
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(client)
