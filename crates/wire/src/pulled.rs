@@ -422,6 +422,27 @@ mod tests {
     }
 
     #[test]
+    fn zeros_and_the_smallest_and_largest_floats_leave_their_neighbours_in_place() {
+        let sizes = [0.0, -0.0, 1e-45, -1e-39, 1e-37, -1e-33, 1.0, -1e14, 1e38, f32::MAX, f32::MIN];
+        for (format, narrowest) in [(Format::Int8, 1), (Format::Compact, 1025)] {
+            for dim in [narrowest, narrowest + 63, embank_rows::MAX_DIM] {
+                let row = |(&size, rest): (&f32, f32)| {
+                    Vec::from_iter((0..dim).map(|column| if column == 0 { size } else { size * rest }))
+                };
+                let shapes = sizes.iter().flat_map(|size| [0.0, 0.004, 1.0].map(|rest| (size, rest)));
+                let sent = Vec::from_iter(shapes.map(row));
+                let (arrived, _) = answer(format, &sent);
+                assert_eq!(arrived.len(), sent.len());
+                for (arrived, sent) in arrived.iter().zip(&sent).filter(|(_, sent)| sent[0].abs() <= 1e38) {
+                    let most = sent[0].abs() / 100.0 + 2.0 * f32::MIN_POSITIVE;
+                    let is_near = arrived.iter().zip(sent).all(|(a, b)| (a - b).abs() <= most);
+                    assert!(is_near, "{format}, {dim} floats of {}: {}", sent[0], arrived[0]);
+                }
+            }
+        }
+    }
+
+    #[test]
     fn corrections_have_no_bias_and_ordinary_rows_need_few() {
         let mut row = vec![0.003; 64];
         row[0] = 1.0;
