@@ -9,5 +9,5 @@
 
 **What it cost.** Jobs whose rounds do not fit together take turns, and send a part again.
 
-**The tests.** `the_sums_of_all_rounds_that_are_peeked_at_share_one_bound` in `crates/cli/tests/memory_budget`, which asks the kernel, and
+**The tests.** `the_sums_of_all_rounds_that_are_peeked_at_share_one_bound` in `crates/cli/tests/memory_budget`, which asks the kernel, as does the last in `tests/cluster/test_shared_room.py`, and
 `open_rounds_share_the_spare_memory_and_the_oldest_goes_first` in `crates/replica/tests/rounds/stalled.rs`.

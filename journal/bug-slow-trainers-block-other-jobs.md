@@ -15,4 +15,4 @@ The other job's longest flush is now 0.1 s.
 Slow readers beyond their lane have to ask again: ten hosts that each read 15 MB through one link of 80 Mbit/s, from a server of 4 GiB, took 27 s where they had taken 16. Their pushes took 16 s, as before.
 A quick caller still waits for as long as it takes to tell: 50 ms for each poolful of slow frames, and a second for slow replies.
 
-**The tests.** The first two in `crates/cli/tests/memory_budget/slow_callers.rs`, and the last in `crates/replica/tests/rounds/stalled.rs`.
+**The tests.** The first two in `crates/cli/tests/memory_budget/slow_callers.rs`, the last in `crates/replica/tests/rounds/stalled.rs`, and the second in `tests/cluster/test_shared_room.py`.

@@ -14,4 +14,9 @@ Simply dropping the round was rejected: its hosts would send it again within 64 
 
 **What it cost.** When memory is that short, the stalled job sends one step twice, and another job's step may wait for the second that it takes to tell a stalled round from a busy one.
 
-**The tests.** `crates/replica/tests/rounds/stalled.rs`, and `test_a_job_steps_beside_large_rounds_that_stay_open` in `tests/jobs/test_large_steps.py`.
+A round that is refused for room is sent again and again: three large jobs on servers of 150 MiB sent two to six times their usual bytes, and got the same bits.
+
+**A corner, fixed later.** A round that exceeded the spare memory was refused as full, and the stalled rounds stayed. But a large server counts their rows against its budget, so they could be all that it lacked. They are now set aside then too.
+
+**The tests.** `crates/replica/tests/rounds/stalled.rs`, `test_a_job_steps_beside_large_rounds_that_stay_open` in `tests/jobs/test_large_steps.py`, and the first in `tests/cluster/test_shared_room.py`.
+The simulator's mode `rivals` has rounds refused and set aside under all its faults, and compares the bits with a calm run's.

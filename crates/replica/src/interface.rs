@@ -117,6 +117,8 @@ pub struct ReplicaStats {
     pub rows_pushed: u64,
     /// Rounds logged as the primary.
     pub rounds: u64,
+    /// Rows that stalled rounds gave up to make room for others, and that their hosts have to send again.
+    pub rows_set_aside: u64,
     /// What it has admitted and removed as the primary.
     pub retention: RetentionCounts,
     /// Pushes that had been logged or staged already.

@@ -11,7 +11,7 @@ use embank_wire::{
 };
 
 use crate::caller::Caller;
-use crate::interface::ConnectionId;
+use crate::interface::{ConnectionId, ReplicaStats};
 use crate::timing::Stopwatch;
 
 /// A notice names at most so many of the hosts that a round waits for.
@@ -222,7 +222,8 @@ impl OpenRound {
     }
 
     /// Frees its memory. Its hosts go on waiting, and have to send their parts again once it can go on.
-    pub fn set_aside(&mut self) {
+    pub fn set_aside(&mut self, stats: &mut ReplicaStats) {
+        stats.rows_set_aside += self.parts.iter().map(|part| part.push.row_count() as u64).sum::<u64>();
         self.is_set_aside = true;
         self.rebuild(|_| true);
     }

@@ -14,7 +14,7 @@ use embank_wire::{JobId, LogIndex, Part, Push, Refusal, ReplyBody, Sequence, Tim
 
 use crate::Core;
 use crate::caller::Caller;
-use crate::interface::{ConnectionId, Outbox};
+use crate::interface::{ConnectionId, Outbox, ReplicaStats};
 use crate::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, tag_of};
 use crate::primary::Primary;
 
@@ -138,6 +138,7 @@ impl Rounds {
         max_bytes: usize,
         full: &Refusal,
         now: Time,
+        stats: &mut ReplicaStats,
     ) -> Vec<(OpenRound, Refusal)> {
         let mut refused = Vec::new();
         let can_go_on = |round: &OpenRound| round.is_set_aside() && (round.is_complete() || round.is_wanted);
@@ -162,6 +163,11 @@ impl Rounds {
             let growth = if is_tight { round.count_growth_bytes(budget) } else { round.max_growth_bytes };
             let growth = growth.min(round.max_growth_bytes);
             if growth > budget.spare_bytes {
+                // What the stalled rounds hold may be missing from the spare memory, and so it may fit when it comes again.
+                for (freed, freed_parts, stalled) in std::mem::take(&mut yielding) {
+                    self.open.entry(stalled).and_modify(|it| it.set_aside(stats));
+                    (claimed, parts) = (claimed - freed, parts - freed_parts);
+                }
                 refused.push((self.take(job, now), full.clone()));
                 continue;
             }
@@ -172,14 +178,14 @@ impl Rounds {
             while !fits(claimed, parts)
                 && let Some((freed, freed_parts, largest)) = yielding.pop_last()
             {
-                self.open.entry(largest).and_modify(OpenRound::set_aside);
+                self.open.entry(largest).and_modify(|it| it.set_aside(stats));
                 (claimed, parts) = (claimed - freed, parts - freed_parts);
             }
             if fits(claimed, parts) {
                 (claimed, parts) = (claimed + claim, parts + bytes);
                 yielding.extend(has_outstayed.then_some((claim, bytes, job)));
             } else if has_outstayed {
-                self.open.entry(job).and_modify(OpenRound::set_aside);
+                self.open.entry(job).and_modify(|it| it.set_aside(stats));
             } else {
                 refused.push((self.take(job, now), Refusal::Busy));
             }

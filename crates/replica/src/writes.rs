@@ -204,7 +204,8 @@ impl Writes {
         // A part may keep more of its frame in memory than it counts for.
         let max_bytes = (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes);
         // All hosts of a round are refused, so none is left waiting for the others.
-        for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now) {
+        for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now, &mut core.out.stats)
+        {
             round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
         }
         let mut previous = None;

@@ -18,6 +18,7 @@ use crate::oracle::Oracle;
 use crate::plan::{Plan, Trace, Training};
 use crate::removals::Removals;
 use crate::retention::RetentionWatch;
+use crate::rival::Rival;
 use crate::transcript::{Caller, Kind, Rows, Transcript};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
@@ -81,6 +82,7 @@ pub(crate) struct Env {
     pub oracle: Oracle,
     pub removals: Option<Removals>,
     pub retention: Option<RetentionWatch>,
+    pub rival: Option<Rival>,
     pub counters: Counters,
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
@@ -140,6 +142,7 @@ impl Env {
             drains: BTreeMap::new(),
             removals: None,
             retention: None,
+            rival: None,
             counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,

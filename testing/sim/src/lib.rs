@@ -23,6 +23,7 @@ mod plan;
 mod promises;
 mod removals;
 mod retention;
+mod rival;
 mod server;
 mod trainer;
 mod transcript;

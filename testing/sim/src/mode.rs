@@ -54,6 +54,8 @@ pub enum Mode {
     LateRetention,
     /// As `old-map`, but the power goes after failovers whose maps no server has saved.
     LostEpochs,
+    /// As `repeatable`, `restarts` or `free-running`, beside another job, on shards with room for one open round.
+    Rivals,
 }
 
 impl Mode {
@@ -103,6 +105,12 @@ impl Mode {
                     ..plan
                 }
             }
+            Self::Rivals => {
+                let like = [Self::Repeatable, Self::Repeatable, Self::Restarts, Self::FreeRunning];
+                let mut plan = like[mix(seed) as usize % like.len()].draw(seed);
+                plan.replica.open_rounds_bytes = 0;
+                plan
+            }
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
@@ -123,6 +131,7 @@ impl Mode {
             Self::LostEpochs => old_map::attack_unsaved_epochs(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             Self::Operator => operator::attack(&mut world),
+            Self::Rivals => nemesis::attack_with_rival(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

@@ -16,6 +16,7 @@ use crate::hosts::Host;
 use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
 use crate::retention::{self, RetentionWatch};
+use crate::rival::Rival;
 use crate::world::World;
 
 const ATTACK_DURATION: Duration = Duration::from_secs(20);
@@ -94,6 +95,13 @@ pub(crate) fn attack_with_little_memory(world: &mut World) {
         world.inject(Fault::SetMemoryBudget(server, used * percent / 100));
     }
     attack(world);
+}
+
+/// Attacks while another job wants the room of the workers' rounds, and workers pause for long enough to lose it.
+pub(crate) fn attack_with_rival(world: &mut World) {
+    world.env.rival = Some(Rival::new(world.env.cluster(), world.now() + ATTACK_DURATION));
+    let last = if world.env.plan.script.is_none() { kill_trainer } else { pause_worker };
+    attack_with(world, &[pause_worker, pause_worker, pause_worker, last]);
 }
 
 /// Attacks while rows are removed and written again, and also some that are `in_use` by the workers.
@@ -223,6 +231,11 @@ fn slow_or_fill_disk(world: &mut World, victim: usize) {
 
 fn pause(world: &mut World, victim: usize) {
     for_a_while(world, Fault::Pause(Host::Server(victim)), Fault::Resume(Host::Server(victim)));
+}
+
+fn pause_worker(world: &mut World, _: usize) {
+    let worker = Host::Worker(world.env.rng.random_range(0..world.env.plan.workers));
+    for_a_while(world, Fault::Pause(worker), Fault::Resume(worker));
 }
 
 fn hang(world: &mut World, victim: usize) {

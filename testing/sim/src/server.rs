@@ -14,7 +14,7 @@ use rand::Rng;
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Stop;
 use crate::hosts::{Host, host_number, host_of, worker_of};
-use crate::removals;
+use crate::{removals, rival};
 
 /// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -375,6 +375,9 @@ impl Process {
                 let has_removed = removals.take_turn(env.now, now, shard, &mut hosted.replica);
                 env.count("removals asked for", has_removed.into());
             }
+            if let Some(rival) = &mut env.rival {
+                rival.take_turn(env.now, now, shard, &mut hosted.replica);
+            }
             // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
             let is_backed_up =
                 |worker: u64| env.mishaps > 0.0 && mix((env.now.0 >> 22) ^ worker).is_multiple_of(32);
@@ -417,6 +420,9 @@ impl Hosted {
             match output {
                 Output::Reply(removals::CONNECTION, reply) => {
                     env.removals.iter_mut().for_each(|removals| removals.handle_reply(&reply))
+                }
+                Output::Reply(rival::CONNECTION, reply) => {
+                    env.rival.iter_mut().for_each(|rival| rival.handle_reply(&reply))
                 }
                 Output::Reply(via, reply) => {
                     env.oracle.reply(env.now, &reply, self.replica.shard());
@@ -484,6 +490,7 @@ impl Hosted {
         let stats = self.replica.stats();
         env.count("pushes logged", stats.pushes);
         env.count("rounds logged", stats.rounds);
+        env.count("rows of rounds set aside", stats.rows_set_aside);
         env.count("rows admitted", stats.retention.rows_admitted);
         env.count("updates not admitted", stats.retention.updates_not_admitted);
         env.count("rows expired", stats.retention.rows_expired);

@@ -62,6 +62,13 @@ fn a_free_running_job_keeps_the_promises() {
 }
 
 #[test]
+fn a_job_whose_rounds_give_way_to_another_loses_and_repeats_nothing_and_keeps_its_bits() {
+    let counters = run_seeds(Mode::Rivals, 100);
+    assert!(counters["rows of rounds set aside"] > 1000);
+    assert!(counters["runs compared with a calm one to the end"] > 30);
+}
+
+#[test]
 fn tables_that_are_dropped_restored_or_given_other_bounds_harm_no_other_rows() {
     assert!(run_seeds(Mode::TableChanges, 200)["calls that found their table changed"] > 200);
 }

@@ -82,6 +82,17 @@ fn a_stalled_round_gives_up_its_room_and_is_applied_once_when_its_host_comes() {
     assert_eq!(cluster.updates(), before + ROWS + 1);
 }
 
+/// A server's resident memory counts against its budget, so those rows may be all that the other round lacks.
+#[test]
+fn a_stalled_round_gives_up_its_room_when_another_is_refused_as_full() {
+    let mut cluster = with_little_room();
+    let ([stalled, _], [healthy]) = (cluster.job(1), cluster.job(2));
+    assert_eq!(cluster.push(stalled, first(stalled, 0, ROWS)), []);
+    cluster.wait(SECOND);
+    assert!(matches!(refusals(cluster.push(healthy, first(healthy, 0, 5000)))[..], [Refusal::Full(_)]));
+    assert!(cluster.replica().stats().held_bytes < 1000);
+}
+
 #[test]
 fn a_peek_at_a_round_that_was_set_aside_brings_its_parts_back_for_longer() {
     let mut cluster = with_little_room();
