@@ -12,7 +12,7 @@ use embank_wire::{
     Staleness, TablePush,
 };
 
-use crate::{Cluster, Host, SPEC, TABLE, member};
+use crate::{Cluster, Host, SPEC, TABLE, member, row_in};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -150,6 +150,34 @@ fn nor_does_a_broken_connection_if_a_host_comes_back() {
     cluster.read(hosts[1].reconnected(), ReadKind::Plain, 0);
     cluster.wait(170 * SECOND);
     assert_eq!(cluster.rows(), 1);
+}
+
+#[test]
+fn nor_does_a_long_cut_of_the_network() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    cluster.wait(10 * SECOND);
+    hosts.iter().for_each(|host| cluster.replica().handle_timeout(host.connection));
+    cluster.wait(180 * SECOND);
+    assert_eq!(cluster.rows(), 1);
+    cluster.wait(30 * SECOND);
+    assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
+}
+
+/// Until they come back, the shard sees just what it sees of a job that has crashed, whose rows must expire.
+#[test]
+#[should_panic(
+    expected = "known issue: A row can expire under a job whose connections are reset and stay down"
+)]
+fn hosts_that_come_back_long_after_a_reset_find_the_rows_whose_updates_they_hold() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
+    cluster.wait(110 * SECOND);
+    cluster.update(7..8, 1);
+    assert_eq!(
+        cluster.row().1,
+        -2.0,
+        "known issue: A row can expire under a job whose connections are reset and stay down"
+    );
 }
 
 #[test]
@@ -448,4 +476,25 @@ fn a_first_eviction_waits_for_a_host_with_fixed_leases_that_is_held_up_in_a_roun
     cluster.update(7..8, 50);
     cluster.wait(2 * SECOND);
     assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
+}
+
+/// The call that lifts a limit returns once the primary has heard of it, before its server has saved the new catalog.
+#[test]
+fn no_row_that_is_read_after_a_limit_was_lifted_is_evicted_later() {
+    let mut cluster = Cluster::new();
+    cluster.update(7..8, 1);
+    cluster.wait(20 * SECOND);
+    cluster.update(100..200, 1);
+    let reader = cluster.open(JobId(0), 0, 1);
+    cluster.set_retention(None, Some(64));
+    cluster.stalled_disk = Some(Vec::new());
+    while cluster.replica().stats().retention.rows_evicted == 0 {
+        cluster.let_disks_catch_up();
+    }
+    cluster.map.retention_change.catalog = cluster.map.catalog.revision + 1;
+    cluster.obey();
+    let mut replies = cluster.read(reader, ReadKind::Plain, 0);
+    (0..3).for_each(|_| cluster.let_disks_catch_up());
+    replies.extend(cluster.told(reader));
+    assert_eq!(row_in(&replies), row_in(&cluster.read(reader, ReadKind::Plain, 0)));
 }
