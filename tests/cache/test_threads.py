@@ -26,8 +26,8 @@ def test_a_wide_update_gets_its_turn_among_narrow_ones(tmp_path):
         narrow = [pool.submit(update_for_ever, row) for row in range(64)]
         try:
             wait_until(lambda: table.stats().updates_accepted > 200, "the threads are under way")
-            for _ in range(20):
-                began = time.monotonic()
+            end = time.monotonic() + 60
+            while (began := time.monotonic()) < end:
                 table.update(np.arange(1000, 2000), np.ones((1000, 1), np.float32))
                 assert time.monotonic() - began < 4
         finally:

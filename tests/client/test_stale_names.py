@@ -10,6 +10,7 @@ import pytest
 import embank
 from harness import Cluster, free_port, wait_until
 from harness.process import PATIENCE_S
+from known_issues import running
 
 STALE_RESOLVER = r"""
 #define _GNU_SOURCE
@@ -38,13 +39,13 @@ def test_a_client_looks_a_name_up_again_if_another_server_answers(tmp_path, call
     compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", resolver]
     subprocess.run(compiler, input=STALE_RESOLVER, text=True, check=True)
     env = os.environ | {"LD_PRELOAD": str(resolver), "STALE_FLAG": str(stale)}
-    source = f"import embank, sys; embank.connect(sys.argv[1], timeout=8).{call}"
+    source = f"import embank, sys; embank.connect(sys.argv[1]).{call}"
     with cluster:
         with embank.connect(cluster.address) as client:
             client.table("counts", 1).update(range(1000), np.ones((1000, 1), np.float32))
-        wait_until(lambda: (cluster.describe(named) or {}).get("primaries"), "both servers lead")
-        stale.touch()
-        subprocess.run(
-            [sys.executable, "-c", source, cluster.address], env=env, check=True, timeout=PATIENCE_S
-        )
-    assert not stale.exists(), "it was misled"
+        for _ in range(3):
+            wait_until(lambda: (cluster.describe(named) or {}).get("primaries"), "both servers lead")
+            stale.touch()
+            with running(sys.executable, "-c", source, cluster.address, env=env) as caller:
+                wait_until(lambda: not stale.exists() or caller.poll() is not None, "it is misled")
+                assert not stale.exists() and caller.wait(8) == 0

@@ -245,11 +245,15 @@ def leased_a_drain_is_slow_though_cores_are_free(story: Story, wrong: bool) -> s
 
 
 def leased_a_drain_is_slower_than_busy_cores_explain(story: Story, wrong: bool) -> str:
-    return _drain_on_busy_cores(story, 5 if wrong else 4, wait_for_core_s=0.0007)
+    return _drain_on_busy_cores(story, 3.5 if wrong else 3.2, wait_for_core_s=0.0007)
+
+
+def leased_no_load_excuses_many_short_waits_for_a_stranger(story: Story, wrong: bool) -> str:
+    return _drain_on_busy_cores(story, 20 if wrong else 3.5, wait_for_core_s=0.01, longest_step_s=2)
 
 
 def leased_busy_cores_excuse_no_long_step(story: Story, wrong: bool) -> str:
-    return _drain_on_busy_cores(story, 4, wait_for_core_s=0.01, longest_step_s=2.6 if wrong else 0.3)
+    return _drain_on_busy_cores(story, 3.5, wait_for_core_s=0.01, longest_step_s=2.6 if wrong else 0.3)
 
 
 def fading_a_life_lacks_a_drained_update(story: Story, wrong: bool) -> str:
