@@ -14,11 +14,14 @@ The call has a random token. The map keeps the last 64 with their answers, so an
 accepts no later loss. Repeating `drain --undo` for a server that has stopped no longer fails either. A repeated
 `rewrite-map` no longer says that nothing was written.
 
+At first the token was looked for in one copy of the map, and the shard's state in another that is updated sooner. A repeat could fall between the two. Both now
+come from one map, under one lock. That race was found by reading, and never seen in a cluster.
+
 ## What it cost
 
 New fields in the call and in the map.
 
 ## The test
 
-`test_an_accepted_loss_whose_answer_is_lost_is_still_reported` in `tests/cluster/test_control_calls.py`, and the last two in
+`test_an_accepted_loss_whose_answer_is_lost_is_still_reported` in `tests/cluster/test_control_calls.py`, and those of a repeated acceptance and of undoing a drain in
 `crates/placement/tests/decisions.rs`.

@@ -18,12 +18,15 @@ A coordinator gives a trainer for whom it has no room the routes once, so that t
 A server whose limit was too low for its shards alone started well, and stopped once each replica had gone through a few log files. A coordinator now tells a joining server how many copies
 to expect after the death of one other. If six files for each do not fit, or four without peers, the server stops at once with the limit to set, before it has taken or opened a shard.
 
+After several deaths a server could still be given more than that, and stop later with all of its shards. Each heartbeat now says how many copies it has files for, and no repair or move gives it more.
+The status names the shards that wait for that reason.
+
 ## What it cost
 
 A node turns trainers away before its files run out: with a limit of 1,024 and eight replicas, beyond about 530. A crowded server that gets more shards drops its newest trainers.
 With sixteen it is 476, and a limit of 4,096 has room for 2,000.
-A server whose limit was enough only for a short run no longer starts. One that is left with the shards of several dead servers can still run out, and logs that as it takes them.
+A server whose limit was enough only for a short run no longer starts. A shard that no server has the files for waits, though the files might have lasted a while.
 
 ## The test
 
-`tests/cluster/test_connections.py`, and those in `crates/node/src/seats.rs`.
+`tests/cluster/test_connections.py`, those in `crates/node/src/seats.rs`, and `a_server_gets_no_more_copies_than_it_has_open_files_for` in `crates/placement/tests/decisions.rs`.

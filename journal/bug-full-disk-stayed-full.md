@@ -13,12 +13,18 @@ A first try let any flush that fitted use that quarter. Flushes of new rows then
 
 What a flush has left to write was first judged by the slots that it had yet to look at, so a large table with a few changes kept a dropped table's log on the disk. Tables now count their unsaved rows.
 
-**Still open.** The log cannot go before the other tables' changes in it are saved. If those do not fit in the reserve, dropping a table that is only in the log frees nothing. Nor does any drop on a disk with no byte free.
+**Two corners stayed.** The log cannot go before the other tables' changes in it are saved. If those did not fit in the reserve, dropping a table that was only in the log freed nothing.
+Nor did any drop on a disk with no byte free, since it could be neither stored nor logged. A small file, deleted by hand once the disk had filled, did not help: queued blocks and new rows have to be written first.
 
-Room set aside for that case was tried by hand: a file on the server's disk, deleted once the disk had filled, under a reserve of 32 MiB. With 4 MiB the drop was logged, but freed nothing,
-because a flush's queued blocks must be written first. With 7 MiB a log file went, unless another table had 11 MB of new rows, for which 16 MiB did. Whatever fills the disk takes that room too
-if it goes on writing. So such a file would have to be large, and be given up only for the drop itself. That is not built.
+A server now holds that room (`server/ballast.rs`), in a file with no name and no contents, which no recovery can meet and no stopped server leaves behind. Its size follows what the disk has yet to take:
+new rows, queued blocks, and changed rows up to the garbage at which compaction begins. So the server's own writes are refused while all that it has taken can still be saved.
+The room is given up only for a map that drops a table or changes a retention, and not when the disk fills, for then the other program would get it. It is taken again once it fits with half of the reserve to spare.
 
-**What it cost.** More compaction while writes are refused anyway.
+A third cause turned up: a flush began only after 16 MiB of log, and the newest log file, of up to 32 MiB, never went. After a drop on a disk that has been low, the log now goes on in a new file and a flush begins at once.
 
-**The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go` and the two `a_dropped_tables_log_goes_…` in `crates/replica/tests/pair.rs`.
+A program that goes on writing takes the room that a drop frees, as it takes any other. The runbook says to stop it first.
+
+**What it cost.** More compaction while writes are refused anyway. A disk counts as full sooner, by the unsaved rows and 17 to 65 MiB at the default reserve. No format changed.
+
+**The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go`, the three `a_dropped_tables_log_goes_…` and the one after them in `crates/replica/tests/pair.rs`.
+On real disks, `test_dropping_a_table_makes_room_on_a_disk_with_no_byte_free` and the two after it in `tests/cluster/test_full.py`.

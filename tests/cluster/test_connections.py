@@ -142,16 +142,20 @@ def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(t
         cluster.wait_until_redundant()
 
 
-def test_and_warns_as_it_takes_more_than_that_before_its_files_run_out(tmp_path: Path) -> None:
+def test_and_declines_more_than_it_has_files_for_after_several_deaths(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=4, shards=39, coordinator_flags=STEADY)
-    short, _, *leaving = cluster.servers
+    short, _, first, second = cluster.servers
     limit_open_files(short)
     with cluster:
-        assert "open files" not in short.log.read_text()
-        for server in leaving:
-            server.stop()
-        wait_until(lambda: "raise the hard limit on open files" in short.log.read_text(), "it warns")
-        assert short.running
+        first.stop()
+        cluster.wait_until_redundant()
+        assert "open files" not in cluster.run("status")
+        second.kill()
+        wait_until(lambda: "too few open files" in cluster.run("status"), "the status says why shards wait")
+        assert len(list(short.data.glob("shard-*"))) <= (OPEN_FILES - 48) // 6
+        second.start()
+        cluster.wait_until_redundant()
+        assert short.running and "open files" not in short.log.read_text() + cluster.run("status")
 
 
 def assert_a_server_joins_among_idle_connections(folder: Path, first: str) -> None:

@@ -2,6 +2,8 @@
 
 import contextlib
 import mmap
+import shutil
+import time
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,7 @@ from harness import NO_CACHE, Cluster, Load, Node, wait_until
 
 ROWS, DIM = 1024, 64
 ONES = np.ones((ROWS, DIM), np.float32)
+STEADY = ("--failure-timeout", 10)
 
 
 def open_table(client: embank.Client, name: str = "t") -> embank.Table:
@@ -170,3 +173,75 @@ def test_a_log_is_trimmed_on_a_disk_with_no_room_for_the_rows_again(tmp_path: Pa
         assert versions.min() >= 4
         assert versions.sum() == applied
         assert (values == versions[:, None]).all()
+
+
+def fill(server: Node) -> None:
+    """Take every byte of the disk, and whatever comes free in the next moments."""
+    with (disk_of(server) / "clutter").open("ab", buffering=0) as clutter:
+        for _ in range(5):
+            with pytest.raises(OSError, match="No space"):
+                while True:
+                    clutter.write(bytes(1 << 20))
+            time.sleep(0.1)
+
+
+def test_dropping_a_table_makes_room_on_a_disk_with_no_byte_free(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "1MiB"])
+    [server] = cluster.servers
+    on_a_small_disk(server, "96m")
+    with cluster, embank.connect(cluster.address) as client:
+        client.import_table("t", np.ones((20_000, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        with pytest.raises(OSError, match="No space"):
+            (disk_of(server) / "clutter").write_bytes(bytes(96 << 20))
+        client.drop_table("t")
+        wait_until(lambda: shutil.disk_usage(disk_of(server)).free > 1 << 20, "there is room", 3)
+        wait_until_writable(cluster, open_table(client))
+
+
+@pytest.mark.parametrize(("servers", "shards"), [(1, 1), (2, 4)])
+def test_and_though_another_tables_new_rows_in_the_log_outgrow_the_reserve(
+    tmp_path: Path, servers: int, shards: int
+) -> None:
+    """The dropped table is smaller than the reserve, so writes resume only if the log goes."""
+    flags = ["--disk-reserve", "16MiB"]
+    cluster = Cluster(tmp_path, servers=servers, shards=shards, server_flags=flags, coordinator_flags=STEADY)
+    small = cluster.servers[0]
+    on_a_small_disk(small, "200m")
+    rows = np.random.default_rng(0).random((70_000, DIM), np.float32)
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        # The second time, the server must have taken its room again.
+        for turn in range(2):
+            client.import_table(f"kept-{turn}", rows, optimizer=embank.Sgd(lr=1.0))
+            client.import_table("dropped", rows[:30_000], optimizer=embank.Sgd(lr=1.0))
+            wait_until(lambda: held_bytes(small) > 100_000 * (36 + 4 * DIM), "it holds room for the new rows")
+            fill(small)
+            wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+            client.drop_table("dropped")
+            wait_until_writable(cluster, open_table(client))
+            (disk_of(small) / "clutter").unlink()
+        for turn in range(2):
+            assert (client.table(f"kept-{turn}").read(np.arange(len(rows)))[0] == rows).all()
+
+
+def held_bytes(server: Node) -> int:
+    """What is used of the disk, and is in no file that has a name."""
+    with contextlib.suppress(FileNotFoundError):
+        used = shutil.disk_usage(disk_of(server)).used
+        return used - sum(file.stat().st_size for file in disk_of(server).rglob("*"))
+    return 0
+
+
+def test_no_more_new_rows_are_taken_than_the_disk_can_save(tmp_path: Path) -> None:
+    """With Adam's state, the rows take three times what their log does."""
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "8MiB"])
+    on_a_small_disk(cluster.servers[0], "64m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        client.import_table("dropped", np.ones((40_000, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        table = client.table("kept", dim=DIM, optimizer=embank.Adam(lr=1.0), init=embank.Zeros())
+        with pytest.raises(embank.UpdatesLost, match="is full"):
+            for first in range(0, 1 << 20, ROWS):
+                table.update(np.arange(first, first + ROWS), ONES)
+                table.flush()
+                time.sleep(0.02)  # So small a reserve has to last until the server next looks.
+        client.drop_table("dropped")
+        wait_until_writable(cluster, table)

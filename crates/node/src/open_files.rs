@@ -35,6 +35,11 @@ impl OpenFiles {
         Ok(())
     }
 
+    /// The most copies that a server with peers has room for.
+    pub fn max_copies(self) -> u32 {
+        (self.0.saturating_sub(BASIC_FILES) / (REPLICA_FILES + REPLICA_LINKS)) as u32
+    }
+
     /// For connections that have proved nothing yet.
     pub fn for_handshakes(self) -> usize {
         (self.0 / 8).min(embank_link::Listener::MAX_FILES)

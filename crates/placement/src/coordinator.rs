@@ -267,6 +267,22 @@ impl Coordinator {
         Ok((Some(next), loss))
     }
 
+    /// The [unheard holders](Self::unheard_holders) that stand in the way of the call `token` to accept a loss.
+    /// A repeat has none, since it changes nothing.
+    pub fn holders_that_must_be_stopped(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        token: u64,
+    ) -> Result<Vec<ServerId>, Error> {
+        if self.map.accepted_loss(token).is_some() {
+            return Ok(Vec::new());
+        }
+        // Or the shard could become lost between this check and the change.
+        self.change(now, &Change::AcceptLoss { shard })?;
+        Ok(self.unheard_holders(shard))
+    }
+
     /// The servers that hold `shard` and do not report, unless they are forgotten or another has their place.
     /// They may be serving workers even now, or be starting with a whole copy.
     pub fn unheard_holders(&self, shard: ShardId) -> Vec<ServerId> {
@@ -413,6 +429,20 @@ impl Coordinator {
                 && !others.any(|other| space.has_room(map, shard, other))
         };
         map.placements().filter(is_stuck).map(|(shard, _)| (shard, space.size(shard))).collect()
+    }
+
+    /// The shards that wait for a second server, each with those that could be it if they had the open files.
+    pub fn copies_without_files(&self) -> Vec<(ShardId, Vec<ServerId>)> {
+        let (map, space) = (&*self.map, FreeSpace::of(&self.map, &self.monitor));
+        let is_gone = |member: Member| !map.is_running(member) || self.monitor.is_unhealthy(member);
+        let declining = |(shard, placement): (ShardId, &Placement)| {
+            placement.newest().filter(|pair| pair.members().any(is_gone))?;
+            let others = self.monitor.reports().map(|report| report.member);
+            let servers =
+                Vec::from_iter(others.filter(|&it| !space.has_files(map, shard, it)).map(|it| it.server));
+            (!servers.is_empty() && !self.is_lost(shard)).then_some((shard, servers))
+        };
+        map.placements().filter_map(declining).collect()
     }
 
     /// The running servers whose disks hold up training or lately did, and what is done about each.

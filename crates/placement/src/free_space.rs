@@ -1,7 +1,8 @@
-//! Which servers have the memory and the disk for another copy of a shard.
+//! Which servers have the memory, the disk and the open files for another copy of a shard.
 //!
 //! Room is reserved before a copy starts, so a rebuild never fills a server and stops its other shards. A shard
 //! that fits nowhere still gets a backup, since writes need one. That backup takes the log and no rows.
+//! Even that takes open files, and a server that ran out of those would stop. So the shard waits if no server has them.
 
 use std::collections::BTreeMap;
 
@@ -27,23 +28,25 @@ pub(crate) struct FreeSpace<'a> {
     left: BTreeMap<ServerId, Left>,
 }
 
-/// In bytes. Less than nothing is left if shards have grown since their room was reserved.
+/// In bytes, but for the replicas. Less than nothing is left if shards have grown since their room was reserved.
 #[derive(Clone, Copy)]
 struct Left {
     memory: i128,
     disk: i128,
     slack: i128,
+    replicas: i128,
 }
 
 impl<'a> FreeSpace<'a> {
     pub fn of(map: &ClusterMap, monitor: &'a Monitor) -> Self {
         let mut space = Self { monitor, sizes: vec![0; map.shards.len()], left: BTreeMap::new() };
         for report in monitor.reports() {
-            let Space { memory_budget_bytes, memory_bytes, disk_bytes } = report.free;
+            let Space { memory_budget_bytes, memory_bytes, disk_bytes, max_replicas } = report.free;
+            let replicas = i128::from(max_replicas.unwrap_or(u32::MAX)) - report.replicas.len() as i128;
             let slack = (memory_budget_bytes / SLACK_DIVISOR).into();
             space.left.insert(
                 report.member.server,
-                Left { memory: memory_bytes.into(), disk: disk_bytes.into(), slack },
+                Left { memory: memory_bytes.into(), disk: disk_bytes.into(), slack, replicas },
             );
             for replica in &report.replicas {
                 let size = &mut space.sizes[replica.shard.0 as usize];
@@ -59,6 +62,9 @@ impl<'a> FreeSpace<'a> {
         for member in placement.members().filter(|&member| Some(member) != placement.log_only_backup()) {
             self.reserve(shard, member, sign);
         }
+        for member in placement.members().filter(|&member| self.monitor.replica(member, shard).is_none()) {
+            self.left.entry(member.server).and_modify(|left| left.replicas -= sign);
+        }
     }
 
     /// The memory that a whole copy of `shard` takes.
@@ -73,7 +79,16 @@ impl<'a> FreeSpace<'a> {
         let is_reserved =
             placement.members().any(|it| it == member) && placement.log_only_backup() != Some(member);
         let fits = |left: &Left| left.memory - needed >= left.slack && left.disk >= needed * DISK_PER_BYTE;
-        is_reserved || !self.needs_copy(shard, member) || self.left.get(&member.server).is_some_and(fits)
+        is_reserved
+            || !self.needs_copy(shard, member)
+            || (self.left.get(&member.server).is_some_and(fits) && self.has_files(map, shard, member))
+    }
+
+    /// Whether `member` has a replica of `shard`, or is about to open one, or has the open files for one more.
+    pub fn has_files(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
+        self.left.get(&member.server).is_none_or(|left| left.replicas > 0)
+            || self.monitor.replica(member, shard).is_some()
+            || map.placement(shard).members().any(|it| it == member)
     }
 
     /// Starts the copies that have come to fit, and stops those that no longer do.

@@ -139,6 +139,7 @@ fn cheapest_pair(
             _ => Needs::Everything,
         };
         let is_possible = match backup {
+            Some(backup) if !space.has_files(map, shard, backup) => false,
             // It acknowledges nothing, so it may share a machine with the retiring replica that it needs.
             Some(backup) if rows == RowsHeld::Missing => backup != primary && backup_needs == Needs::Log,
             Some(backup) => map.are_apart(primary.server, backup.server),

@@ -48,12 +48,18 @@ pub struct Space {
     pub memory_bytes: u64,
     /// What is left on its disk, above the reserve.
     pub disk_bytes: u64,
+    /// How many replicas it has the open files for, if that is bounded.
+    pub max_replicas: Option<u32>,
 }
 
 impl Space {
     /// Room for anything.
-    pub const AMPLE: Self =
-        Self { memory_budget_bytes: u64::MAX, memory_bytes: u64::MAX, disk_bytes: u64::MAX };
+    pub const AMPLE: Self = Self {
+        memory_budget_bytes: u64::MAX,
+        memory_bytes: u64::MAX,
+        disk_bytes: u64::MAX,
+        max_replicas: None,
+    };
 }
 
 /// The state of one replica.

@@ -23,6 +23,7 @@ struct Cluster {
     slow: BTreeSet<u32>,
     /// What is free on the disks that are not ample.
     disk_bytes: BTreeMap<u32, u64>,
+    max_replicas: BTreeMap<u32, u32>,
 }
 
 fn member(server: u32) -> Member {
@@ -40,6 +41,7 @@ impl Cluster {
             learners: 0,
             slow: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
+            max_replicas: BTreeMap::new(),
         };
         cluster.run(5);
         cluster
@@ -103,7 +105,7 @@ impl Cluster {
             silent_leader: None,
             leaving: false,
             disk_full: disk_bytes == 0,
-            free: Space { disk_bytes, ..Space::AMPLE },
+            free: Space { disk_bytes, max_replicas: self.max_replicas.get(&server).copied(), ..Space::AMPLE },
             hung: false,
             clean_start: false,
             replicas: replicas.collect(),
@@ -270,6 +272,27 @@ fn no_shard_moves_for_a_disk_that_is_slow_now_and_then_or_for_half_of_the_disks_
 }
 
 #[test]
+fn a_server_gets_no_more_copies_than_it_has_open_files_for() {
+    let mut cluster = Cluster::new(12, 4, 1);
+    cluster.max_replicas.insert(0, 7);
+    cluster.servers.remove(&3);
+    cluster.run(10);
+    assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (7, true));
+    assert_eq!(cluster.coordinator.copies_without_files(), []);
+
+    cluster.servers.remove(&2);
+    cluster.run(10);
+    let waiting = cluster.coordinator.copies_without_files();
+    assert_eq!((cluster.copies_on(0), waiting.len()), (7, 5));
+    assert!(waiting.iter().all(|(_, servers)| *servers == [ServerId(0)]));
+
+    cluster.servers.insert(4, 4);
+    cluster.run(30);
+    assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (7, true));
+    assert_eq!(cluster.coordinator.copies_without_files(), []);
+}
+
+#[test]
 fn a_full_disk_hands_over_its_shards_only_where_there_is_room_for_their_rows() {
     let mut cluster = Cluster::new(6, 3, 1);
     cluster.disk_bytes.extend([(0, 0), (1, SHARD_BYTES), (2, SHARD_BYTES)]);
@@ -417,6 +440,20 @@ fn a_repeated_acceptance_of_a_loss_gets_the_first_answer_and_accepts_no_later_lo
     lose_holders(&mut cluster);
     assert_eq!(accept(&mut cluster, 7), (None, loss));
     assert!(accept(&mut cluster, 8).0.is_some());
+}
+
+#[test]
+fn a_repeated_acceptance_of_a_loss_passes_its_check_though_the_first_is_stored_just_before() {
+    let mut cluster = Cluster::new(1, 4, 1);
+    let holders = cluster.map().in_sync(ShardId(0));
+    holders.iter().for_each(|holder| _ = cluster.servers.remove(&holder.0));
+    cluster.run(3);
+    let (now, coordinator) = (cluster.now, &mut cluster.coordinator);
+    assert_eq!(coordinator.holders_that_must_be_stopped(now, ShardId(0), 7).unwrap().len(), holders.len());
+    let (next, _) = coordinator.accept_loss(now, now, ShardId(0), 7).unwrap();
+    coordinator.handle_stored(now, Arc::new(next.unwrap()));
+    assert_eq!(coordinator.holders_that_must_be_stopped(now, ShardId(0), 7).unwrap(), []);
+    assert!(coordinator.holders_that_must_be_stopped(now, ShardId(0), 8).is_err());
 }
 
 #[test]

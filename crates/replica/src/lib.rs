@@ -463,6 +463,11 @@ impl Replica {
         self.core.state.memory_bytes()
     }
 
+    /// How much more of the disk its extents will take before its log can go.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.core.state.unsaved_bytes()
+    }
+
     /// About how much more its rows will take once it has loaded them and replayed the log, which it cannot refuse to do.
     pub fn owed_bytes(&self) -> u64 {
         self.core.owed_bytes()

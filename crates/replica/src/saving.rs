@@ -42,7 +42,7 @@ pub(crate) struct Pacer {
     jitter: u64,
     /// How many bytes had been logged when the latest flush began.
     logged_at_flush: u64,
-    /// At least how much of the log goes when that flush ends.
+    /// At least how much of the log goes when that flush ends. For a drop there is no limit: the server holds room for it.
     freed_by_flush: u64,
     logged_at_turn: u64,
     /// How many bytes of rows have been saved since the latest flush began, by it or by compactions.
@@ -50,12 +50,18 @@ pub(crate) struct Pacer {
     next_block: Time,
     /// A flush is wanted however short the log is.
     is_flush_wanted: bool,
+    /// How many tables had ever been dropped when a flush last began, or was planned for their sake.
+    dropped_tables: u64,
+    /// That flush begins once this entry is applied, with which a file of the log ends.
+    flush_for_drop: Option<LogIndex>,
     is_disk_low: bool,
+    /// At any time since the latest flush began.
+    was_disk_low: bool,
     pub is_overdue: bool,
 }
 
 impl Pacer {
-    pub fn new(saver: Saver, seed: u64, logged_at_flush: u64) -> Self {
+    pub fn new(saver: Saver, shard: &Shard, seed: u64, logged_at_flush: u64) -> Self {
         Self {
             saver,
             jitter: mix(seed),
@@ -65,7 +71,10 @@ impl Pacer {
             saved_since_flush: 0,
             next_block: Time::default(),
             is_flush_wanted: false,
+            dropped_tables: dropped_tables(shard),
+            flush_for_drop: None,
             is_disk_low: false,
+            was_disk_low: false,
             is_overdue: false,
         }
     }
@@ -79,6 +88,30 @@ impl Pacer {
     /// Has a flush begin, unless one is under way.
     pub fn want_flush(&mut self) {
         self.is_flush_wanted |= self.saver.flush_progress().is_none();
+    }
+
+    /// Has all of the log go, however short it is, if it may hold the rows of a table that has been dropped and the disk
+    /// has been short of room. The drop may have eased that already, but only just.
+    pub fn free_log_of_dropped_tables(
+        &mut self,
+        shard: &Shard,
+        headroom: Headroom,
+        log: &mut Log,
+        out: &mut Outbox,
+    ) {
+        self.was_disk_low |= !headroom.disk;
+        if self.was_disk_low && self.dropped_tables != dropped_tables(shard) {
+            self.dropped_tables = dropped_tables(shard);
+            log.write(out);
+            out.disk(Command::EndLogFile);
+            // A flush that is under way has to end first.
+            (self.flush_for_drop, self.freed_by_flush) = (Some(log.tip()), u64::MAX);
+        }
+    }
+
+    /// See [`Saver::growth_bytes`].
+    pub fn growth_bytes(&self, shard: &Shard) -> u64 {
+        self.saver.growth_bytes(shard)
     }
 
     /// See [`Saver::shrink_at_once`].
@@ -114,11 +147,17 @@ impl Pacer {
             false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
         };
         let interval = (interval - interval * (self.jitter % 32) / 256).max(1);
-        let is_flush_due = logged - self.logged_at_flush >= interval || self.is_flush_wanted;
+        let is_for_drop = self.flush_for_drop.is_some_and(|after| shard.applied() >= after);
+        let is_flush_due = logged - self.logged_at_flush >= interval || self.is_flush_wanted || is_for_drop;
         if self.saver.flush_progress().is_none() && is_flush_due {
             self.saver.begin_flush(shard);
             let last_file_bytes = config.min_log_bytes / LOG_FILE_PART;
-            self.freed_by_flush = (logged - self.logged_at_flush).saturating_sub(last_file_bytes);
+            self.freed_by_flush = match self.flush_for_drop {
+                Some(_) => u64::MAX,
+                None => (logged - self.logged_at_flush).saturating_sub(last_file_bytes),
+            };
+            self.flush_for_drop.take_if(|_| is_for_drop);
+            (self.dropped_tables, self.was_disk_low) = (dropped_tables(shard), is_disk_low);
             (self.logged_at_flush, self.saved_since_flush, self.is_flush_wanted) = (logged, 0, false);
         }
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
@@ -183,6 +222,11 @@ impl SaveQueue {
         beyond.count() as u64
     }
 
+    /// The size of the blocks that wait for the disk.
+    pub fn bytes(&self) -> u64 {
+        self.sent.blocks.iter().chain(&self.gathered.blocks).map(|(_, block)| block.len() as u64).sum()
+    }
+
     pub fn add_block(&mut self, extent: ExtentId, block: Bytes) {
         assert!(self.gathered.manifest.is_none(), "a manifest ends a command");
         self.gathered.blocks.push((extent, block));
@@ -228,6 +272,12 @@ impl SaveQueue {
     fn has_room(&self, max_blocks: u64) -> bool {
         self.gathered.manifest.is_none() && parts_of(&self.gathered) < max_blocks
     }
+}
+
+/// Ids are given out in order, and never twice.
+fn dropped_tables(shard: &Shard) -> u64 {
+    let catalog = shard.catalog();
+    u64::from(catalog.last_table.0).saturating_sub(catalog.tables.len() as u64)
 }
 
 fn parts_of(save: &Save) -> u64 {

@@ -244,6 +244,7 @@ impl AppliedState {
             if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
                 pacer.want_flush();
             }
+            pacer.free_log_of_dropped_tables(shard, headroom, log, out);
             wake = pacer.advance(now, shard, logged, headroom, config, &mut self.queue);
             if is_shrinking || pacer.is_overdue != was_overdue {
                 wake = Some(now);
@@ -254,6 +255,13 @@ impl AppliedState {
         }
         self.send_saves(now, log, out);
         wake
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        match &self.rows {
+            Rows::Present { shard, pacer, .. } => pacer.growth_bytes(shard) + self.queue.bytes(),
+            _ => self.queue.bytes(),
+        }
     }
 
     /// Starts on a copy from the primary.
@@ -384,7 +392,7 @@ impl AppliedState {
 
     fn present(&mut self, saver: Saver, shard: Shard) {
         let seed = self.settings.hash_seed ^ u64::from(self.settings.shard.0);
-        let pacer = Box::new(Pacer::new(saver, seed, self.logged_at_start));
+        let pacer = Box::new(Pacer::new(saver, &shard, seed, self.logged_at_start));
         self.rows = Rows::Present { shard, caught_up: false, pacer, scrub: ScrubTimer::Unset };
     }
 

@@ -37,6 +37,10 @@ fn member(server: u32) -> Member {
     Member { server: ServerId(server), incarnation: Incarnation(1) }
 }
 
+fn shard_settings() -> embank_shard::ShardConfig {
+    embank_shard::ShardConfig { tombstones: 1, ..embank_shard::ShardConfig::new(ShardId(0), 1, 0) }
+}
+
 impl Pair {
     fn new() -> Self {
         Self::on(["one", "other"])
@@ -56,11 +60,7 @@ impl Pair {
         let open = |server| {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes }).unwrap();
-            let settings = embank_shard::ShardConfig {
-                tombstones: 1,
-                ..embank_shard::ShardConfig::new(ShardId(0), 1, 0)
-            };
-            (Replica::new(settings, member(server), config.clone(), found, Time(0)), disk)
+            (Replica::new(shard_settings(), member(server), config.clone(), found, Time(0)), disk)
         };
         let mut pair = Self {
             replicas: [0, 1].map(open),
@@ -427,8 +427,9 @@ fn a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go() {
 }
 
 /// Whether a full disk gets room back when a table that is only in the log is dropped, while a flush is stuck on
-/// the `pushed` rows of another table, which had 10,000 before.
-fn dropping_a_logged_table_makes_room(pushed: impl Iterator<Item = u64>) -> bool {
+/// the `pushed` rows of another table, which had 10,000 before. If the server `holds_room`, the drop gets that of the
+/// unsaved rows, and what is wanted for them afterwards does not count as free.
+fn dropping_a_logged_table_makes_room(pushed: impl Iterator<Item = u64>, holds_room: bool) -> bool {
     const RESERVE_BYTES: u64 = 64 << 10;
     const DROPPED: TableId = TableId(2);
     let mut pair = Pair::with(["one", "other"], 256 << 10, RESERVE_BYTES);
@@ -463,35 +464,90 @@ fn dropping_a_logged_table_makes_room(pushed: impl Iterator<Item = u64>) -> bool
     let fs = pair.replicas[0].1.fs_mut();
     let spares = fs.list().unwrap().into_iter().filter(|name| name.starts_with("spare"));
     let spare_bytes: u64 = spares.map(|name| fs.size(&name).unwrap()).sum();
-    fs.set_capacity(Some(fs.used_bytes() - spare_bytes + RESERVE_BYTES));
+    let capacity_bytes = fs.used_bytes() - spare_bytes + RESERVE_BYTES;
+    fs.set_capacity(Some(capacity_bytes));
+    let held_bytes = if holds_room { pair.replicas[0].0.unsaved_bytes() } else { 0 };
     set_disk(&mut pair, false);
     pair.wait(Duration::from_secs(5));
     let free_bytes = |pair: &mut Pair| pair.replicas[0].1.fs_mut().free_bytes().unwrap();
     assert!(free_bytes(&mut pair) < RESERVE_BYTES + 1000, "the flush is stuck");
 
+    pair.replicas[0].1.fs_mut().set_capacity(Some(capacity_bytes + held_bytes));
     change_catalog(&mut pair, |it| it.truncate(1));
     pair.wait(Duration::from_secs(40));
-    free_bytes(&mut pair) > RESERVE_BYTES + 10_000
+    let (primary, disk) = &mut pair.replicas[0];
+    let mut fs = disk.fs_mut().clone();
+    fs.crash(0);
+    assert_eq!(digest_after_a_restart(fs), primary.shard().unwrap().digest());
+    let unsaved_bytes = if holds_room { primary.unsaved_bytes() } else { 0 };
+    free_bytes(&mut pair) > RESERVE_BYTES + unsaved_bytes + 10_000
 }
 
 #[test]
 fn a_dropped_tables_log_goes_from_a_full_disk_though_a_large_table_has_a_few_changes_in_it() {
-    assert!(dropping_a_logged_table_makes_room((0..10_000).step_by(50)));
+    assert!(dropping_a_logged_table_makes_room((0..10_000).step_by(50), false));
 }
 
 #[test]
-#[should_panic(expected = "known issue: A full disk can stay full after a table is dropped")]
 fn a_dropped_tables_log_goes_from_a_full_disk_though_another_has_many_new_rows_in_it() {
-    assert!(
-        dropping_a_logged_table_makes_room(10_000..13_000),
-        "known issue: A full disk can stay full after a table is dropped"
-    );
+    assert!(dropping_a_logged_table_makes_room(10_000..13_000, true));
+}
+
+#[test]
+fn a_dropped_tables_log_goes_from_a_low_disk_though_it_is_short_and_all_in_the_newest_file() {
+    for is_still_low in [true, false] {
+        let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 0);
+        let writer = pair.open();
+        pair.push(writer, 1, 1.0);
+        for disk in [false, !is_still_low] {
+            pair.replicas[0].0.set_headroom(Headroom { memory: true, disk });
+            pair.settle();
+        }
+        let mut catalog = pair.replicas[0].0.shard().unwrap().catalog().clone();
+        (catalog.revision, catalog.tables) = (catalog.revision + 1, Vec::new());
+        pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog));
+        pair.settle();
+        let dropped_at = pair.replicas[0].0.shard().unwrap().applied();
+        pair.wait(Duration::from_secs(1));
+
+        let (primary, disk) = &mut pair.replicas[0];
+        let (_, found) = Disk::open(disk.fs_mut().clone(), DiskConfig::default()).unwrap();
+        assert_eq!(found.base.1, dropped_at);
+        let mut fs = disk.fs_mut().clone();
+        fs.crash(0);
+        assert_eq!(digest_after_a_restart(fs), primary.shard().unwrap().digest());
+    }
+}
+
+#[test]
+fn a_replica_says_how_much_room_its_next_flush_will_keep() {
+    const ROW_BYTES: u64 = 40;
+    let mut pair = pair_with_rows(20_000, 0, |_| {});
+    let unsaved_bytes = |pair: &Pair| pair.replicas[0].0.unsaved_bytes();
+    let never_saved = 20_000 * ROW_BYTES - pair.replicas[0].0.stats().bytes_saved;
+    assert!((never_saved..never_saved * 5 / 4).contains(&unsaved_bytes(&pair)), "blocks have headers too");
+    pair.replicas[0].0.set_headroom(Headroom { memory: true, disk: false });
+    pair.wait(EXPIRY / 2);
+    assert_eq!(unsaved_bytes(&pair), 0);
+
+    // The old copies of changed rows stay, until there is enough garbage for a compaction.
+    pair.replicas[0].0.set_headroom(Headroom::AMPLE);
+    let writer = pair.open();
+    for sequence in 1..=20 {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+        (sequence * 100..sequence * 100 + 100)
+            .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+        pair.ask(RequestBody::Push(Push { writer, sequence: Sequence(sequence), tag: None, tables }));
+        assert!(sequence > 1 || unsaved_bytes(&pair) == 100 * ROW_BYTES);
+    }
+    assert!((500 * ROW_BYTES..600 * ROW_BYTES).contains(&unsaved_bytes(&pair)), "{}", unsaved_bytes(&pair));
 }
 
 /// Of the rows that a disk gives back with all of its log.
 fn digest_after_a_restart(fs: SimFs) -> u64 {
     let (mut disk, found) = Disk::open(fs, DiskConfig::default()).unwrap();
-    let (manifest, settings) = (found.manifest.unwrap(), embank_shard::ShardConfig::new(ShardId(0), 1, 0));
+    let (manifest, settings) = (found.manifest.unwrap(), shard_settings());
     let mut loader = Loader::new(settings, Default::default(), manifest.header).unwrap();
     let Ok(Some(Completion::Loaded(blocks))) = disk.run(Command::Load { bytes: usize::MAX }) else {
         panic!()

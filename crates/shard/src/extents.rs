@@ -38,6 +38,11 @@ impl Extents {
         self.0.iter().map(|extent| extent.id).collect()
     }
 
+    /// The bytes of their rows, live or not.
+    pub fn rows_bytes(&self) -> u64 {
+        self.0.iter().map(|extent| extent.rows_bytes).sum()
+    }
+
     pub fn unused_id(&self) -> ExtentId {
         let used = BTreeSet::from_iter(self.ids());
         ExtentId::all()

@@ -20,6 +20,7 @@ use crate::extents::Extents;
 use crate::scan::{Block, Walk};
 use crate::shard::Shard;
 use crate::table::Tombstone;
+use crate::tables::Footprint;
 
 /// On a disk that is short of room, garbage may take only this share of what it otherwise may.
 const LOW_DISK_GARBAGE_SHARE: f64 = 0.0625;
@@ -118,6 +119,15 @@ impl Saver {
     /// How far the flush has come, from 0 to 1, if one is under way.
     pub fn flush_progress(&self) -> Option<f64> {
         self.flush.as_ref().map(|flush| 1.0 - flush.walk.rows_left() as f64 / flush.rows.max(1) as f64)
+    }
+
+    /// How much the extents would grow if all rows were saved now, on a disk that is short of room. A changed row
+    /// leaves garbage, of which compaction takes back all beyond a share.
+    pub fn growth_bytes(&self, shard: &Shard) -> u64 {
+        let Footprint { rows_bytes, saved_bytes, unsaved_bytes, .. } = shard.tables.footprint();
+        let garbage_bytes = self.extents.rows_bytes().saturating_sub(saved_bytes);
+        let more_garbage_bytes = self.max_garbage_bytes(rows_bytes, true).saturating_sub(garbage_bytes);
+        unsaved_bytes.min(rows_bytes.saturating_sub(saved_bytes) + more_garbage_bytes)
     }
 
     /// Turns to whatever gives room back soonest, once the disk has refused a step. Returns at most how many bytes the
@@ -249,11 +259,15 @@ impl Saver {
 
     fn choose_victims(&self, shard: &Shard, is_disk_low: bool) -> Vec<ExtentId> {
         let live_bytes = shard.saved_bytes();
-        let share = self.config.garbage_share * if is_disk_low { LOW_DISK_GARBAGE_SHARE } else { 1.0 };
-        let max_garbage_bytes = (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64;
+        let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
         let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
         let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
         self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes)
+    }
+
+    fn max_garbage_bytes(&self, live_bytes: u64, is_disk_low: bool) -> u64 {
+        let share = self.config.garbage_share * if is_disk_low { LOW_DISK_GARBAGE_SHARE } else { 1.0 };
+        (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64
     }
 
     fn manifest(&mut self, shard: &Shard) -> SaveStep {

@@ -19,6 +19,8 @@ pub(crate) struct Footprint {
     pub rows_bytes: u64,
     /// The same, of the rows that have a copy in any extent.
     pub saved_bytes: u64,
+    /// The same, of the rows that are new or have changed since.
+    pub unsaved_bytes: u64,
 }
 
 impl Footprint {
@@ -27,6 +29,7 @@ impl Footprint {
             memory_bytes: table.bytes(),
             rows_bytes: u64::from(table.rows.count()) * table.row_bytes(),
             saved_bytes: u64::from(table.rows.count_saved()) * table.row_bytes(),
+            unsaved_bytes: u64::from(table.rows.count_unsaved()) * table.row_bytes(),
         }
     }
 
@@ -40,6 +43,7 @@ impl Footprint {
             memory_bytes: operation(self.memory_bytes, part.memory_bytes),
             rows_bytes: operation(self.rows_bytes, part.rows_bytes),
             saved_bytes: operation(self.saved_bytes, part.saved_bytes),
+            unsaved_bytes: operation(self.unsaved_bytes, part.unsaved_bytes),
         }
     }
 }

@@ -333,6 +333,18 @@ impl Model {
 
 #[test]
 fn a_power_cut_at_any_step_keeps_all_that_was_synced_and_revives_nothing() {
+    cut_the_power_at_any_step(|commands, _| commands);
+}
+
+#[test]
+fn and_so_it_does_if_log_files_are_ended_early() {
+    cut_the_power_at_any_step(|mut commands, rng| {
+        commands.extend(rng.random_bool(0.3).then_some(Command::EndLogFile));
+        commands
+    });
+}
+
+fn cut_the_power_at_any_step(vary: fn(Vec<Command>, &mut SmallRng) -> Vec<Command>) {
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut model = Model { log: vec![Default::default()], ..Model::default() };
@@ -342,7 +354,7 @@ fn a_power_cut_at_any_step_keeps_all_that_was_synced_and_revives_nothing() {
             let mut before;
             loop {
                 before = model.clone();
-                let outcome: io::Result<_> = disk.run_batch(model.next_commands(&mut rng));
+                let outcome: io::Result<_> = disk.run_batch(vary(model.next_commands(&mut rng), &mut rng));
                 if outcome.is_err() {
                     break;
                 }

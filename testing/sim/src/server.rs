@@ -197,6 +197,7 @@ impl Server {
             memory_budget_bytes: self.memory_budget_bytes,
             memory_bytes: if self.headroom.memory { memory_bytes } else { 0 },
             disk_bytes: if self.headroom.disk { u64::MAX } else { 0 },
+            max_replicas: None,
         }
     }
 

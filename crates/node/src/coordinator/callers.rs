@@ -203,9 +203,7 @@ async fn change(
         }
         Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
-            if coordinator.map().accepted_loss(token).is_none() {
-                check_stopped(coordinator, shard, &without).await?;
-            }
+            check_stopped(coordinator, shard, token, &without).await?;
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
             await_catalog(coordinator, "the loss is accepted").await.map(|()| Answer::LossAccepted(loss))
         }
@@ -241,12 +239,15 @@ async fn open_as_worker(
 
 /// Fails if a holder of `shard` may be running where the coordinators cannot hear it. It may have the only copy, or go on
 /// acknowledging the updates of the workers on its side, all of which a new history throws away.
-async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[ServerId]) -> Result<(), Error> {
+async fn check_stopped(
+    coordinator: &Coordinator,
+    shard: ShardId,
+    token: u64,
+    without: &[ServerId],
+) -> Result<(), Error> {
     let (map, holders) = {
         let mut placement = coordinator.placement.lock();
-        // Or the shard could become lost between this check and the change.
-        placement.change(host::now(), &Change::AcceptLoss { shard })?;
-        (placement.map().clone(), placement.unheard_holders(shard))
+        (placement.map().clone(), placement.holders_that_must_be_stopped(host::now(), shard, token)?)
     };
     let mut doubtful = Vec::new();
     for server in holders.into_iter().filter(|server| !without.contains(server)) {

@@ -39,6 +39,7 @@ impl Coordinator {
             warnings: [
                 self.refusals.recent(),
                 Vec::from_iter(self.room_warning()),
+                Vec::from_iter(self.files_warning()),
                 self.disk_warnings(),
                 missed.collect(),
             ]
@@ -59,6 +60,20 @@ impl Coordinator {
             shards.join(", "),
             size::show(largest)
         ))
+    }
+
+    fn files_warning(&self) -> Option<String> {
+        let copies = self.placement.lock().copies_without_files();
+        let shards = Vec::from_iter(copies.iter().map(|(shard, _)| shard.to_string()));
+        let servers = std::collections::BTreeSet::from_iter(copies.iter().flat_map(|(_, servers)| servers));
+        (!copies.is_empty()).then(|| {
+            format!(
+                "Shard {} waits for a second server, and server {} has too few open files for another copy: bring back \
+                 or add a server, or raise the hard limit on open files and restart.",
+                shards.join(", "),
+                Vec::from_iter(servers.iter().map(ToString::to_string)).join(", ")
+            )
+        })
     }
 
     fn disk_warnings(&self) -> Vec<String> {

@@ -8,7 +8,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,6 +17,7 @@ use embank_replica::Headroom;
 use embank_wire::status::Usage;
 
 use super::Server;
+use super::ballast::Ballast;
 use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
@@ -38,7 +39,11 @@ pub(super) struct Capacity {
     owed_bytes: AtomicU64,
     /// The part of the overhead that is charged to the budget.
     overhead_bytes: AtomicU64,
+    /// What the disk has yet to take of the rows. See [`embank_replica::Replica::unsaved_bytes`].
+    unsaved_bytes: AtomicU64,
+    /// Besides the room that the [`Ballast`] holds, or should hold.
     disk_free_bytes: AtomicU64,
+    is_ballast_needed: AtomicBool,
 }
 
 impl Capacity {
@@ -51,7 +56,9 @@ impl Capacity {
             rows_bytes: 0.into(),
             owed_bytes: 0.into(),
             overhead_bytes: 0.into(),
+            unsaved_bytes: 0.into(),
             disk_free_bytes,
+            is_ballast_needed: false.into(),
         })
     }
 
@@ -72,11 +79,12 @@ impl Capacity {
         }
     }
 
-    pub fn free_space(&self) -> Space {
+    pub fn free_space(&self, max_replicas: u32) -> Space {
         Space {
             memory_budget_bytes: self.memory_budget_bytes,
             memory_bytes: self.free_memory_bytes(),
             disk_bytes: self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes),
+            max_replicas: Some(max_replicas),
         }
     }
 
@@ -99,6 +107,18 @@ impl Capacity {
         if before != after {
             self.owed_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         }
+    }
+
+    /// Notes that one replica has more or less to save.
+    pub fn count_unsaved(&self, before: u64, after: u64) {
+        if before != after {
+            self.unsaved_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
+    /// Has the [`Ballast`] give up its room if the disk is short of it, because rows are about to be removed.
+    pub fn make_way_for_removal(&self) {
+        self.is_ballast_needed.store(true, Relaxed);
     }
 
     /// How many replicas share the memory.
@@ -141,6 +161,7 @@ impl Capacity {
 pub(super) fn watch(server: Arc<Server>) -> Result<()> {
     let watch = move || {
         let (capacity, mut had) = (&server.capacity, Headroom::AMPLE);
+        let mut ballast = Ballast::new(server.data_dir.path(), capacity.disk_reserve_bytes);
         let mut next_release = host::now() + RELEASE_INTERVAL;
         loop {
             if host::now() >= next_release {
@@ -150,9 +171,11 @@ pub(super) fn watch(server: Arc<Server>) -> Result<()> {
             if let Some(resident_bytes) = host::resident_bytes() {
                 capacity.count_process(resident_bytes + server.buffers.unused_bytes() as u64);
             }
-            capacity
-                .disk_free_bytes
-                .store(host::free_disk_bytes(server.data_dir.path()).unwrap_or(0), Relaxed);
+            let is_needed = capacity.is_ballast_needed.swap(false, Relaxed);
+            let wanted_bytes =
+                ballast.wanted_bytes(capacity.rows_bytes.load(Relaxed), capacity.unsaved_bytes.load(Relaxed));
+            let free_bytes = host::free_disk_bytes(server.data_dir.path()).unwrap_or(0);
+            capacity.disk_free_bytes.store(ballast.adjust(free_bytes, wanted_bytes, is_needed), Relaxed);
             let (headroom, Usage { memory_bytes, disk_free_bytes, .. }) =
                 (capacity.headroom(), capacity.usage());
             match headroom {

@@ -39,6 +39,7 @@ pub(super) struct Summary {
     pub is_serving: bool,
     pub memory_bytes: u64,
     owed_bytes: u64,
+    unsaved_bytes: u64,
 }
 
 struct Running {
@@ -63,7 +64,7 @@ impl HostedReplica {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
         let config = ReplicaConfig { mark_seed: embank_link::random(), ..server.config.clone() };
         let replica = Replica::new(settings, server.member, config, found, host::now());
-        let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
+        let summary = Mutex::new(Summary { memory_bytes: 0, unsaved_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();
         maps.mark_changed();
         let running = Running {
@@ -163,7 +164,7 @@ impl HostedReplica {
             self.sooner.notify_one();
         }
         if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
-            (summary.memory_bytes, summary.owed_bytes) = (0, 0);
+            (summary.memory_bytes, summary.owed_bytes, summary.unsaved_bytes) = (0, 0, 0);
             self.server.capacity.remove_replica();
             disk.retire(replica);
         }
@@ -206,6 +207,7 @@ impl HostedReplica {
         let before = std::mem::replace(&mut *self.summary.lock(), summary);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
         self.server.capacity.count_owed(before.owed_bytes, summary.owed_bytes);
+        self.server.capacity.count_unsaved(before.unsaved_bytes, summary.unsaved_bytes);
         if summary.report.is_news_since(&before.report) {
             self.server.report_due.notify_one();
         }
@@ -268,6 +270,7 @@ impl Summary {
             is_serving,
             memory_bytes,
             owed_bytes: replica.owed_bytes(),
+            unsaved_bytes: replica.unsaved_bytes(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The thread that saves each new cluster map in the data folder, so that the control thread waits for no disk.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
@@ -22,9 +23,9 @@ pub(super) struct MapFile {
 impl MapFile {
     /// Starts the thread. `found` is what the disk holds now.
     pub fn start(server: Arc<Server>, found: Option<Arc<ClusterMap>>) -> std::io::Result<Self> {
-        let (newest, to_save) = watch::channel(found);
+        let (newest, to_save) = watch::channel(found.clone());
         let ((wake, woken), (done, saved)) = (sync_channel(1), watch::channel(None));
-        let work = move || save_maps(&server, &woken, &to_save, &done);
+        let work = move || save_maps(&server, found, &woken, &to_save, &done);
         std::thread::Builder::new().name("map-file".into()).spawn(work)?;
         Ok(Self { newest, wake, saved })
     }
@@ -43,6 +44,7 @@ impl MapFile {
 
 fn save_maps(
     server: &Server,
+    mut on_disk: Option<Arc<ClusterMap>>,
     woken: &Receiver<()>,
     newest: &watch::Receiver<Option<Arc<ClusterMap>>>,
     saved: &watch::Sender<Option<Arc<ClusterMap>>>,
@@ -50,9 +52,12 @@ fn save_maps(
     let mut has_failed = false;
     while has_failed || woken.recv().is_ok() {
         let Some(map) = newest.borrow().clone() else { continue };
+        if on_disk.as_ref().is_some_and(|old| may_remove_rows(old, &map)) {
+            server.capacity.make_way_for_removal();
+        }
         match server.data_dir.save_map(&map) {
             Ok(()) => {
-                has_failed = false;
+                (has_failed, on_disk) = (false, Some(map.clone()));
                 saved.send_replace(Some(map));
             }
             Err(error) => {
@@ -63,4 +68,10 @@ fn save_maps(
             }
         }
     }
+}
+
+/// Whether a table has been dropped, or given another retention.
+fn may_remove_rows(old: &ClusterMap, new: &ClusterMap) -> bool {
+    let kept: HashMap<_, _> = new.catalog.tables.iter().map(|table| (table.id, &table.retention)).collect();
+    old.catalog.tables.iter().any(|table| kept.get(&table.id) != Some(&&table.retention))
 }

@@ -105,8 +105,8 @@ impl DiskLog {
         committed: LogIndex,
         file_bytes: u64,
     ) -> io::Result<()> {
-        if self.newest.bytes() >= file_bytes && self.newest.last() != self.newest.base() {
-            self.start_file(fs)?;
+        if self.newest.bytes() >= file_bytes {
+            self.end_file(fs)?;
         }
         self.free_spares_if_disk_is_low(fs)?;
         let offset = self.newest.bytes();
@@ -202,6 +202,11 @@ impl DiskLog {
             self.start_file(fs)?;
         }
         self.trim(fs, self.trimmed.max(self.base().1))
+    }
+
+    /// Goes on in a new file, unless the newest has no records.
+    pub fn end_file(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        if self.newest.last() == self.newest.base() { Ok(()) } else { self.start_file(fs) }
     }
 
     pub fn last(&self) -> LogIndex {

@@ -91,6 +91,8 @@ pub enum Command {
         /// The last record that is no longer needed; at most the manifest's position.
         through: LogIndex,
     },
+    /// Has the log go on in a new file, so that a trim can let go of all that it has now.
+    EndLogFile,
     /// Reads on in the manifest's extents. Completes with [`Completion::Loaded`] or [`Completion::ExtentDamaged`].
     Load {
         /// It stops at the block that reaches this size.
@@ -239,6 +241,11 @@ impl<F: Fs> Disk<F> {
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
                     log.trim(&mut self.fs, through)?;
+                }
+            }
+            Command::EndLogFile => {
+                if let Some(log) = &mut self.log {
+                    log.end_file(&mut self.fs)?;
                 }
             }
             Command::Load { bytes } => return self.load(bytes).map(Some),
