@@ -449,11 +449,11 @@ fn a_repeated_acceptance_of_a_loss_passes_its_check_though_the_first_is_stored_j
     holders.iter().for_each(|holder| _ = cluster.servers.remove(&holder.0));
     cluster.run(3);
     let (now, coordinator) = (cluster.now, &mut cluster.coordinator);
-    assert_eq!(coordinator.holders_that_must_be_stopped(now, ShardId(0), 7).unwrap().len(), holders.len());
+    assert!(coordinator.would_accept_loss(now, ShardId(0), 7).unwrap());
     let (next, _) = coordinator.accept_loss(now, now, ShardId(0), 7).unwrap();
     coordinator.handle_stored(now, Arc::new(next.unwrap()));
-    assert_eq!(coordinator.holders_that_must_be_stopped(now, ShardId(0), 7).unwrap(), []);
-    assert!(coordinator.holders_that_must_be_stopped(now, ShardId(0), 8).is_err());
+    assert!(!coordinator.would_accept_loss(now, ShardId(0), 7).unwrap());
+    assert!(coordinator.would_accept_loss(now, ShardId(0), 8).is_err());
 }
 
 #[test]
@@ -649,4 +649,40 @@ fn rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_ca
         next.into_iter().for_each(|next| cluster.coordinator.handle_stored(cluster.now, Arc::new(next)));
     }
     assert!(!cluster.map().names(ShardId(0), ServerId(stale)));
+}
+
+#[test]
+fn a_drop_waits_for_a_pair_that_is_only_unheard() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
+    cluster.run(1);
+    let pair = cluster.map().shards[0].active.unwrap();
+    cluster.servers.retain(|&server, _| pair.members().all(|holder| holder != member(server)));
+    cluster.run(3);
+    cluster.change(Change::DropTable { name: "ads".into() }).unwrap();
+    cluster.run(1);
+    let (revision, coordinator) = (cluster.map().catalog.revision, &mut cluster.coordinator);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), Some(ShardId(0)));
+    assert_eq!(coordinator.unheard_pairs(&[]).len(), 2);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[pair.primary.server]), None);
+    assert_eq!(coordinator.unheard_pairs(&[pair.primary.server]), []);
+    coordinator.handle_exited(pair.primary);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), None);
+    assert_eq!(coordinator.unheard_pairs(&[]), []);
+}
+
+#[test]
+fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
+    cluster.change(open.clone()).unwrap();
+    let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
+    let noted = cluster.coordinator.change_asked_at(now, now, &drop).unwrap().next.unwrap();
+    cluster.coordinator.handle_stored(now, Arc::new(noted));
+    cluster.run(20);
+    assert_eq!(cluster.map().intents.len(), 1);
+    cluster.run(11);
+    assert_eq!(cluster.change(open), Ok(false));
 }

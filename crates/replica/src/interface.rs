@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use embank_placement::Position;
 use embank_rows::ShardId;
 use embank_shard::SaveConfig;
 use embank_store::Command;
@@ -102,6 +103,8 @@ pub enum Output {
     Retire,
     /// Keep the files as they are for an operator, and give all later commands to an empty disk.
     SetAside,
+    /// The same, for rows that are too old to catch up and whose log ends here. They are needed until a copy is whole.
+    Supersede(Position),
 }
 
 /// Counts since the replica started, and its present backlogs.
@@ -117,6 +120,8 @@ pub struct ReplicaStats {
     pub rows_pushed: u64,
     /// Rounds logged as the primary.
     pub rounds: u64,
+    /// Rows that stalled rounds gave up to make room for others, and that their hosts have to send again.
+    pub rows_set_aside: u64,
     /// What it has admitted and removed as the primary.
     pub retention: RetentionCounts,
     /// Pushes that had been logged or staged already.

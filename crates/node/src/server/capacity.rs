@@ -21,7 +21,7 @@ use super::ballast::Ballast;
 use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// What a rebuild or a restore has freed goes back to the kernel within this time. Each time takes about a millisecond.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -43,6 +43,8 @@ pub(super) struct Capacity {
     unsaved_bytes: AtomicU64,
     /// Besides the room that the [`Ballast`] holds, or should hold.
     disk_free_bytes: AtomicU64,
+    /// Files that go as soon as their room is needed.
+    reclaimable_bytes: AtomicU64,
     is_ballast_needed: AtomicBool,
 }
 
@@ -58,6 +60,7 @@ impl Capacity {
             overhead_bytes: 0.into(),
             unsaved_bytes: 0.into(),
             disk_free_bytes,
+            reclaimable_bytes: 0.into(),
             is_ballast_needed: false.into(),
         })
     }
@@ -83,9 +86,23 @@ impl Capacity {
         Space {
             memory_budget_bytes: self.memory_budget_bytes,
             memory_bytes: self.free_memory_bytes(),
-            disk_bytes: self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes),
+            disk_bytes: (self
+                .disk_free_bytes
+                .load(Relaxed)
+                .saturating_add(self.reclaimable_bytes.load(Relaxed)))
+            .saturating_sub(self.disk_reserve_bytes),
             max_replicas: Some(max_replicas),
         }
+    }
+
+    /// Whether what can be reclaimed has to go now, so that no write is refused.
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.disk_free_bytes.load(Relaxed) / 2 <= self.disk_reserve_bytes
+    }
+
+    /// Notes that more or less can be reclaimed.
+    pub fn count_reclaimable(&self, before: u64, after: u64) {
+        self.reclaimable_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
     }
 
     pub fn free_memory_bytes(&self) -> u64 {
