@@ -14,8 +14,9 @@ acknowledged updates in silence, since a bad sector takes the seal along with th
 append and after each sync, and never synced. A restart cuts off what it cannot read within those bytes, unless a later header says that they were synced. Any other read error is damage.
 
 At first the note was trusted after a power cut too. One that the kernel had written back in mid-commit then excused a bad sector under records that were acknowledged later, and the log was cut in silence.
-It now counts only in the boot and the folder that wrote it.
+It now counts only in the boot and the folder that wrote it. A disk that is torn away and mounted again leaves such a note without a reboot, so it also names the mounting.
+The kernel tells of that for ext4 and XFS. On other file systems the note excuses nothing.
 
 **What it cost.** A server whose disk has failed may take half a second longer to stop. Each commit takes two more writes of 40 bytes or less to the page cache, and no more syncs.
 
-**The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read`, `a_log_is_sound_though_a_failed_syncs_pages_...`, `a_note_from_before_a_power_cut_...` and `a_bad_sector_under_...` in `crates/store/tests/recovery.rs`.
+**The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read`, `a_log_is_sound_though_a_failed_syncs_pages_...`, `a_note_from_before_a_power_cut_...` and `a_bad_sector_under_...` in `crates/store/tests/recovery.rs`, and `a_disk_that_is_mounted_again_...` in `crates/store/src/fs/real.rs`.

@@ -4,7 +4,7 @@
 //! cuts them off, unless it is killed first. The log cannot tell the two apart, since its seal lies in the same pages.
 //!
 //! The note is never synced. A power cut may leave an old one, whose bytes were synced and acknowledged afterwards. So it
-//! counts only until the machine boots again, by when a failed write can be read anyway.
+//! counts only until the disk is mounted again, by when a failed write can be read anyway.
 
 use std::io;
 use std::ops::Range;

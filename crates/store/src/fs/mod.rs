@@ -61,7 +61,7 @@ pub trait Fs {
     /// How many more bytes the disk would take.
     fn free_bytes(&mut self) -> io::Result<u64>;
 
-    /// A number that changes with each boot of the machine, and in a copy of the folder, if the system tells.
+    /// A number that changes with each boot of the machine or mounting of the disk, and in a copy of the folder, if the system tells.
     fn boot_id(&mut self) -> Option<u64>;
 
     /// Makes the finished file `draft` durable under the name `to`. A crash leaves the old file or the new.

@@ -31,7 +31,7 @@ impl RealFs {
         create_folder(&folder)?;
         // The data folder around it may be a volume of another user's, and open to all.
         close_to_others(&folder);
-        Ok(Self { boot_id: boot_id(&folder), folder, open: BTreeMap::new() })
+        Ok(Self { boot_id: boot_id(&folder, Path::new("/sys")), folder, open: BTreeMap::new() })
     }
 
     fn file(&mut self, name: &str) -> io::Result<&File> {
@@ -155,15 +155,49 @@ impl Fs for RealFs {
     }
 }
 
-fn boot_id(folder: &Path) -> Option<u64> {
+fn boot_id(folder: &Path, sys: &Path) -> Option<u64> {
     let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|it| !it.is_empty())?;
     let folder = folder.metadata().ok()?;
-    let words = boot.into_iter().map(u64::from).chain([folder.dev(), folder.ino()]);
+    let words =
+        boot.into_iter().map(u64::from).chain([folder.dev(), folder.ino(), mounting(folder.dev(), sys)?]);
     Some(words.fold(0, |hash, word| embank_rows::mix(hash ^ word)))
+}
+
+/// A number that changes whenever the file system on `device` is mounted anew, which is when the kernel makes its
+/// entry in `sys`. A mount's own id would also change with each restart of a container.
+fn mounting(device: u64, sys: &Path) -> Option<u64> {
+    let (major, minor) = (rustix::fs::major(device as _), rustix::fs::minor(device as _));
+    let disk = fs::read_link(sys.join(format!("dev/block/{major}:{minor}"))).ok()?;
+    let entry = |kind| sys.join(kind).join(disk.file_name()?).metadata().ok();
+    Some(["fs/ext4", "fs/xfs"].into_iter().find_map(entry)?.ino())
 }
 
 /// Starts writing a file's dirty pages, and drops its clean ones from memory. It is only advice.
 fn drop_pages(_file: &File) {
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_is_mounted_again_counts_as_another_boot() {
+        let (folder, sys) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (folder, sys) = (folder.path(), sys.path());
+        let device = folder.metadata().unwrap().dev();
+        let link = format!("dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        fs::create_dir_all(sys.join("dev/block")).unwrap();
+        std::os::unix::fs::symlink("../../devices/virtual/block/dm-0", sys.join(link)).unwrap();
+        assert_eq!(boot_id(folder, sys), None, "nothing tells of its mounts");
+
+        let entry = sys.join("fs/ext4/dm-0");
+        fs::create_dir_all(&entry).unwrap();
+        let first = boot_id(folder, sys).unwrap();
+        assert_eq!(boot_id(folder, sys), Some(first));
+        fs::rename(&entry, sys.join("unmounted")).unwrap();
+        fs::create_dir(&entry).unwrap();
+        assert_ne!(boot_id(folder, sys).unwrap(), first);
+    }
 }
