@@ -673,11 +673,13 @@ fn refusal_after_a_snapshot_is_resumed(age: Duration, pushes: u64) -> Option<Ref
         let writer = pair.open();
         (pair, writer)
     });
-    (1..=5).for_each(|sequence| drop(original.push(writer, sequence, 1.0)));
+    (1..=10).for_each(|sequence| drop(original.push(writer, sequence, 1.0)));
     let seen = original.replicas[0].0.shard().unwrap().landmark();
     resumed.now = resumed.now + age;
     resumed.settle();
-    (1..=pushes).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    let other = resumed.open();
+    (1..=pushes).for_each(|sequence| drop(resumed.push(other, sequence, 2.0)));
+    assert_eq!(resumed.replicas[0].0.shard().unwrap().applied() > seen.position, pushes > 0);
     refusal(resumed.ask_having_seen(seen, RequestBody::Open(RequestId(1))))
 }
 
