@@ -262,3 +262,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md)
 - [`make chaos` refuted promise 9, with no wrong row](bug-audit-finds-calls-late.md)
 - [A `delete` that met a long eviction stopped all writes of its shard](bug-deletion-starved-by-a-sweep.md)
+- [What was written to a state dict reached the dense weights and not the rows](bug-write-to-state-dict-is-lost.md)

@@ -16,3 +16,8 @@ longer has.
 ## The test
 
 In `tests/pytorch/test_state_dicts.py`, `test_a_program_is_not_exported_without_its_rows`.
+
+## `make_fx`
+
+It kept the example's rows as constants, and so gave them for any ids. It is refused in the same way:
+`test_a_graph_is_not_traced_with_the_rows_of_its_example`.

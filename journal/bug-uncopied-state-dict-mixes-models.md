@@ -22,9 +22,9 @@ or a restore leaves such rows behind, their tensors become of a subclass whose f
 (`torch/_handed_out.py`). Tensors that share the memory, as after `detach()`, are found through the garbage collector. Nothing tells when a
 NumPy array is read, so while there is one the rows are read after every step, with a warning.
 
-Still open: `torch.tensor(rows)`, `torch.asarray` and `new_tensor` do not ask a subclass, and copy the old rows. The subclass was tried and
-misses them. Filling the old rows with NaN would ruin a save that another thread is still writing. Reading the table after every step
-would slow down any script that merely keeps a state dict in a variable.
+`torch.tensor(rows)`, `torch.asarray`, `as_tensor` and `new_tensor` ask no subclass, but they do reach the dispatcher. That calls Python only for
+a tensor that was born of a subclass, so while rows are behind, their tensor swaps its insides with such a one. A parameter that shares
+their memory, as after `load_state_dict(assign=True)`, follows as an array does.
 
 ## What it cost
 
@@ -33,4 +33,4 @@ A CRC and a copy of the rows in `state_dict()`, and another CRC at the next step
 ## The test
 
 In `tests/pytorch/test_state_dicts.py`, `test_a_state_that_was_not_copied_does_not_pair_old_rows_with_new_dense_weights`.
-The two after it are for files. `test_a_late_copy_of_a_state_is_of_one_model` and the three after it are for late copies, and the fourth shows what is open.
+The two after it are for files. `test_a_late_copy_of_a_state_is_of_one_model` and those after it are for late copies, `test_a_late_copy_by_the_constructor_is_of_one_model` among them.

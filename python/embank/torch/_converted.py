@@ -19,7 +19,7 @@ from embank import Table
 from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
-from embank.torch._handed_out import Behind, as_it_is, hand_out
+from embank.torch._handed_out import Behind, as_it_is, forget_writes, hand_out, refuse_writes
 from embank.torch._loading import (
     differing_ids,
     fingerprint_as_weight,
@@ -94,6 +94,7 @@ class Converted(TableModule):
         if wants_rows and self.weight.is_small and (rows := self._rows_for_state_dict()) is not None:
             destination[f"{prefix}weight"] = rows
             return
+        refuse_writes(self.weight)
         if wants_rows and _fingerprint.current_check() and not self._has_warned_of_size:
             self._has_warned_of_size = True
             problem, setting = "is too large", "convert's `small_table_bytes`"
@@ -121,6 +122,7 @@ class Converted(TableModule):
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
         if not self.weight.is_small or {prefix + _anchor.NAME, f"{prefix}_extra_state"} & state_dict.keys():
+            forget_writes(self.weight)
             return super()._load_from_state_dict(state_dict, prefix, *args)
         metadata, strict, missing, unexpected, errors = args
         key, others = f"{prefix}weight", list[str]()
@@ -134,8 +136,10 @@ class Converted(TableModule):
             errors.append(
                 f"size mismatch for {key}: the state dict has {found}, and the model {self.weight.shape}."
             )
-        elif _fingerprint.current_check() and rows is not self.weight:
-            load_rows(self.weight, as_it_is(rows))
+        else:
+            if _fingerprint.current_check() and rows is not self.weight:
+                load_rows(self.weight, as_it_is(rows))
+            forget_writes(self.weight)
 
     def _follow_rows(self) -> None:
         with suppress(embank.HistoryChanged, embank.TableDropped, embank.StalenessChanged):
@@ -150,6 +154,10 @@ class Converted(TableModule):
             super()._fetch(call, training)
 
     def _before_lookup(self, training: bool) -> None:
+        refuse_writes(self._weight, is_thorough=False)
+        self._before_read(training)
+
+    def _before_read(self, training: bool) -> None:
         if training:
             self._weight.snapshot.drop()  # It is about to be out of date, and takes memory.
             if self._gradients.has_optimizer and self.anchor.requires_grad:
@@ -257,6 +265,8 @@ def revert(model: M) -> M:
                 "this model. Use Client.export or table.read(ids) for its rows."
             )
     weights = {id(it.weight): it.weight for it in modules}.values()
+    for weight in weights:
+        refuse_writes(weight)
     found = [(it, *it.read_and_look_beyond()) for it in weights]
     if (names := [it.table.name for it, _, is_beyond in found if is_beyond]) and _fingerprint.current_check():
         raise _fingerprint.RowsMismatch(

@@ -3,12 +3,16 @@
 PyTorch's state dicts hold the model's own tensors, and so follow its training until they are copied. Rows are
 a snapshot. Reading the table after every step would cost too much, so when a step or a load leaves them
 behind, their tensors become of a class whose first use reads them again.
+
+A write to a state dict's tensors changes the model too. Rows that were written to must be loaded before the
+table is used again, so their memory is kept until it has been looked at.
 """
 
 from __future__ import annotations
 
 import ctypes
 import gc
+import threading
 import warnings
 import zlib
 from contextlib import suppress
@@ -17,11 +21,11 @@ from typing import Any
 from weakref import WeakKeyDictionary, ref
 
 import torch
-from torch import Tensor, UntypedStorage
+from torch import Tensor, UntypedStorage, nn
 from torch.utils._pytree import tree_leaves
 
 from embank import Error, Table
-from embank.torch._anchor import is_about_layout, name_of
+from embank.torch._anchor import WeightError, is_about_layout, name_of
 from embank.torch._fingerprint import RowsMismatch
 from embank.torch._past import Past, past_of
 from embank.torch._sharded import is_sharded
@@ -39,34 +43,72 @@ class _HandedOut:
     weight: ref[Weight]
     tensors: list[ref[Tensor]]
     """The one that was given out, and those that are known to share its memory."""
+    counter: Tensor
+    """It shares their count of writes, and not their memory."""
+    writes_seen: int | None = None
+    """That count when they were last found to be as they were read."""
     is_guarded: bool = False
     """Whether they have been told that it is behind."""
     has_warned: bool = False
 
 
 _HANDED_OUT: WeakKeyDictionary[UntypedStorage, _HandedOut] = WeakKeyDictionary()
+_LOCK = threading.RLock()
+"""Keeps another thread from taking rows that are being read again for written to."""
 
 
 class Behind(Tensor):
-    """A state dict's rows, whose table has changed since. Any use makes it a plain tensor again."""
+    """A state dict's rows, whose table has changed since. Any use makes it a plain tensor again.
+
+    Constructors such as ``torch.tensor`` ask no subclass, and are seen only by the dispatcher. That calls a
+    tensor only if it was born of a subclass, so meanwhile this one has the insides of such a tensor.
+    """
 
     @classmethod
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = name_of(function), kwargs or {}
-        if not is_about_layout(name) or name in ("data_ptr", "untyped_storage"):
-            for tensor in (it for it in tree_leaves((args, kwargs)) if isinstance(it, cls)):
-                catch_up(as_it_is(tensor).untyped_storage())
-                tensor.__class__ = Tensor  # type: ignore[assignment]
+        is_write = getattr(function, "__name__", "") == "__set__"
+        if is_write or not is_about_layout(name) or name in ("data_ptr", "untyped_storage"):
+            _use((args, kwargs))
         with torch._C.DisableTorchFunctionSubclass():
             return function(*args, **kwargs)
+
+    @classmethod
+    def __torch_dispatch__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        _use((args, kwargs))
+        with torch._C._DisableTorchDispatch():
+            return function(*args, **kwargs or {})
+
+
+def _use(arguments: object) -> None:
+    for tensor in (it for it in tree_leaves(arguments) if isinstance(it, Behind)):
+        catch_up(as_it_is(tensor).untyped_storage())
+        _make_plain(tensor)
+
+
+def _make_behind(tensor: Tensor) -> None:
+    if type(tensor) is not Tensor:
+        return
+    plain = vars(tensor)["_plain"] = Tensor._make_subclass(Behind, tensor, tensor.requires_grad)
+    tensor.__class__ = Behind
+    torch._C._swap_tensor_impl(tensor, plain)  # type: ignore[attr-defined]
+    plain.__class__ = Tensor  # type: ignore[assignment]
+
+
+def _make_plain(tensor: Tensor) -> None:
+    if (other := vars(tensor).pop("_plain", None)) is not None:
+        _make_plain(other)
+        other.__class__ = Behind  # The dispatcher may still be holding what this gets.
+        torch._C._swap_tensor_impl(tensor, other)  # type: ignore[attr-defined]
+        tensor.__class__ = Tensor  # type: ignore[assignment]
 
 
 def as_it_is(rows: Tensor) -> Tensor:
     """Detaches ``rows``, without bringing them up to date."""
     if not isinstance(rows, Behind):
         return rows.detach()
-    with torch._C.DisableTorchFunctionSubclass():
+    with torch._C.DisableTorchFunctionSubclass(), torch._C._DisableTorchDispatch():
         return rows.detach()
 
 
@@ -76,11 +118,60 @@ def hand_out(weight: Weight, rows: Tensor) -> Tensor:
         return rows
     with torch.inference_mode(False):
         rows = rows.clone()  # PyTorch marks memory of its own once NumPy has been given it.
+        counter = rows.detach()
+        counter.data = rows.new_empty(0)
     past, storage = past_of(weight.table), rows.untyped_storage()
     _HANDED_OUT[storage] = _HandedOut(
-        weight.table.name, past, past.changes, _checksum(storage), ref(weight), [ref(rows)]
+        weight.table.name, past, past.changes, _checksum(storage), ref(weight), [ref(rows)], counter
     )
+    with _LOCK:
+        if (written := written_rows(weight)) is not None and written.nbytes() == storage.nbytes():
+            storage.copy_(written)  # As in PyTorch, a later state dict shows what an earlier one was given.
+            weight.watched.remove(written)
+        _watch(storage, weight)
     return rows
+
+
+def written_rows(weight: Weight, *, is_thorough: bool = True) -> UntypedStorage | None:
+    """Rows of a state dict that were written to, and not loaded since. Forgets those that cannot be any more.
+
+    Only if it ``is_thorough`` does it look again for writes through ``data`` or NumPy.
+    """
+    with _LOCK:
+        for storage in weight.watched[::-1]:
+            given = _HANDED_OUT[storage]
+            is_last_look = given.is_guarded or torch._C._storage_Use_Count(storage._cdata) == 1
+            writes = given.counter._version
+            if is_thorough or is_last_look or writes != given.writes_seen:
+                given.writes_seen = writes if given.checksum == _checksum(storage) else None
+            if given.writes_seen is None:
+                return storage
+            if is_last_look:
+                weight.watched.remove(storage)
+    return None
+
+
+def refuse_writes(weight: Weight, *, is_thorough: bool = True) -> None:
+    if weight.watched and written_rows(weight, is_thorough=is_thorough) is not None:
+        raise WeightError(
+            f"something has written to the rows of {weight.table.name!r} in a state dict. In PyTorch that "
+            "changes the model, but these rows are on the cluster. Call load_state_dict() with that dict, "
+            "or model.load_state_dict(model.state_dict()). If the model was not meant to change, write to "
+            "copy.deepcopy(model.state_dict())."
+        )
+
+
+def forget_writes(weight: Weight) -> None:
+    """A load replaces whatever was written."""
+    with _LOCK:
+        while (storage := written_rows(weight)) is not None:
+            weight.watched.remove(storage)
+
+
+def _watch(storage: UntypedStorage, weight: Weight | None) -> None:
+    with _LOCK:
+        if isinstance(weight, Weight) and storage not in weight.watched:
+            weight.watched.append(storage)
 
 
 def note_loaded(table: Table, rows: Tensor) -> None:
@@ -99,10 +190,11 @@ def guard() -> None:
         if has_fallen_behind(storage):
             tensors = _tensors_on(storage, given)
             for tensor in tensors:
-                tensor.__class__ = Behind
+                _make_behind(tensor)
             # An array keeps a tensor of its own.
-            if not storage.resizable() and any(it is not given.tensors[0]() for it in tensors):
-                _follow_for_numpy(storage, given)
+            has_array = not storage.resizable() and any(it is not given.tensors[0]() for it in tensors)
+            if has_array or any(type(it) is nn.Parameter for it in tensors):
+                _follow_at_once(storage, given)
 
 
 def catch_up(storage: Any, *, may_differ: bool = True) -> None:
@@ -126,8 +218,9 @@ def catch_up(storage: Any, *, may_differ: bool = True) -> None:
             f"in PyTorch, while its rows for {given.table!r} are those of when it was taken. To keep a "
             "model, take copy.deepcopy(model.state_dict())."
         )
-    storage.copy_(rows.untyped_storage())
-    _note_current(storage, given)
+    with _LOCK:
+        storage.copy_(rows.untyped_storage())
+        _note_current(storage, given)
 
 
 # It claims no storage as its own, and so must come before PyTorch's, which begin at 10.
@@ -142,8 +235,10 @@ def has_fallen_behind(storage: UntypedStorage) -> bool:
 
 def _note_current(storage: UntypedStorage, given: _HandedOut) -> None:
     given.changes, given.checksum, given.is_guarded = given.past.changes, _checksum(storage), False
+    given.writes_seen = None
+    _watch(storage, given.weight())
     for tensor in (it for known in given.tensors if type(it := known()) is Behind):
-        tensor.__class__ = Tensor  # type: ignore[assignment]
+        _make_plain(tensor)
 
 
 def _tensors_on(storage: UntypedStorage, given: _HandedOut) -> list[Tensor]:
@@ -151,7 +246,7 @@ def _tensors_on(storage: UntypedStorage, given: _HandedOut) -> list[Tensor]:
     tensors = [it for known in given.tensors if (it := known()) is not None]
     if torch._C._storage_Use_Count(storage._cdata) > len(tensors) + 1:
         with torch._C.DisableTorchFunctionSubclass():
-            found = (it for it in gc.get_objects() if type(it) in (Tensor, Behind))
+            found = (it for it in gc.get_objects() if type(it) in (Tensor, Behind, nn.Parameter))
             tensors = [it for it in found if torch._C._has_storage(it) and _is_on(it, storage)]
         given.tensors[1:] = [ref(it) for it in tensors if it is not given.tensors[0]()]
     return tensors
@@ -163,15 +258,16 @@ def _is_on(tensor: Tensor, storage: UntypedStorage) -> bool:
     return False
 
 
-def _follow_for_numpy(storage: UntypedStorage, given: _HandedOut) -> None:
-    """Nothing tells when an array is read, so its rows follow at once."""
+def _follow_at_once(storage: UntypedStorage, given: _HandedOut) -> None:
+    """Nothing tells when an array or a parameter is read, so its rows follow at once."""
     given.is_guarded = False
     catch_up(storage)
     if not given.has_warned:
         given.has_warned = True
         warnings.warn(
-            "a NumPy array shares its memory with a table's rows in a state dict. It follows training, as "
-            "in PyTorch, so every step now reads that whole table. Copy the array, or delete it.",
+            "a NumPy array or a parameter shares its memory with a table's rows in a state dict. It follows "
+            "training, as in PyTorch, so every step now reads that whole table. Copy the array or the "
+            "parameter, or delete it.",
             RuntimeWarning,
             stacklevel=2,
         )

@@ -23,6 +23,9 @@ UNSOUND = (
     "gradients must be finite and well below 1e12, but this rank or another has one that is not. "
     "To skip this step, have every rank call zero_grad() and then step() again."
 )
+ROWS_HAVE_STEPPED = (
+    " Under in_backward=True the rows have taken it already, as their own gradients were sound."
+)
 
 
 class EarlyPush:

@@ -22,7 +22,7 @@ from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
-from embank.torch._in_backward import UNSOUND, EarlyPush
+from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._optimizer_state import before_push, load_state, state_of
@@ -209,6 +209,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             _handed_out.guard()
             return result
         check_anchors(self._owners)
+        for module in self._owners:
+            if isinstance(module, Converted) and module._gradients.is_waiting:
+                _handed_out.refuse_writes(module.weight)
         self._refuse_for_any_rank(has_pushed)
         self._check_settings(has_pushed)
         if not has_pushed:
@@ -308,7 +311,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if (self._early and self._early.finds_nan()) or not all(it <= self._limit() for it in sizes):
             if self._early:
                 self._early.refuse_step(has_pushed)
-            raise ValueError(UNSOUND)
+            raise ValueError(UNSOUND + (ROWS_HAVE_STEPPED if has_pushed else ""))
 
     @torch.no_grad()
     def _cast_vote(self, is_dense_finite: bool) -> None:

@@ -29,6 +29,7 @@ MAX_BATCHES_AHEAD = 32
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
 _KEYS = count()
+_PROXY = torch._C._TorchDispatchModeKey.PROXY
 _is_exporting = getattr(torch.compiler, "is_exporting", lambda: False)  # Older versions lack it.
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
@@ -243,7 +244,8 @@ class TableModule(nn.Module):
 
     def _refuse_export(self) -> None:
         """A program that is written to a file would hold no rows, or only those of its example's ids."""
-        if _is_exporting() or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
+        is_in_make_fx = not torch.compiler.is_compiling() and torch._C._get_dispatch_mode(_PROXY) is not None
+        if _is_exporting() or is_in_make_fx or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
             raise WeightError(
                 f"an exported or traced program would not hold the rows of {self._gradients.names}. Give the "
                 "model PyTorch's own modules back with embank.torch.revert first, or serve the rows from "

@@ -42,6 +42,8 @@ class Weight(nn.Parameter):
     """The storage that held the rows, which lives on if another tensor shares it, and their address."""
     has_warned_of_old_memory: bool
     snapshot: Snapshot
+    watched: list[torch.UntypedStorage]
+    """The rows in state dicts that may yet be written to, or have been."""
 
     @staticmethod
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
@@ -53,7 +55,7 @@ class Weight(nn.Parameter):
         assert isinstance(parameter, Weight)
         parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
         parameter.old_memory, parameter.snapshot = old_memory, Snapshot(table, len(parameter))
-        parameter.has_warned_of_old_memory = False
+        parameter.has_warned_of_old_memory, parameter.watched = False, []
         parameter.recipe = _Recipe(table, tuple(parameter.shape), is_small)
         return parameter
 
@@ -62,7 +64,7 @@ class Weight(nn.Parameter):
         requires_grad, parameter = self.requires_grad, self
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
         del self.table, self.is_small, self.owners, self.recipe, self.old_memory, self.snapshot
-        del self.has_warned_of_old_memory
+        del self.has_warned_of_old_memory, self.watched
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks.clear()  # type: ignore[union-attr]
@@ -99,7 +101,7 @@ class Weight(nn.Parameter):
     def read_and_look_beyond(self) -> tuple[Tensor, bool]:
         """As :meth:`read`, and whether the table also has rows from ``num_embeddings`` on."""
         table = self.table
-        self.owner()._before_lookup(training=False)
+        self.owner()._before_read(training=False)
         self.follow_padding()
         flush_before_read([table])
         # Counted before and after, since others may be adding or removing rows meanwhile.
