@@ -43,3 +43,21 @@ a live worker after someone's load. The workers' token may log a fence, as it ma
 
 The tests are `test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover` and the three after it, of which the
 last two are for what must not be shut out.
+
+## A host that was paused, and a step that a survivor takes alone
+
+Both still landed on the loaded rows. A process that was stopped during the load, and closed when it woke, had met no outage. One with
+no declared job never counted as over. And a synchronous host that held nothing took its own next step as proof that its job was alive.
+
+Now a timer that is 2 s late counts as an outage, and for a second after it the host does not say that it has heard of a fence, so that it
+can first notice that its trainers have gone. Closing a client ends its undeclared job. A synchronous host's position moves on only when a
+round closes. It costs a live worker that second, if it was paused while another process loaded its table.
+
+The tests are `test_a_load_shuts_out_a_trainer_that_was_paused_and_wakes_only_to_close` and
+`test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it`. The simulator's `fences` mode logs fences among all other
+faults, and checks that only a job that is over loses anything to them, and says so.
+
+Still open: a paused trainer that wakes and trains on. It does all that a second, sound trainer of the table does, and sends the same
+bytes. Tables may have several trainers, and a load must cost those nothing, so no rule in the cache or the shard can stop one and spare
+the other. Only the user knows which it is, and says so with `if_exists="replace"` or a roll-back.
+`test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on` shows it.

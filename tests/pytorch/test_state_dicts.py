@@ -4,13 +4,19 @@ import copy
 import ctypes
 import io
 import pickle
+import signal
+import subprocess
+import sys
 import threading
+import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from operator import methodcaller
 
 import pytest
+import safetensors.torch
 import torch
 import torch.distributed.checkpoint as dcp
 from ranks import on_ranks
@@ -24,6 +30,7 @@ from torch.distributed.checkpoint.state_dict import (
 )
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.nn.parallel import DistributedDataParallel
 
 import embank
@@ -361,9 +368,10 @@ def through_a_plain_model(state):
         each(torch.clone),
         each(torch.Tensor.double),
         as_safetensors_reads,
+        lambda state: safetensors.torch.load(safetensors.torch.save(state)),
         through_a_plain_model,
     ],
-    ids=["deepcopy", "clone", "cast", "safetensors", "load"],
+    ids=["deepcopy", "clone", "cast", "pointer", "safetensors", "load"],
 )
 def test_a_late_copy_of_a_state_is_of_one_model(client, take, late_copy):
     model, optimizer = start(client)
@@ -404,17 +412,87 @@ def test_arrays_of_a_state_follow_training(client):
     torch.testing.assert_close(each(torch.tensor)(arrays), model.state_dict(), rtol=0, atol=0)
 
 
-@known_issue(
-    "`torch.tensor(rows)` copies a state dict's old rows, if training has gone on since it was taken"
-)
-@pytest.mark.filterwarnings("ignore:To copy construct")
-def test_a_late_copy_by_the_constructor_is_of_one_model(client):
+def test_a_parameter_that_shares_a_states_rows_follows_training(client):
+    model, optimizer = start(client)
+    (other := plain(seed=1)).load_state_dict(model.state_dict(), assign=True)
+    with pytest.warns(RuntimeWarning, match="or a parameter"):
+        last = train(model, optimizer)
+    assert torch.equal(other(IDS), last)
+
+
+def write_key_by_key(model, values, _folder):
+    for key, it in values.items():
+        model.state_dict()[key].copy_(it)
+
+
+def write_through_data(model, values, _folder):
+    state = model.state_dict()
+    model(IDS)
+    for key, it in values.items():
+        state[key].data.copy_(it)
+
+
+def write_as_distributed_checkpoints_do(model, values, folder):
+    dcp.save(values, checkpoint_id=folder)
+    dcp.load(model.state_dict(), checkpoint_id=folder)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+@pytest.mark.parametrize("write", [write_key_by_key, write_through_data, write_as_distributed_checkpoints_do])
+def test_what_is_written_to_a_states_rows_is_not_lost_in_silence(client, tmp_path, write):
+    (model, optimizer), other = start(client), plain(seed=1)
+    loss = model[0](IDS).sum()
+    write(model, other.state_dict(), tmp_path / "written")
+    loss.backward()
+    saving = partial(embank.torch.save, tmp_path / "saved", {"model": model})
+    for use in optimizer.step, partial(model, IDS), saving, partial(embank.torch.revert, model):
+        with pytest.raises(WeightError, match="written to the rows"):
+            use()
+    model.load_state_dict(model.state_dict())
+    assert torch.equal(model(IDS), other(IDS))
+
+
+def test_a_state_may_be_edited_and_loaded_at_any_time(client):
     model, optimizer = start(client)
     state = model.state_dict()
-    last = train(model, optimizer)
-    with suppress(RowsMismatch):
-        model.load_state_dict(each(torch.tensor)(state))
-    expect(torch.equal(model(IDS), last), "old rows are beside the latest dense weights")
+    for load in (dict, copy.deepcopy):
+        train(model, optimizer)
+        state["0.weight"].fill_(1)
+        with pytest.raises(WeightError, match="written to the rows"):
+            model(IDS)
+        model.load_state_dict(load(state))
+        assert model[0](IDS).eq(1).all()
+
+
+def test_a_state_that_is_dropped_leaves_no_rows_in_memory(client):
+    model, _ = start(client)
+    rows = weakref.ref(model.state_dict()["0.weight"].untyped_storage())
+    model(IDS)
+    assert rows() is None
+
+
+@pytest.mark.filterwarnings("ignore:To copy construct")
+@pytest.mark.parametrize(
+    "construct",
+    [
+        torch.tensor,
+        partial(torch.asarray, copy=True),
+        partial(torch.as_tensor, dtype=torch.float64),
+        torch.zeros(1).new_tensor,
+        lambda it: torch.Tensor(it).clone(),
+    ],
+    ids=["tensor", "asarray", "as_tensor", "new_tensor", "Tensor"],
+)
+def test_a_late_copy_by_the_constructor_is_of_one_model(client, construct):
+    model, optimizer = start(client)
+    state = model.state_dict()
+    for _ in range(2):
+        last = train(model, optimizer)
+        copied = each(construct)(state)
+        assert {type(it) for it in [*copied.values(), *state.values()]} == {torch.Tensor}
+        train(model, optimizer)
+        model.load_state_dict(copied)
+        assert torch.equal(model(IDS), last)
 
 
 def distributed_checkpoints(folder, table, rank):
@@ -630,6 +708,89 @@ def test_a_load_costs_a_worker_that_trains_on_no_update(client, job):
     assert model.state_dict()["0.weight"].eq(2).all()
 
 
+PAUSED = """
+import sys, embank, numpy as np
+
+client = embank.connect(sys.argv[1], cache=embank.CacheConfig(flush_interval=600, wire="f32"))
+table, ids = client.table("0"), np.arange(30)
+job = client.job("earlier", [table], host=0, hosts=1) if sys.argv[2] == "solo" else None
+while (command := input()) != "close":
+    table.lookup(ids)
+    (job.step if job else client.update_many)([(table, ids, -np.ones((30, 4), np.float32))])
+    client.flush() if command == "flush" else table.lookup(ids)
+    print(flush=True)
+try:
+    client.close()
+except embank.UpdatesLost as error:
+    print(error)
+"""
+
+
+def load_while_a_trainer_is_paused(client, job, then):
+    """Returns whether the rows are still the loaded ones when it has gone, and what it has printed."""
+    model, best = counting_model(client), plain(seed=1).state_dict()
+    command = [sys.executable, "-c", PAUSED, client.address, job]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as trainer:
+        for _ in range(3):
+            print("step", file=trainer.stdin, flush=True)
+            trainer.stdout.readline()
+        trainer.send_signal(signal.SIGSTOP)
+        try:
+            time.sleep(3.5)  # Less than any restart takes.
+            model.load_state_dict(best)
+        finally:
+            trainer.send_signal(signal.SIGCONT)
+        printed = trainer.communicate("\n".join(then))[0]
+    assert trainer.returncode == 0
+    return torch.equal(model.state_dict()["0.weight"], best["0.weight"]), printed
+
+
+@pytest.mark.parametrize("job", ["no job", "solo"])
+def test_a_load_shuts_out_a_trainer_that_was_paused_and_wakes_only_to_close(client, job):
+    is_as_loaded, printed = load_while_a_trainer_is_paused(client, job, ["close"])
+    assert is_as_loaded and "loaded a state dict" in printed
+
+
+@known_issue("A paused trainer that wakes and trains on writes over a state dict that was loaded meanwhile")
+def test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on(client):
+    expect(load_while_a_trainer_is_paused(client, "solo", ["flush", "close"])[0], "the rows have moved")
+
+
+@pytest.mark.parametrize("steps_alone", [True, False])
+def test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it(client, steps_alone):
+    model, zeros = counting_model(client), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
+
+    def step(host):
+        jobs[host].tables[0].read(IDS)  # So it has heard of the load.
+        jobs[host].step([(jobs[host].tables[0], IDS, -torch.ones(ROWS, 4))])
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        options = {"timeout": 6, "cache": embank.CacheConfig(wire="f32")}
+        hosts = [stack.enter_context(embank.connect(client.address, **options)) for _ in range(2)]
+        jobs = [it.job("earlier", [it.table("0")], host=number, hosts=2) for number, it in enumerate(hosts)]
+        list(pool.map(step, range(2)))
+        list(pool.map(methodcaller("drain"), jobs))
+        model.load_state_dict(zeros)
+        if steps_alone:
+            step(0)
+            with pytest.raises(embank.UpdatesLost, match="loaded a state dict"):
+                jobs[0].close()
+        else:
+            list(pool.map(lambda host: (step(host), jobs[host].close()), range(2)))
+    assert model.state_dict()["0.weight"].eq(0 if steps_alone else 2).all()
+
+
+def test_a_fence_does_not_outlive_its_log(client, new_cluster, tmp_path):
+    model, optimizer = start(client)
+    train(model, optimizer, steps=50)
+    model.load_state_dict(plain(seed=1).state_dict())
+    tables, [weights] = embank.torch.save_tables(model, tmp_path), kept(model)
+    expected, (other, its_optimizer) = train(model, optimizer), start(new_cluster)
+    embank.torch.restore_tables(other, tables)
+    other.load_state_dict(weights)
+    torch.testing.assert_close(train(other, its_optimizer), expected)
+
+
 def test_a_job_is_not_shut_out_by_its_own_load(client):
     with embank.connect(client.address) as own:
         model, zeros = counting_model(own), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
@@ -681,3 +842,8 @@ def test_a_program_is_not_exported_without_its_rows(client, strict):
     with pytest.raises((WeightError, torch._dynamo.exc.TorchDynamoException), match="revert"):
         torch.export.export(model.eval(), (IDS,), strict=strict)
     torch.export.export(embank.torch.revert(model), (IDS,), strict=strict)
+
+
+def test_a_graph_is_not_traced_with_the_rows_of_its_example(client):
+    with pytest.raises(WeightError, match="revert"):
+        make_fx(start(client)[0])(IDS)

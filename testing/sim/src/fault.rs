@@ -59,6 +59,8 @@ pub enum Fault {
     Change(Change),
     /// Delivers a duplicate of the call that came this many before the last.
     RepeatCall(usize),
+    /// Has every shard that serves log a fence for each table, as the load of a state dict does.
+    Fence,
 }
 
 /// How a server's process ends.

@@ -83,6 +83,7 @@ impl World {
             Fault::Change(change) => {
                 self.coordinators.iter_mut().flatten().for_each(|process| process.ask(change.clone(), env));
             }
+            Fault::Fence => self.servers.iter_mut().for_each(|server| server.fence(env)),
             Fault::RepeatCall(age) => {
                 self.coordinators.iter_mut().flatten().for_each(|process| process.repeat_call(age));
             }

@@ -54,6 +54,8 @@ pub enum Mode {
     LateRetention,
     /// As `old-map`, but the power goes after failovers whose maps no server has saved.
     LostEpochs,
+    /// Any kind of job, while its tables are fenced. One that trains to its end must not notice.
+    Fences,
 }
 
 impl Mode {
@@ -96,6 +98,12 @@ impl Mode {
             Self::TableChanges | Self::RemovalsInUse | Self::LateRetention => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
+            Self::Fences => match one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]) {
+                training if training == FreeRunning || seed.is_multiple_of(2) => {
+                    Plan::draw_job(seed, training)
+                }
+                training => Plan::draw_scripted(seed, training),
+            },
             Self::Retention => {
                 let plan = Self::RemovalsInUse.draw(seed);
                 Plan {
@@ -122,6 +130,7 @@ impl Mode {
             Self::OldMap => old_map::attack(&mut world),
             Self::LostEpochs => old_map::attack_unsaved_epochs(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
+            Self::Fences => nemesis::attack_with_fences(&mut world),
             Self::Operator => operator::attack(&mut world),
             _ => nemesis::attack(&mut world),
         }

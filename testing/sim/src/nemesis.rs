@@ -61,6 +61,14 @@ pub(crate) fn attack_with_table_changes(world: &mut World) {
     tables.iter().for_each(|table| open_table(world, &table.name, table));
 }
 
+/// Attacks while another process loads state dicts that change no row.
+pub(crate) fn attack_with_fences(world: &mut World) {
+    world.env.oracle.expects_fences = true;
+    let fence: Attack = |world, _| world.inject(Fault::Fence);
+    let is_killing = world.env.plan.training != Training::Undeclared && world.env.plan.script.is_none();
+    attack_with(world, &[[fence; 8].as_slice(), if is_killing { &[kill_trainer] } else { &[] }].concat());
+}
+
 fn attack_with(world: &mut World, extra: &[Attack]) {
     let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
     attacks.push(pick(&mut world.env.rng, &ATTACKS));

@@ -30,6 +30,8 @@ pub(crate) struct Oracle {
     specs: BTreeMap<TableId, TableSpec>,
     /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
     pub expects_drops: bool,
+    /// A host whose job is over may take a fenced table's rows out of its pushes.
+    pub expects_fences: bool,
     /// The tables whose rows may be removed at any time, and whose updates may not be admitted.
     pub forgetful_tables: BTreeSet<TableId>,
     /// Whether every update is an optimizer step of its own.
@@ -221,6 +223,14 @@ impl Oracle {
             let is_new = !pushes.sent.contains_key(&push.sequence);
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
             let first = pushes.sent.entry(push.sequence).or_insert_with(new);
+            // Either copy may be the one that is applied, so only the rows of both are certain.
+            let is_subset = || push.tables.iter().all(|block| first.push.tables.contains(block));
+            let rates = |push: &Push| push.tag.as_ref().map(|tag| tag.rates.len());
+            let has_fewer_rates = push.tag.is_some() && rates(push) < rates(&first.push);
+            let is_less = push.tables.len() < first.push.tables.len() || has_fewer_rates;
+            if self.expects_fences && is_less && is_subset() {
+                (first.push, first.rows) = (push.clone(), rows.clone());
+            }
             // A host that leaves its job takes the tags off.
             let is_same = match self.expects_drops {
                 true => push.tables.iter().all(|block| first.push.tables.contains(block)),

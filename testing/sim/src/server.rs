@@ -7,8 +7,9 @@ use std::time::Duration;
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, Space};
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
+use embank_shard::LogEntry;
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
-use embank_wire::{LogIndex, Refusal, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, ReplyBody, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
@@ -24,6 +25,9 @@ const MAP_SAVE_MS: u64 = 40;
 const STARTING_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a server that is asked to stop waits for its shards to be taken.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The ticket of every fence.
+const FENCE: u64 = u64::MAX;
 
 pub(crate) type Folders = BTreeMap<ShardId, SimFs>;
 
@@ -159,6 +163,18 @@ impl Server {
             process.is_hung = is_hung;
             process.obey_map(process.clock.read(env), free, self.disk_delay, env);
         }
+    }
+
+    pub fn fence(&mut self, env: &mut Env) {
+        let Some(process) = &mut self.process else { return };
+        let now = process.clock.read(env);
+        for hosted in process.replicas.values_mut().filter(|it| it.replica.is_serving()) {
+            let tables =
+                hosted.replica.shard().iter().flat_map(|it| it.catalog().tables.clone()).collect::<Vec<_>>();
+            tables.iter().for_each(|table| hosted.replica.submit(now, FENCE, LogEntry::Fence(table.id)));
+            hosted.is_ready = true;
+        }
+        env.wake(host_of(self.id), Duration::ZERO);
     }
 
     pub fn check_invariants(&self) {
@@ -419,6 +435,9 @@ impl Hosted {
                     env.removals.iter_mut().for_each(|removals| removals.handle_reply(&reply))
                 }
                 Output::Reply(via, reply) => {
+                    if let ReplyBody::Refused { refusal: Refusal::Fenced { .. }, .. } = reply.body {
+                        env.count("pushes stopped by a fence", 1);
+                    }
                     env.oracle.reply(env.now, &reply, self.replica.shard());
                     env.send(host, worker_of(via), Message::Reply(via, reply));
                 }
@@ -436,6 +455,7 @@ impl Hosted {
                     }
                     self.queue.push(command);
                 }
+                Output::Submitted(FENCE, outcome) => env.count("fences logged", outcome.is_ok().into()),
                 Output::Submitted(place, outcome) => {
                     if let (Some(removals), Some(state), Ok(())) =
                         (&mut env.removals, self.replica.shard(), outcome)

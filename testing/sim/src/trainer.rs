@@ -312,6 +312,9 @@ impl Trainer {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
                     Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
+                    Error::Refused(Cause::Conflict(_)) if env.oracle.expects_fences => {
+                        !attempt.may_have_ended && !attempt.is_finishing
+                    }
                     reason => matches!(reason, Error::Refused(Cause::Internal(_))),
                 };
                 assert!(!is_a_bug, "refused: worker {} lost updates, because {reason}", attempt.worker);

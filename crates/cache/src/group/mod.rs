@@ -277,6 +277,9 @@ impl Group {
             }
             Call::Leave => {
                 self.handle_departure(now, rank);
+                if self.config.job.is_none() && matches!(progress, Progress::NotBegun) {
+                    self.out.send(Order::Leave);
+                }
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;

@@ -105,11 +105,11 @@ impl ShardCache {
     }
 
     pub fn handle_order(&mut self, now: Time, order: &Arc<Order>) {
-        let State { stream, mode, tables, .. } = &mut self.state;
+        let State { stream, mode, .. } = &mut self.state;
+        stream.pushes.heard.note_time(now);
         match &**order {
             Order::Step(step) if !step.tables.is_empty() => {
-                let holds = tables.values().any(|it| it.dirty_rows > 0);
-                stream.pushes.heard.note_step(*mode == Mode::Synchronous, holds)
+                stream.pushes.heard.note_step(*mode == Mode::Synchronous)
             }
             Order::Overwrite { .. } => stream.pushes.heard.note_overwrite(),
             Order::Leave => stream.pushes.heard.end_job(),
@@ -203,6 +203,7 @@ impl ShardCache {
     /// Does all that can be done, except for the second half of a step.
     pub fn advance(&mut self, now: Time) {
         self.state.now = now;
+        self.state.stream.pushes.heard.note_time(now);
         self.leave_if_due();
         self.drop_spoiled_copies();
         if self.has_reported_wait && !self.is_in_round() {
@@ -232,6 +233,8 @@ impl ShardCache {
             .chain(self.leaves_at)
             .chain(self.gives_way_until)
             .min();
+        let due = self.wakes_at.or(self.plan.as_ref().map(|_| now));
+        self.state.stream.pushes.heard.note_timer(now, due);
         planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
@@ -300,6 +303,7 @@ impl ShardCache {
         }
         let mut plan = Plan::new(step, state, &mut self.reader.batches, &mut self.calendar);
         state.step += 1;
+        state.stream.pushes.heard.note_round_begun();
         match state.mode {
             Mode::Solo => execute::hold(&mut plan, state),
             Mode::Synchronous => writing::push_first_part(&mut plan, state),

@@ -34,6 +34,12 @@ pub(crate) struct Outgoing {
     pub bytes: usize,
 }
 
+impl Outgoing {
+    fn is_synchronous(&self) -> bool {
+        self.tag.as_ref().is_some_and(|tag| tag.part != Part::Free)
+    }
+}
+
 /// One table's rows in a push, and what the cache has to know once their fate is.
 pub(crate) struct Block {
     pub handle: Handle,
@@ -263,6 +269,9 @@ impl Pushes {
         }
         let count = self.ever_sent.min((applied.0 - self.acknowledged.0) as usize);
         self.acknowledged.0 += count as u64;
+        if self.queue.iter().take(count).any(Outgoing::is_synchronous) {
+            self.heard.note_round_closed();
+        }
         self.settle(count, &Fate::Acknowledged);
         (self.window, self.full_since) = (self.window.map(|window| window + count), None);
         self.made_progress(now);
@@ -319,7 +328,8 @@ impl Pushes {
             }
             Refusal::Fenced { table, fence, position } => {
                 self.heard.note(*position);
-                if self.heard.is_shut_out_by(*fence) {
+                if self.heard.is_shut_out_by(*fence, self.queue.front().is_some_and(Outgoing::is_synchronous))
+                {
                     self.remove_table(*table, &reason);
                 }
                 false
@@ -377,7 +387,8 @@ impl Pushes {
         let Outgoing { tag, blocks, .. } = &self.queue[place];
         let sequence = Sequence(self.acknowledged.0 + place as u64 + 1);
         let mut tables = Vec::from_iter(blocks.iter().map(|block| block.push.clone()));
-        tables.iter_mut().for_each(|it| it.rows.heard = self.heard.position());
+        let heard = self.heard.position(self.queue[place].is_synchronous());
+        tables.iter_mut().for_each(|it| it.rows.heard = heard);
         RequestBody::Push(Push { writer, sequence, tag: tag.clone(), tables })
     }
 
@@ -392,8 +403,8 @@ impl Pushes {
 
     /// Giving up on those would end a synchronous job, although it has lost nothing.
     fn has_only_empty_parts(&self) -> bool {
-        let is_in_round = |push: &Outgoing| push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free);
-        !self.queue.is_empty() && self.queue.iter().all(|push| is_in_round(push) && push.blocks.is_empty())
+        !self.queue.is_empty()
+            && self.queue.iter().all(|push| push.is_synchronous() && push.blocks.is_empty())
     }
 
     /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.
