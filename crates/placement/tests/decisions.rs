@@ -345,6 +345,33 @@ fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: Thousands of tables with long names cannot be restored over themselves at once"
+)]
+fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = |number| Change::OpenTable {
+        name: format!("{number:x>128}"),
+        spec,
+        staleness: None,
+        retention: None,
+    };
+    assert!((0..3000).take_while(|&number| cluster.change(open(number)).is_ok()).count() > 2000);
+    let mut next = cluster.map().catalog.clone();
+    next.revision += 1;
+    for table in next.tables.clone() {
+        next.last_table = next.last_table.next();
+        let name = format!("{} (loading {:016x})", table.name, 0);
+        next.tables.push(embank_wire::TableInfo { id: next.last_table, name, loading: true, ..table });
+    }
+    if let Err(why) = cluster.change(Change::ReplaceCatalog(next)) {
+        assert!(why.contains("restore a few at a time"), "{why}");
+        panic!("known issue: Thousands of tables with long names cannot be restored over themselves at once");
+    }
+}
+
+#[test]
 fn nothing_is_decided_on_a_map_that_is_older_than_the_servers() {
     let mut cluster = Cluster::new(2, 3, 1);
     let mut report = cluster.report(0);
@@ -585,4 +612,40 @@ fn rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_ca
         next.into_iter().for_each(|next| cluster.coordinator.handle_stored(cluster.now, Arc::new(next)));
     }
     assert!(!cluster.map().names(ShardId(0), ServerId(stale)));
+}
+
+#[test]
+fn a_drop_waits_for_a_pair_that_is_only_unheard() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
+    cluster.run(1);
+    let pair = cluster.map().shards[0].active.unwrap();
+    cluster.servers.retain(|&server, _| pair.members().all(|holder| holder != member(server)));
+    cluster.run(3);
+    cluster.change(Change::DropTable { name: "ads".into() }).unwrap();
+    cluster.run(1);
+    let (revision, coordinator) = (cluster.map().catalog.revision, &mut cluster.coordinator);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), Some(ShardId(0)));
+    assert_eq!(coordinator.unheard_pairs(&[]).len(), 2);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[pair.primary.server]), None);
+    assert_eq!(coordinator.unheard_pairs(&[pair.primary.server]), []);
+    coordinator.handle_exited(pair.primary);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), None);
+    assert_eq!(coordinator.unheard_pairs(&[]), []);
+}
+
+#[test]
+fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
+    cluster.change(open.clone()).unwrap();
+    let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
+    let noted = cluster.coordinator.change_asked_at(now, now, &drop).unwrap().next.unwrap();
+    cluster.coordinator.handle_stored(now, Arc::new(noted));
+    cluster.run(20);
+    assert_eq!(cluster.map().intents.len(), 1);
+    cluster.run(11);
+    assert_eq!(cluster.change(open), Ok(false));
 }

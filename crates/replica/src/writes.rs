@@ -47,6 +47,8 @@ pub(crate) struct Writes {
     admission: Admission,
     pub time: ServiceTime,
     sweeper: Sweeper,
+    /// The last entry in which a sweep removed rows.
+    pub last_sweep: LogIndex,
     /// Whether the latest write in the log is a deletion.
     has_just_deleted: bool,
     commit_timer: CommitTimer,
@@ -73,7 +75,7 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
-    /// The last one that it was heard on, and whether that has ended.
+    /// The last one that it was heard on, and whether it has hung up on that.
     connection: Option<ConnectionId>,
     is_disconnected: bool,
 }
@@ -120,6 +122,10 @@ impl Writes {
         self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
         self.rounds.disconnect(connection);
         self.holders.disconnect(connection);
+    }
+
+    /// Notes that a connection was closed or reset, as it is when its process dies.
+    pub fn note_hang_up(&mut self, connection: ConnectionId) {
         let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
         writers.for_each(|writer| writer.is_disconnected = true);
     }
@@ -162,10 +168,18 @@ impl Writes {
         if self.is_deletions_turn() && !self.sweeper.needs_quiet_log() {
             return;
         }
+        if let Some(shard) = core.state.shard() {
+            let jobs =
+                std::iter::successors(self.rounds.next_job(None), |&job| self.rounds.next_job(Some(job)));
+            self.sweeper.overflow.update(shard, jobs);
+        }
         self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
-        removals.into_iter().for_each(|entry| self.log(entry, primary, core));
+        for entry in removals {
+            self.log(entry, primary, core);
+            self.last_sweep = core.log.tip();
+        }
     }
 
     /// Stages the parts that have come, and logs the rounds that are due.
@@ -204,13 +218,15 @@ impl Writes {
         // A part may keep more of its frame in memory than it counts for.
         let max_bytes = (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes);
         // All hosts of a round are refused, so none is left waiting for the others.
-        for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now) {
+        for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now, &mut core.out.stats)
+        {
             round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
         }
         let mut previous = None;
         while let Some(job) = self.rounds.next_job(previous) {
             previous = Some(job);
-            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) || self.is_deletions_turn() {
+            let is_its_turn = self.sweeper.overflow.admits(Some(job)) && !self.is_deletions_turn();
+            if !self.rounds.is_due(job, core) || !self.may_log(primary, core) || !is_its_turn {
                 continue;
             }
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
@@ -231,6 +247,7 @@ impl Writes {
                     None => self.rounds.last_free_round = index,
                 }
                 self.log(round.close(), primary, core);
+                self.sweeper.overflow.end_turn(Some(job));
                 self.growth.add(index, growth);
                 core.out.stats.rounds += 1;
             }
@@ -253,7 +270,6 @@ impl Writes {
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
-            && (self.sweeper.overflow.table().is_none() || self.is_deletions_turn())
             && (is_quiet || !self.is_deleting())
     }
 
@@ -263,6 +279,7 @@ impl Writes {
         while let Some((spare_bytes, fullest)) = spare
             && self.may_log(primary, core)
             && let Some(next) = self.held.peek().filter(|write| !awaits_checkpoint(write, core))
+            && (next.entry.pushes().is_empty() || self.sweeper.overflow.admits(None))
             && let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry))
             && !self.growth.delays(growth, spare_bytes)
             && let Some(write) = self.held.pop()
@@ -282,6 +299,9 @@ impl Writes {
                     // A checkpoint begins with this entry, and must find the rows' ages up to date.
                     if write.entry == LogEntry::Epoch {
                         self.time.tick(primary, core);
+                    }
+                    if !write.entry.pushes().is_empty() {
+                        self.sweeper.overflow.end_turn(None);
                     }
                     self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);

@@ -56,6 +56,8 @@ pub enum Mode {
     LostEpochs,
     /// Any kind of job, while its tables are fenced. One that trains to its end must not notice.
     Fences,
+    /// As `repeatable`, `restarts` or `free-running`, beside another job, on shards with room for one open round.
+    Rivals,
 }
 
 impl Mode {
@@ -111,6 +113,12 @@ impl Mode {
                     ..plan
                 }
             }
+            Self::Rivals => {
+                let like = [Self::Repeatable, Self::Repeatable, Self::Restarts, Self::FreeRunning];
+                let mut plan = like[mix(seed) as usize % like.len()].draw(seed);
+                plan.replica.open_rounds_bytes = 0;
+                plan
+            }
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
@@ -132,6 +140,7 @@ impl Mode {
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             Self::Fences => nemesis::attack_with_fences(&mut world),
             Self::Operator => operator::attack(&mut world),
+            Self::Rivals => nemesis::attack_with_rival(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();
