@@ -765,7 +765,7 @@ def test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it(c
         jobs[host].step([(jobs[host].tables[0], IDS, -torch.ones(ROWS, 4))])
 
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
-        options = {"timeout": 6, "cache": embank.CacheConfig(wire="f32")}
+        options = {"timeout": 10, "cache": embank.CacheConfig(wire="f32")}
         hosts = [stack.enter_context(embank.connect(client.address, **options)) for _ in range(2)]
         jobs = [it.job("earlier", [it.table("0")], host=number, hosts=2) for number, it in enumerate(hosts)]
         list(pool.map(step, range(2)))

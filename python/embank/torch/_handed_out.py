@@ -92,7 +92,7 @@ def _make_behind(tensor: Tensor) -> None:
         return
     plain = vars(tensor)["_plain"] = Tensor._make_subclass(Behind, tensor, tensor.requires_grad)
     tensor.__class__ = Behind
-    torch._C._swap_tensor_impl(tensor, plain)  # type: ignore[attr-defined]
+    torch._C._swap_tensor_impl(tensor, plain)
     plain.__class__ = Tensor  # type: ignore[assignment]
 
 
@@ -100,8 +100,8 @@ def _make_plain(tensor: Tensor) -> None:
     if (other := vars(tensor).pop("_plain", None)) is not None:
         _make_plain(other)
         other.__class__ = Behind  # The dispatcher may still be holding what this gets.
-        torch._C._swap_tensor_impl(tensor, other)  # type: ignore[attr-defined]
-        tensor.__class__ = Tensor  # type: ignore[assignment]
+        torch._C._swap_tensor_impl(tensor, other)
+        tensor.__class__ = Tensor
 
 
 def as_it_is(rows: Tensor) -> Tensor:
