@@ -203,9 +203,7 @@ async fn change(
         }
         Call::AcceptLoss { shard, token, without } => {
             coordinator.jobs.read().await?;
-            if coordinator.map().accepted_loss(token).is_none() {
-                check_stopped(coordinator, shard, &without).await?;
-            }
+            check_stopped(coordinator, shard, token, &without).await?;
             let loss = coordinator.jobs.accept_loss(asked, shard, token).await?;
             await_catalog(coordinator, "the loss is accepted", &without)
                 .await
@@ -244,11 +242,18 @@ async fn open_as_worker(
 /// Fails if a holder of `shard` may be running where the coordinators cannot hear it. It may have the only copy, or go on
 /// acknowledging the updates of the workers on its side, all of which a new history throws away. Another shard's pair would go on
 /// serving workers of the old history, too.
-async fn check_stopped(coordinator: &Coordinator, shard: ShardId, without: &[ServerId]) -> Result<(), Error> {
+async fn check_stopped(
+    coordinator: &Coordinator,
+    shard: ShardId,
+    token: u64,
+    without: &[ServerId],
+) -> Result<(), Error> {
     let (map, holders, others) = {
         let mut placement = coordinator.placement.lock();
         // Or the shard could become lost between this check and the change.
-        placement.change(host::now(), &Change::AcceptLoss { shard })?;
+        if !placement.would_accept_loss(host::now(), shard, token)? {
+            return Ok(());
+        }
         (placement.map().clone(), placement.unheard_holders(shard), placement.unheard_pairs(without))
     };
     let mut doubtful = Vec::new();
