@@ -15,7 +15,7 @@ append and after each sync, and never synced. A restart cuts off what it cannot 
 
 At first the note was trusted after a power cut too. One that the kernel had written back in mid-commit then excused a bad sector under records that were acknowledged later, and the log was cut in silence.
 It now counts only in the boot and the folder that wrote it. A disk that is torn away and mounted again leaves such a note without a reboot, so it also names the mounting.
-The kernel tells of that for ext4 and XFS. On other file systems the note excuses nothing.
+The kernel tells of that for ext4 and XFS. Elsewhere, and without `/sys`, the mount's own id stands in, if the kernel never reuses one. Failing that, the note excuses nothing.
 
 **What it cost.** A server whose disk has failed may take half a second longer to stop. Each commit takes two more writes of 40 bytes or less to the page cache, and no more syncs.
 

@@ -24,7 +24,10 @@ A third cause turned up: a flush began only after 16 MiB of log, and the newest 
 
 A program that goes on writing takes the room that a drop frees, as it takes any other. The runbook says to stop it first.
 
+**Still open.** The room ends with the process, so a disk that loses its last byte while its server is down stays full after a drop, until some of it is freed. So does one whose file system cannot hold room.
+A file with a name would outlast a crash, but every copy of a data folder would then carry it, and a restart would no longer have its room for rewriting the log. That was not tried.
+
 **What it cost.** More compaction while writes are refused anyway. A disk counts as full sooner, by the unsaved rows and 17 to 65 MiB at the default reserve. No format changed.
 
 **The test.** `a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go`, the three `a_dropped_tables_log_goes_…` and the one after them in `crates/replica/tests/pair.rs`.
-On real disks, `test_dropping_a_table_makes_room_on_a_disk_with_no_byte_free` and the two after it in `tests/cluster/test_full.py`.
+On real disks, `test_dropping_a_table_makes_room_on_a_disk_with_no_byte_free` and those after it in `tests/cluster/test_full.py`.

@@ -199,6 +199,12 @@ class Disk:
         _run(f"mount -t tmpfs -o size={size} none {path}")
 
     def fill(self) -> None:
+        """Leaves no room, not even what its server holds to spare and gives back on seeing that."""
+        self._shrink()
+        time.sleep(0.2)
+        self._shrink()
+
+    def _shrink(self) -> None:
         """Shrinks the disk to what it holds. It cannot shrink further, so growth means a retry."""
         for spare in (0, 1 << 16, 1 << 20, 1 << 24):
             size = shutil.disk_usage(self._mount).used + spare + 4096

@@ -2,8 +2,10 @@
 
 import contextlib
 import mmap
+import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +13,7 @@ import pytest
 
 import embank
 from harness import NO_CACHE, Cluster, Load, Node, wait_until
+from known_issues import expect, known_issue, within
 
 ROWS, DIM = 1024, 64
 ONES = np.ones((ROWS, DIM), np.float32)
@@ -56,10 +59,10 @@ def wait_until_writable(cluster: Cluster, table: embank.Table) -> None:
     assert all(server.running for server in cluster.servers)
 
 
-def on_a_small_disk(server: Node, size: str) -> None:
+def on_a_small_disk(server: Node, size: str, then: str = "true") -> None:
     """Give the server a file system of its own, in a mount namespace that ends with it."""
     server.data.mkdir()
-    mount = f'mount -t tmpfs -o size={size} small "$0" && exec "$@"'
+    mount = f'mount -t tmpfs -o size={size} small "$0" && {then} && exec "$@"'
     server.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(server.data)]
 
 
@@ -129,9 +132,12 @@ def test_a_disk_that_something_else_fills_to_the_last_byte(tmp_path: Path) -> No
         with Load(cluster.address) as load:
             pass
         table, clutter = open_table(client), disk_of(small) / "clutter"
+        # So that the server holds no spare room, which it would give back in time for the write.
+        fill(small)
+        os.truncate(clutter, clutter.stat().st_size - (2 << 20))
         wait_until_writable(cluster, table)
-        with pytest.raises(OSError, match="No space"):
-            clutter.write_bytes(bytes(64 << 20))
+        with pytest.raises(OSError, match="No space"), clutter.open("ab") as file:
+            file.write(bytes(64 << 20))
         table.update(np.arange(ROWS) + ROWS, -ONES)
         wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
         load.check()
@@ -191,10 +197,12 @@ def test_dropping_a_table_makes_room_on_a_disk_with_no_byte_free(tmp_path: Path)
     on_a_small_disk(server, "96m")
     with cluster, embank.connect(cluster.address) as client:
         client.import_table("t", np.ones((20_000, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
-        with pytest.raises(OSError, match="No space"):
-            (disk_of(server) / "clutter").write_bytes(bytes(96 << 20))
+        wait_until(lambda: held_bytes(server) > 5 << 20, "it holds room for the rows")
+        fill(server)
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
         client.drop_table("t")
         wait_until(lambda: shutil.disk_usage(disk_of(server)).free > 1 << 20, "there is room", 3)
+        wait_until(lambda: not (disk_of(server) / "shard-0/log-000000000000").exists(), "its log goes")
         wait_until_writable(cluster, open_table(client))
 
 
@@ -221,6 +229,40 @@ def test_and_though_another_tables_new_rows_in_the_log_outgrow_the_reserve(
             (disk_of(small) / "clutter").unlink()
         for turn in range(2):
             assert (client.table(f"kept-{turn}").read(np.arange(len(rows)))[0] == rows).all()
+
+
+def test_so_does_a_limit_on_its_rows(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "4MiB"])
+    [server] = cluster.servers
+    on_a_small_disk(server, "96m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        client.import_table("large", np.ones((40_000, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        wait_until(lambda: held_bytes(server) > 10 << 20, "it holds room for the rows")
+        fill(server)
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        client.table("large", retention=embank.Retention(max_rows=1000))
+        wait_until_writable(cluster, open_table(client))
+
+
+@known_issue("A drop makes no room on a disk that lost its last byte while the server was down")
+def test_and_so_does_a_drop_after_the_server_was_down_while_its_disk_filled(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "1MiB"])
+    [server] = cluster.servers
+    with cluster, embank.connect(cluster.address) as client:
+        for name, rows in ("kept", 2000), ("dropped", 20_000):
+            client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        server.kill()
+        files = server.data.rename(tmp_path / "files")
+        on_a_small_disk(server, "96m", f'cp -r {files}/. "$0" && ! cat /dev/zero >"$0/clutter"')
+        server.start()
+        wait_until(lambda: server.log.read_text().count("opened a replica") == 2, "the log is open")
+        fill(server)
+        with ThreadPoolExecutor() as pool:
+            dropped = pool.submit(client.drop_table, "dropped")
+            has_room = within(3, lambda: shutil.disk_usage(disk_of(server)).free > 1 << 20)
+            (disk_of(server) / "clutter").unlink()
+            dropped.result()
+    expect(has_room, "the table's 5 MB are still on the disk")
 
 
 def held_bytes(server: Node) -> int:

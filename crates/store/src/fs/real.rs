@@ -157,9 +157,9 @@ impl Fs for RealFs {
 
 fn boot_id(folder: &Path, sys: &Path) -> Option<u64> {
     let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|it| !it.is_empty())?;
-    let folder = folder.metadata().ok()?;
-    let words =
-        boot.into_iter().map(u64::from).chain([folder.dev(), folder.ino(), mounting(folder.dev(), sys)?]);
+    let found = folder.metadata().ok()?;
+    let mounting = mounting(found.dev(), sys).or_else(|| mount_id(folder))?;
+    let words = boot.into_iter().map(u64::from).chain([found.dev(), found.ino(), mounting]);
     Some(words.fold(0, |hash, word| embank_rows::mix(hash ^ word)))
 }
 
@@ -170,6 +170,20 @@ fn mounting(device: u64, sys: &Path) -> Option<u64> {
     let disk = fs::read_link(sys.join(format!("dev/block/{major}:{minor}"))).ok()?;
     let entry = |kind| sys.join(kind).join(disk.file_name()?).metadata().ok();
     Some(["fs/ext4", "fs/xfs"].into_iter().find_map(entry)?.ino())
+}
+
+/// The id of the mount that `folder` is on, from a kernel that never gives one out twice: Linux 6.8 or later.
+#[cfg(target_os = "linux")]
+fn mount_id(folder: &Path) -> Option<u64> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    const MNT_ID_UNIQUE: u32 = 0x4000;
+    let found = statx(CWD, folder, AtFlags::empty(), StatxFlags::from_bits_retain(MNT_ID_UNIQUE)).ok()?;
+    (found.stx_mask & MNT_ID_UNIQUE != 0).then_some(found.stx_mnt_id)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn mount_id(_folder: &Path) -> Option<u64> {
+    None
 }
 
 /// Starts writing a file's dirty pages, and drops its clean ones from memory. It is only advice.
@@ -190,7 +204,9 @@ mod tests {
         let link = format!("dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
         fs::create_dir_all(sys.join("dev/block")).unwrap();
         std::os::unix::fs::symlink("../../devices/virtual/block/dm-0", sys.join(link)).unwrap();
-        assert_eq!(boot_id(folder, sys), None, "nothing tells of its mounts");
+        let by_mount = boot_id(folder, sys);
+        assert_eq!(by_mount.is_some(), mount_id(folder).is_some(), "nothing else tells of its mounts");
+        assert_eq!(boot_id(folder, sys), by_mount);
 
         let entry = sys.join("fs/ext4/dm-0");
         fs::create_dir_all(&entry).unwrap();
