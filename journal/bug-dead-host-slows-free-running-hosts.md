@@ -10,4 +10,9 @@ never waits for a round. Nothing is sent later than before, since such a push co
 
 **What it cost.** Those rows now step in a round, as any row that is pushed early does, and not by themselves. Free-running jobs were never repeatable.
 
-**The tests.** `crates/cache/tests/cache/free_running.rs`.
+**A corner, fixed later.** What a step had beyond its host's share of a round went in plain pushes too. With hosts absent, a step of 9,000 rows took 0.48 s, and one of 7,000, which fit, 0.12 s.
+The excess now goes in further parts of the same step, which name no rates. A shard counts them as one with the first until the round is half full, and not at all when it times a host's steps.
+Only rows that are each larger than a share still go plainly. If all hosts are far beyond their shares, rounds close by size and so more often than the hosts step. Leases follow from rounds, and may then be longer, within the table's bounds.
+A host still waits once it has 64 MiB / shards unacknowledged on a shard, however that came about.
+
+**The tests.** `crates/cache/tests/cache/free_running.rs`, and `the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer` in `crates/replica/tests/rounds/free.rs`.

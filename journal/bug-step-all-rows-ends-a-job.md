@@ -9,6 +9,8 @@ A job whose tables all have slack is not refused, since it only gets a warning. 
 
 **A fault of that fix.** It added up all such tables, and so refused jobs that had worked: those with a large frozen table, or with tables that take turns, as a model's two heads may.
 Now `Optimizer` refuses only a trained table that is too large alone. If the tables would not all fit together, each `step()` counts those that have a gradient, and raises before it hands any over.
-That is one rank's count, so ranks that share a host and step different tables can still exceed its share, as large batches can.
 
-**The tests.** `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job` and `test_step_all_rows_counts_only_the_tables_that_step_together` in `tests/pytorch/test_jobs.py`.
+**A corner of that.** It was one rank's count, so two ranks of a host that stepped different tables still ended the job. Now each adds its tables to a list for that host and step in the process group's store,
+and raises if they do not fit with those already there. No rank waits for another, so `Join` is not affected. That costs two or three calls to the store in a step, only where the tables would not all fit together.
+
+**The tests.** `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job`, `test_step_all_rows_counts_only_the_tables_that_step_together` and `test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host` in `tests/pytorch/test_jobs.py`.

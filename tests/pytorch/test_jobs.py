@@ -345,3 +345,40 @@ def test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job(t
     with embank.local(shards=2) as client:
         outcomes = on_ranks(2, step_all_rows_of, client.table("unused", 1), tmp_path)
     assert outcomes == [["refused", "first step refused", 0.9801]] * 2
+
+
+def step_other_tables_than_the_hosts_other_rank(table, rank):
+    """Ranks 0 and 1 share a host, which has room in a step for either table, but not for both."""
+    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
+    with embank.connect(table.client.address, cache=cache) as client:
+        model = nn.ModuleList(
+            nn.Embedding.from_pretrained(torch.ones(65_000, 64), freeze=False) for _ in range(2)
+        )
+        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        optimizer = Optimizer(model)
+
+        def step(used):
+            optimizer.zero_grad()
+            model[used](torch.tensor([rank])).sum().backward()
+            optimizer.step()
+
+        step(0)
+        step(rank // 2)  # Hosts may differ.
+        if rank != 1:
+            step(0)
+        torch.distributed.barrier()
+        if rank == 1:
+            with pytest.raises(ValueError, match="more shards"):
+                step(1)
+            step(0)
+        step(1)
+        optimizer.drain()
+        return [round(float(it.table.read([1000])[0].mean()), 4) for it in model]
+
+
+def test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host(tmp_path):
+    with embank.local(shards=2) as client:
+        outcomes = on_ranks(
+            3, step_other_tables_than_the_hosts_other_rank, client.table("unused", 1), tmp_path
+        )
+    assert outcomes == [[0.9703, 0.9801]] * 3

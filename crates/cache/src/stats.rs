@@ -130,8 +130,8 @@ counters! {
 
         /// How often a shard showed that someone else had written the table. A free-running job cannot tell.
         foreign_writes: u64,
-        /// How often a host of a job had more gradients for one shard than its share of a round. The excess took
-        /// an optimizer step of its own.
+        /// How often a host of a job had more gradients for one shard than its share of a round. The excess may have
+        /// taken an optimizer step of its own.
         oversized_rounds: u64,
         /// Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
         /// a flush, a round that was too large, rows that were removed, a `max_rows` that changed its leases,

@@ -31,6 +31,8 @@ pub(crate) struct OpenRound {
     pub stopwatch: Stopwatch,
     /// In order of arrival.
     parts: Vec<StagedPart>,
+    /// How many of those only continue a free-running step that was too large for one.
+    continuations: usize,
     members: BTreeMap<u32, Member>,
     /// In a synchronous job: each table's rate, and the host that named it first.
     rates: BTreeMap<TableId, (f32, u32)>,
@@ -81,6 +83,7 @@ pub(crate) struct Member {
     pub writer: WriterId,
     /// Its latest part.
     pub staged: Sequence,
+    step: Step,
     /// The newest on which any of its parts has come.
     pub connection: ConnectionId,
     pub has_last_part: bool,
@@ -101,6 +104,7 @@ impl OpenRound {
             opened_at,
             stopwatch: Stopwatch::start(opened_at),
             parts,
+            continuations: 0,
             members,
             rates,
             bytes: 0,
@@ -180,7 +184,9 @@ impl OpenRound {
         let (StagedPart { push, connection, growth_bytes, step_time }, tag) = (&part, tag_of(&part.push));
         let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
         let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
-        self.members.insert(tag.host, Member { writer, staged, connection, has_last_part });
+        let member = Member { writer, staged, step: tag.step, connection, has_last_part };
+        let earlier = self.members.insert(tag.host, member);
+        self.continuations += usize::from(earlier.is_some_and(|it| continues(tag, it.step)));
         for &(table, rate) in tag.rates.iter().filter(|_| self.step.is_some()) {
             self.rates.entry(table).or_insert((rate, tag.host));
         }
@@ -272,9 +278,12 @@ impl OpenRound {
         self.step.is_some() && self.members.len() == self.hosts as usize
     }
 
-    /// Whether it has two parts of every synchronous host, or as many parts as there are free-running hosts.
+    /// Whether it has two parts of every synchronous host, or as many steps as there are free-running hosts.
     pub fn is_complete(&self) -> bool {
-        self.parts.len() as u64 >= u64::from(self.hosts) * if self.step.is_some() { 2 } else { 1 }
+        // So many parts always fit, and so does any one more in a round that is under half full.
+        let uncounted = if self.bytes < MAX_ROUND_ENTRY_BYTES / 2 { self.continuations } else { 0 };
+        let parts = (self.parts.len() - uncounted) as u64;
+        parts >= u64::from(self.hosts) * if self.step.is_some() { 2 } else { 1 }
     }
 
     /// When a free-running round closes although it is not complete.
@@ -332,6 +341,11 @@ impl OpenRound {
         );
         assert!(self.step.is_none() || self.parts.len() <= 2 * self.members.len(), "each host has two parts");
     }
+}
+
+/// Whether a part holds more of the `step` that its free-running host's previous part was of.
+pub(crate) fn continues(tag: &RoundTag, step: Step) -> bool {
+    tag.part == Part::Free && tag.step == step && tag.rates.is_empty()
 }
 
 pub(crate) fn tag_of(part: &Push) -> &RoundTag {

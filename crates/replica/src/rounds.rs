@@ -10,12 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embank_wire::{JobId, LogIndex, Part, Push, Refusal, ReplyBody, Sequence, Time, WriterId};
+use embank_wire::{
+    JobId, LogIndex, Part, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time, WriterId,
+};
 
 use crate::Core;
 use crate::caller::Caller;
 use crate::interface::{ConnectionId, Outbox, ReplicaStats};
-use crate::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, tag_of};
+use crate::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, continues, tag_of};
 use crate::primary::Primary;
 
 /// How often the hosts of an open round are told whom it waits for.
@@ -50,6 +52,8 @@ struct FreeHost {
     /// `None` until its second part.
     step_time: Option<Duration>,
     step_began: Time,
+    /// That of its latest part.
+    step: Step,
     /// Its last push before those that are staged.
     logged: Sequence,
 }
@@ -107,7 +111,7 @@ impl Rounds {
             None => primary.check_headroom(core)?,
         }
         let step_time =
-            if part == Part::Free { self.time_step(writer, job, logged, core.now) } else { Duration::ZERO };
+            if part == Part::Free { self.time_step(&push, logged, core.now) } else { Duration::ZERO };
         let round = self.open.entry(job).or_insert_with(|| OpenRound::new(tag, history, core.now));
         round.add(StagedPart {
             growth_bytes: shard.max_push_growth_bytes(&push),
@@ -338,13 +342,18 @@ impl Rounds {
         Some(&self.open[job].members()[host])
     }
 
-    /// Notes that a free-running host has ended a step, and returns how long one usually takes.
-    fn time_step(&mut self, writer: WriterId, job: JobId, logged: Sequence, now: Time) -> Duration {
+    /// Notes that a free-running host has sent a `part`, and returns how long its steps usually take.
+    fn time_step(&mut self, part: &Push, logged: Sequence, now: Time) -> Duration {
+        let (writer, tag @ &RoundTag { job, step, .. }) = (part.writer, tag_of(part));
+        if let Some(host) = self.free_hosts.get_mut(&writer).filter(|it| continues(tag, it.step)) {
+            host.logged = logged;
+            return host.step_time.unwrap_or(LONGEST_TIMER);
+        }
         let step_time = self.free_hosts.get(&writer).map(|host| {
             let latest = (now - host.step_began).min(LONGEST_TIMER);
             host.step_time.map_or(latest, |usual| (usual * (STEPS_AVERAGED - 1) + latest) / STEPS_AVERAGED)
         });
-        self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now, logged });
+        self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now, step, logged });
         step_time.unwrap_or(LONGEST_TIMER)
     }
 }

@@ -6,13 +6,16 @@ counts each rank's calls of ``step()``.
 
 from __future__ import annotations
 
+import json
 import uuid
 import warnings
-from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
+
+import torch.distributed as dist
 
 import embank
 from embank import Job, Table
@@ -40,6 +43,7 @@ class Membership:
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
+        self._claims: deque[str] = deque()  # The keys in the store of this rank's latest steps.
         ranks.on_all(self._check_tables)
         self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
 
@@ -67,7 +71,7 @@ class Membership:
             except ValueError:
                 self._all_rows = rows
                 for table in trained:
-                    self.check_step([table])
+                    self._check_together([table])
 
         try:
             self.ranks.on_all(check)
@@ -76,9 +80,29 @@ class Membership:
             raise
 
     def check_step(self, tables: Sequence[Table]) -> None:
-        """Raises if ``step_all_rows`` would have a step of these tables end the job."""
-        if rows := {table: self._all_rows[table] for table in tables if table in self._all_rows}:
-            self._check_rows(rows)
+        """Raises if ``step_all_rows`` would have a step of these tables end the job.
+
+        A host's ranks may step different tables. So each adds its own to the step's list in the store, unless
+        they do not fit with those that are there. None waits for another, as ``Join`` requires.
+        """
+        own = {table.name for table in tables if table in self._all_rows}
+        if not own:
+            return
+        job = self.open_job()
+        if job.trainers == 1:
+            return self._check_together(it for it in tables if it.name in own)
+        store, key = dist.distributed_c10d._get_default_store(), f"{job.name}-{job.host}-{job.next_step}"
+        if key not in self._claims:
+            self._claims.append(key)
+        if len(self._claims) > 2:  # A rank is at most one step ahead of its host's others.
+            store.delete_key(self._claims.popleft())
+        seen = ""
+        while True:
+            names = own.union(json.loads(seen or "[]"))
+            self._check_together(it for it in self._all_rows if it.name in names)
+            wanted = json.dumps(sorted(names))
+            if (seen := store.compare_set(key, seen, wanted).decode()) == wanted:
+                return
 
     def open_job(self) -> Job:
         if self.job.closed and not self._tables[0].client.closed:
@@ -90,6 +114,9 @@ class Membership:
 
     def is_shared(self, table: Table) -> bool:
         return self._users[table.name] > 1
+
+    def _check_together(self, tables: Iterable[Table]) -> None:
+        self._check_rows({table: self._all_rows[table] for table in tables})
 
     def _check_rows(self, rows: Mapping[Table, int]) -> None:
         tables = [(table._open(), rows.get(table, 0)) for table in self._tables]

@@ -34,9 +34,16 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
     match state.mode {
         Mode::Solo => {}
         Mode::FreeRunning => {
-            push_part(plan, &mut rows, Part::Free, share_of_round(plan, state), state);
+            let (share, mut before) = (share_of_round(plan, state), rows.len());
+            push_part(plan, &mut rows, Part::Free, share, state);
             if let Some(left_over) = rows.first() {
                 state.reports.counts(left_over.table).oversized_rounds += 1;
+            }
+            // A plain push would wait for the round to close, and the next step for that push.
+            while (1..before).contains(&rows.len()) {
+                before = rows.len();
+                push_part(plan, &mut rows, Part::Free, share, state);
+                state.stream.pushes.mark_continuation();
             }
         }
         Mode::Synchronous => {

@@ -126,6 +126,13 @@ impl Pushes {
         }
     }
 
+    /// Says that the part which was just added only continues the one before it, by naming no rates.
+    pub fn mark_continuation(&mut self) {
+        if let Some(tag) = self.queue.back_mut().and_then(|push| push.tag.as_mut()) {
+            tag.rates = Vec::new();
+        }
+    }
+
     /// The pushes that have not met their fate, oldest first.
     pub fn pending(&self) -> impl DoubleEndedIterator<Item = &Outgoing> + ExactSizeIterator {
         self.queue.iter()

@@ -1,12 +1,12 @@
-//! The flush timer of a free-running host, whose rounds may take long to close.
+//! A free-running host, whose rounds may take long to close: its flush timer, and its oversized steps.
 
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call};
+use embank_cache::{CacheConfig, Call, Gradients};
 use embank_rows::{Format, RowId};
-use embank_wire::{Push, RequestBody};
+use embank_wire::{MAX_ROUND_ENTRY_BYTES, Push, RequestBody};
 
-use crate::rig::{Rig, SHARDS, batch, fixed};
+use crate::rig::{Rig, SHARDS, TABLE, batch, fixed, tally};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const ROWS: u64 = 200;
@@ -54,4 +54,22 @@ fn a_host_that_stops_stepping_still_keeps_its_flush_interval() {
     rig.holds_pushes = false;
     rig.wait(INTERVAL * 9 / 20);
     assert!(has_all_arrived(&rig));
+}
+
+#[test]
+fn no_step_waits_behind_an_oversized_one_while_a_round_is_open() {
+    let cache = CacheConfig { wire: Some(Format::F32), ..CacheConfig::default() };
+    let (mut rig, ids) = (Rig::in_job_of(4096, false, fixed(0, 64), cache), batch(0..5000));
+    rig.holds_pushes = true;
+    for step in 1..=3 {
+        let gradients = Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap();
+        rig.call(0, Call::Step(vec![gradients])).unwrap().unwrap();
+        rig.settle();
+        assert_eq!(pushes(&rig).map(Push::row_count).sum::<usize>(), step * 5000);
+    }
+    assert!(pushes(&rig).all(|push| push.max_bytes() <= MAX_ROUND_ENTRY_BYTES / 4096));
+    assert_eq!(rig.workers[0].stats().oversized_rounds, 3 * u64::from(SHARDS));
+    rig.holds_pushes = false;
+    rig.settle();
+    assert!((0..5000).all(|id| rig.truth(RowId(id)).0[0] == 3.0));
 }

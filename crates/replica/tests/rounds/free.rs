@@ -51,6 +51,25 @@ fn a_round_closes_at_as_many_parts_as_there_are_hosts_whoever_sent_them() {
 }
 
 #[test]
+fn the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer() {
+    let (mut cluster, [a, b, c]) = warmed_up();
+    let push_step = |cluster: &mut Cluster, first: u64| {
+        for sequence in first..first + 5 {
+            let mut part = a.part(sequence, first, Part::Free, 1.0);
+            part.tag.iter_mut().for_each(|tag| tag.rates.retain(|_| sequence == first));
+            assert_eq!(cluster.push(a, part), []);
+        }
+    };
+    push_step(&mut cluster, 11);
+    [b, c].iter().for_each(|&host| drop(cluster.push(host, part(host, 11))));
+    assert_eq!((cluster.told(a), cluster.row()), (vec![a.acknowledged(15)], (11, -37.0)));
+    cluster.wait(STEP_TIME);
+    push_step(&mut cluster, 16);
+    let waited = time_until_told(&mut cluster, a);
+    assert!((2 * STEP_TIME..3 * STEP_TIME).contains(&waited), "{waited:?}");
+}
+
+#[test]
 fn a_host_may_have_parts_in_several_rounds_that_are_not_yet_committed() {
     let (mut cluster, [a, ..]) = warmed_up();
     cluster.is_cut = true;
