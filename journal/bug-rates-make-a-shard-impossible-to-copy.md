@@ -9,4 +9,6 @@ the rounds of earlier releases, whose rows do step at the remembered ones, are r
 
 **What it cost.** With over 512 tables, a pass over them in each round.
 
-**The test.** `crates/shard/tests/many_rates.rs`.
+**A corner, fixed later.** Restores bring rates too, and several of them could pass the limit before any round came. One that leaves more than twice the bound is now followed by an empty round.
+
+**The tests.** `many_rates.rs`, in `crates/shard/tests` and in `crates/checkpoint/tests`.

@@ -9,7 +9,7 @@ use embank_wire::transfer::RoundHistory;
 use embank_wire::{Staleness, Step};
 
 /// All tables together remember so many rates at most, since those travel in one frame when a shard is copied or saved.
-const MAX_RATES: usize = 1 << 19;
+pub(crate) const MAX_RATES: usize = 1 << 19;
 
 /// How many rates each of so many `tables` may remember, if that is fewer than the longest lease could leave.
 pub(crate) fn most_kept(tables: usize) -> Option<usize> {

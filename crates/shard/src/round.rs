@@ -65,6 +65,12 @@ fn overlaps(hosts: u32, pushes: &[Push]) -> JobOverlaps {
 }
 
 impl Shard {
+    /// An empty round, if restores have brought far more rates than any round leaves. A restore cannot bound them
+    /// itself, since those in an earlier release's log did not.
+    pub fn round_to_bound_rates(&self) -> Option<Round> {
+        (self.tables.count_rates() > 2 * rates::MAX_RATES).then(|| Round::new(None, 1, Vec::new()))
+    }
+
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         self.overlaps.replace(&round.overlaps);

@@ -94,6 +94,10 @@ impl Tables {
         }
     }
 
+    pub fn count_rates(&self) -> usize {
+        self.tables.values().map(|table| table.push_stats.history.rates.len()).sum()
+    }
+
     /// Notes that a table has lost rows.
     pub fn note_removal(&mut self, id: TableId) {
         self.sparse.insert(id);

@@ -137,7 +137,11 @@ impl TransferService {
                 submit(&*primary, LogEntry::Load { table, rows }).map(|()| TransferReply::Done)
             }
             TransferRequest::Resume(tables) => {
-                submit(&*primary, LogEntry::Resume(tables)).map(|()| TransferReply::Done)
+                submit(&*primary, LogEntry::Resume(tables))?;
+                if let Some(round) = visit(&*primary, |shard| Ok(shard.round_to_bound_rates()))? {
+                    submit(&*primary, LogEntry::Round(round))?;
+                }
+                Ok(TransferReply::Done)
             }
             TransferRequest::KeepAlive { job } => {
                 self.jobs.lock().get(&job).inspect(|job| job.keep_alive());

@@ -94,6 +94,28 @@ fn a_stalled_round_gives_up_its_room_when_another_is_refused_as_full() {
 }
 
 #[test]
+fn a_round_that_never_fits_cannot_keep_a_slow_job_from_its_step() {
+    let mut cluster = with_little_room();
+    let ([early, late], [large]) = (cluster.job(1), cluster.job(2));
+    let before = cluster.updates();
+    let is_applied_in_this_try = |_| {
+        for (host, rows) in [(early, ROWS), (late, 1)] {
+            for _ in 0..5 {
+                cluster.wait(SECOND / 2);
+                let told = refusals(cluster.push(large, first(large, 0, 5000)));
+                assert!(matches!(told[..], [Refusal::Full(_)]), "{told:?}");
+            }
+            for part in [first(host, 0, rows), last(host, 0)] {
+                cluster.deliver(host.connection, RequestBody::Push(part));
+            }
+        }
+        cluster.updates() > before
+    };
+    assert_eq!((0..5).position(is_applied_in_this_try), Some(2), "its patience doubles until it is enough");
+    assert_eq!(cluster.updates(), before + ROWS + 1);
+}
+
+#[test]
 fn a_peek_at_a_round_that_was_set_aside_brings_its_parts_back_for_longer() {
     let mut cluster = with_little_room();
     let ([slow], [healthy]) = (cluster.job(1), cluster.job(2));
