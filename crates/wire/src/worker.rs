@@ -110,6 +110,7 @@ pub enum Part {
     /// In a synchronous job: all other rows, under the next sequence number. The round closes once every host's has come.
     Last,
     /// In a free-running job: all rows of the step. It joins whichever round is open.
+    /// Rows beyond the host's share follow in further parts of the same step, which have no rates.
     Free,
 }
 
