@@ -48,8 +48,8 @@ class Counters:
     foreign_writes: int
     """How often a shard showed that someone else had written the table. A free-running job cannot tell."""
     oversized_rounds: int
-    """How often a host of a job had more gradients for one shard than its share of a round. The excess may have
-    taken an optimizer step of its own."""
+    """How often a host of a job had more gradients for one shard than its share of a round. The excess may
+    have taken an optimizer step of its own."""
     unrepeatable_events: int
     """Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
     a flush, a round that was too large, rows that were removed, a `max_rows` that changed its leases, or
