@@ -25,12 +25,19 @@ day it was even the latest, and a restore failed on it. Neither a folder nor S3 
 an empty `unconfirmed-NUMBER-CHECKSUM`, which it removes once it has settled the manifest. A manifest that has such a note and lacks a file is not listed or loaded.
 Its number stays taken until a later checkpoint exists, and a prune then removes both.
 
+A later review found three more holes:
+
+- A writer that stalled *after* its manifest took it back for the sake of a later one that was void. If a prune had removed the others meanwhile, the URL was left with no checkpoint. A void manifest no longer counts as later.
+- S3 may take a repeat of the note after its removal. A checkpoint that had been returned, and then lost a file, was passed over, and a restore loaded the one before with only a warning. A manifest is now void only if a prune
+  has also seen its note without it, and said so in `unconfirmed-NUMBER-CHECKSUM.late`.
+- A writer that took back the last manifest freed its number, so a removal that S3 repeated late could have hit the next checkpoint. It now leaves that manifest, void.
+
 ## What it cost
 
-Two more small requests for each checkpoint. A writer that dies before its manifest leaves the empty note for good, since it may only have stalled. A writer
+Two more small requests for each checkpoint, and two listings for each prune. A writer that dies before its manifest leaves the empty note for good, since it may only have stalled. A writer
 during whose work a late manifest appears does that work again.
 
 ## The test
 
-The tests of a writer that stalls or is killed and the one of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
+The tests of a writer that stalls or is killed, of a late manifest's number, of a checkpoint that was returned and of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
 `test_a_writer_that_stalls_after_another_was_late_keeps_its_files` in `tests/checkpoints/test_s3_faults.py`.

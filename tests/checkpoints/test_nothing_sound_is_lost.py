@@ -136,7 +136,7 @@ def stalled_checkpoint(
     client: embank.Client, url: Path, *, after: bool, dies: bool = False
 ) -> Iterator["subprocess.Popen[bytes]"]:
     """Stops a command just before or after its manifest appears, expires its lock, and lets it finish."""
-    library = url.with_suffix(".so")
+    library = url.with_suffix(f".{after:d}{dies:d}.so")
     switches = [f"-DAFTER={after:d}", f"-DDIES={dies:d}"]
     compiler = ["cc", *switches, "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
     subprocess.run(compiler, input=STALL, text=True, check=True)
@@ -223,6 +223,52 @@ def test_a_writer_that_stalls_after_its_manifest_does_not_take_back_the_last_one
     with stalled_checkpoint(client, url, after=True) as stalled:
         assert embank.prune_checkpoints(url, keep=1) == [1]
     assert stalled.returncode == 0 and embank.verify_checkpoint(url).id == 2
+
+
+def test_a_writer_that_stalls_after_its_manifest_does_not_give_way_to_one_without_files(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=True) as stalled:
+        assert embank.prune_checkpoints(url, keep=1) == [1]
+        with stalled_checkpoint(client, url, after=False, dies=True):
+            for path in url.glob("rows/*"):
+                os.utime(path, (0, 0))
+            embank.prune_checkpoints(url, keep=1)
+        assert (url / "checkpoint-000003.json").exists()
+    assert embank.verify_checkpoint(url).id == 2 and stalled.returncode == 0
+
+
+def test_the_number_of_a_late_manifest_is_not_used_again(client: embank.Client, tmp_path: Path) -> None:
+    """S3 may act on a removal of that name much later, or twice."""
+    url = tmp_path / "saved"
+    sound = client.checkpoint(url)
+    with stalled_checkpoint(client, url, after=False) as stalled:
+        for path in url.glob("rows/*"):
+            os.utime(path, (0, 0))
+        embank.prune_checkpoints(url, keep=1)
+    assert stalled.returncode == 1 and embank.list_checkpoints(url) == [sound]
+    latest = client.checkpoint(url)
+    assert latest.id == 3 and embank.prune_checkpoints(url, keep=1) == [1]
+    assert not list(url.glob("*-000002*"))
+    assert embank.verify_checkpoint(url) == latest
+
+
+def test_a_checkpoint_that_was_returned_is_never_passed_over(client: embank.Client, tmp_path: Path) -> None:
+    """Its writer's note comes back, as when S3 takes a request late, and then it loses a file."""
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    earlier = set(url.glob("rows/*"))
+    with stalled_checkpoint(client, url, after=True) as stalled:
+        (note,) = (it for it in url.glob("unconfirmed-*") if not it.suffix)
+    assert stalled.returncode == 0 and not note.exists()
+    note.touch()
+    assert embank.prune_checkpoints(url, keep=2) == []
+    (set(url.glob("rows/*")) - earlier).pop().unlink()
+    with pytest.raises(embank.FileError):
+        client.restore(url, overwrite=True)
+    assert [it.id for it in embank.list_checkpoints(url)] == [1, 2]
 
 
 def test_a_checkpoint_whose_name_something_else_has_taken_fails_and_says_so(

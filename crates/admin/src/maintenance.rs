@@ -101,6 +101,7 @@ fn remove_old(
     verified: Option<u64>,
     interrupted: fn() -> bool,
 ) -> Result<PruneSummary> {
+    manifest::note_late_manifests(location)?;
     // Listed before the manifests, so that no file is judged without the manifest that names it.
     let files = location.list(ROWS)?;
     let (taken, notes) = (manifest::ids(location)?, manifest::unconfirmed(location)?);

@@ -26,6 +26,8 @@ pub const ROWS: &str = "rows";
 const FORMAT: u32 = 3;
 
 const UNCONFIRMED: &str = "unconfirmed-";
+/// Ends a second note, by which a prune says that the manifest was not there yet.
+const LATE: &str = ".late";
 
 /// What one checkpoint holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -240,22 +242,34 @@ impl Checkpoint {
         let mut outcome = Ok(location.publish(&name(self.id), text.into())?);
         if outcome == Ok(true)
             && let Err(lost) = lock.renew()
-            && self.withdraw_if_overtaken(location)?
+            && !self.may_stay(location)?
         {
+            // The last number stays taken, by a void manifest. Or a removal that S3 acts on late could hit its next owner.
+            if ids(location)?.last() == Some(&self.id) && is_void(location, self.id, &unconfirmed(location)?)?
+            {
+                return Err(lost);
+            }
+            location.remove(&name(self.id))?;
             outcome = Err(lost);
         }
         location.remove(&note).and(outcome)
     }
 
-    /// Settles a manifest that may have appeared after its writer had lost the lock, and says whether it was removed.
+    /// Whether a manifest counts although it may have appeared after its writer had lost the lock.
     ///
     /// Only a later checkpoint lets a prune take this one's files. Without one it has to stay, since a prune may have
-    /// removed all others for its sake.
-    fn withdraw_if_overtaken(&self, location: &Location) -> Result<bool> {
-        if self.has_its_files(location)? && ids(location)?.last() == Some(&self.id) {
+    /// removed all others for its sake. A void manifest is none.
+    fn may_stay(&self, location: &Location) -> Result<bool> {
+        if !self.has_its_files(location)? {
             return Ok(false);
         }
-        location.remove(&name(self.id)).map(|()| true)
+        let (ids, notes) = (ids(location)?, unconfirmed(location)?);
+        for &later in ids.iter().filter(|&&id| id > self.id) {
+            if !is_void(location, later, &notes)? {
+                return Ok(false);
+            }
+        }
+        Ok(ids.contains(&self.id))
     }
 
     fn has_its_files(&self, location: &Location) -> Result<bool> {
@@ -291,10 +305,35 @@ pub fn is_void(location: &Location, id: u64, notes: &[String]) -> Result<bool> {
         return Ok(false);
     }
     let text = location.read_small(&name(id))?;
+    // The writer's note alone proves nothing: S3 may take a repeat of it after its removal.
+    let is_late = ["", LATE].iter().all(|ending| notes.contains(&(note(id, &text) + ending)));
     match Checkpoint::parse(&text) {
-        Ok(checkpoint) if notes.contains(&note(id, &text)) => Ok(!checkpoint.has_its_files(location)?),
+        Ok(checkpoint) if is_late => Ok(!checkpoint.has_its_files(location)?),
         _ => Ok(false),
     }
+}
+
+/// Notes which manifests are yet to come, for a prune that holds the lock and has not listed the checkpoints yet.
+///
+/// A writer adds its own note before it last checks the lock, so none can be missed.
+pub fn note_late_manifests(location: &Location) -> Result<()> {
+    let (ids, notes) = (ids(location)?, unconfirmed(location)?);
+    for found in &notes {
+        if let Some(writers) = found.strip_suffix(LATE) {
+            if !notes.iter().any(|it| it == writers) {
+                location.remove(found)?;
+            }
+        } else if !found.contains('.') && !notes.contains(&format!("{found}{LATE}")) {
+            let has_come = |&id: &u64| {
+                is_note_of(found, id)
+                    && location.read_small(&name(id)).is_ok_and(|text| note(id, &text) == *found)
+            };
+            if !ids.iter().any(has_come) {
+                location.publish(&format!("{found}{LATE}"), Default::default())?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The names of the empty files which say that a manifest's writer has not confirmed it, or may yet add it.
@@ -307,11 +346,12 @@ pub fn unconfirmed(location: &Location) -> Result<Vec<String>> {
         .collect())
 }
 
-/// Removes manifest `id`, and then its note if it is among the `notes`. That of a manifest which is yet to come stays.
+/// Removes manifest `id`, and then its notes if they are among the `notes`. That of a manifest which is yet to come stays.
 pub fn remove(location: &Location, id: u64, notes: &[String]) -> Result<()> {
     let text = notes.iter().any(|note| is_note_of(note, id)).then(|| location.read_small(&name(id)));
     location.remove(&name(id))?;
-    text.and_then(Result::ok).map_or(Ok(()), |text| location.remove(&note(id, &text)))
+    let Some(Ok(text)) = text else { return Ok(()) };
+    ["", LATE].iter().try_for_each(|ending| location.remove(&(note(id, &text) + ending)))
 }
 
 fn note(id: u64, text: &[u8]) -> String {
