@@ -11,7 +11,7 @@ A file had float64 `weights` and a small float32 matrix. The import replaced the
 ## The fix
 
 A tensor called `weights` always comes first. Otherwise a matrix counts whether or not it can be read, unless it holds indices or
-flags. Nor is a matrix taken unasked beside a tensor with more values: the scales of weights that were packed into integers were imported in their place.
+flags. Nor is a matrix taken unasked beside a tensor with more values or of the same shape: the scales of weights that were packed into integers were imported in their place.
 
 ## The test
 

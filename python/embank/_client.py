@@ -381,7 +381,7 @@ class Client:
                 of an `nn.Embedding`.
             ids: One for each row of a matrix. By default 0, 1, 2 and so on.
             tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix
-                if no tensor is larger.
+                if no other tensor is larger or of its shape.
             optimizer: How the table will be trained. Needed unless the source is an export.
             init: The values of all other rows. By default as in the export, or as for `table`.
             overwrite: Replace a table of this name.

@@ -24,6 +24,7 @@ def test_no_other_matrix_is_taken_for_weights_that_cannot_be_read(tmp_path: Path
             {"weights": np.ones(7, np.float32)},
             {"embedding": np.ones((7, 3), np.float64)},
             {"packed": np.ones((7, 3), np.int32)},
+            {"packed": np.ones((3, 3), np.int32)},
             {"stacked": np.ones((2, 7, 3), np.float32)},
         ):
             with pytest.raises(ValueError, match="has no float32"):

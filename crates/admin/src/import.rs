@@ -244,11 +244,14 @@ impl File {
             it.shape.len() == 2 && !matches!(&*it.dtype, "I64" | "U64" | "I32" | "U32" | "BOOL")
         };
         let of_any_type = Vec::from_iter(tensors.by_name.iter().filter(|it| may_be_weights(it.1)));
-        // Beside a larger tensor, such as packed weights, a matrix may be no more than its scales.
+        // Beside a tensor that is larger or of its shape, such as packed weights, a matrix may be no more than its scales.
         let values = |it: &Tensor| it.shape.iter().copied().fold(1, u64::saturating_mul);
-        let most_values = tensors.by_name.values().map(values).max();
+        let stands_out = |it: &Tensor| {
+            let rivals = tensors.by_name.values();
+            rivals.filter(|other| values(other) > values(it) || other.shape == it.shape).count() == 1
+        };
         let chosen = options.tensor.as_deref().unwrap_or(match of_any_type[..] {
-            [(only, it)] if !tensors.by_name.contains_key(WEIGHTS) && Some(values(it)) == most_values => only,
+            [(only, it)] if !tensors.by_name.contains_key(WEIGHTS) && stands_out(it) => only,
             _ => WEIGHTS,
         });
         if !matrices.contains(&chosen) {
