@@ -3,7 +3,7 @@
 //! The first failure, or an interrupt, stops them all.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
@@ -19,6 +19,13 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(50);
 /// Work that is over sooner would only flicker.
 const DRAW_DELAY: Duration = Duration::from_millis(200);
 const BAR_STEPS: f32 = 10_000.0;
+
+static ADVANCES: AtomicU64 = AtomicU64::new(0);
+
+/// A count that rises whenever a transfer of this process gets further, for those who wait for one on other threads.
+pub fn advances() -> u64 {
+    ADVANCES.load(Relaxed)
+}
 
 /// Runs tasks in parallel for a caller that may want to watch them or to interrupt them.
 #[derive(Clone, Copy, Debug)]
@@ -46,10 +53,14 @@ impl TaskPool {
             let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for number in numbers.take_while(|&number| number < tasks && !is_stopped()) {
                 let on_progress = |now| {
-                    progress.lock()[number] = now;
+                    // A server that is stuck on a file keeps giving the same answer.
+                    if std::mem::replace(&mut progress.lock()[number], now).bytes != now.bytes {
+                        ADVANCES.fetch_add(1, Relaxed);
+                    }
                     if is_stopped() { Err(Error::Interrupted) } else { Ok(()) }
                 };
                 let _ = finish.send((number, task(number, &on_progress)));
+                ADVANCES.fetch_add(1, Relaxed);
             }
         };
 

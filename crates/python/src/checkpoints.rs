@@ -185,6 +185,11 @@ pub(crate) fn verify_checkpoint(
 }
 
 #[pyfunction]
+pub(crate) fn transfer_advances() -> u64 {
+    embank_admin::advances()
+}
+
+#[pyfunction]
 pub(crate) fn verify_added(py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
     with_warnings(py, || embank_admin::verify_added(&open(url)?, checkpoint, interrupted))
 }

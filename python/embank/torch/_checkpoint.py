@@ -44,7 +44,7 @@ def save(
     """Saves ``state`` and its models' tables as of the same step. Every rank must call it.
 
     It drains the job first. A second save to the folder waits for the first. All ranks wait until the tables
-    are written, so the process group's timeout must allow for that. The save replaces the folder's earlier
+    are written, and time out only if that gets no further. The save replaces the folder's earlier
     one, and writes only the rows that changed since, but reads all the others to check them.
 
     Args:

@@ -5,9 +5,14 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+import torch
 import torch.distributed as dist
 
+from embank.torch import _progress
+
 T = TypeVar("T")
+
+_STILL_AT_WORK = "still at work"
 
 
 class Ranks:
@@ -28,13 +33,24 @@ class Ranks:
         return values
 
     def on_first(self, action: Callable[[], T]) -> T | None:
-        """Runs ``action`` on rank 0, and returns its result everywhere."""
+        """Runs ``action``, which must not use the group, on rank 0, and returns its result everywhere.
+
+        The group's timeout starts anew whenever a transfer gets further.
+        """
         if not dist.is_initialized():
             return action()
         result: list[T | None] = [None]
+        # NCCL gathers objects on the current device, which each thread has for itself.
+        gpu = torch.cuda.current_device() if torch.cuda.is_initialized() else -1
+
+        def tell_the_others() -> None:
+            with torch.cuda.device(gpu):
+                self.gather(_STILL_AT_WORK)
 
         def keep_result() -> None:
-            result[0] = action() if self.is_first else None
+            if self.is_first:
+                with _progress.reporting(tell_the_others):
+                    result[0] = action()
 
         self.on_all(keep_result)
         dist.broadcast_object_list(result, group=self.group, group_src=0)
@@ -49,6 +65,9 @@ class Ranks:
             action()
         except Exception as error:
             own = error
-        for failure in (own, *self.gather(own)):
+        failures: list[Any] = self.gather(own)
+        while failures[0] == _STILL_AT_WORK:
+            failures = self.gather(own)
+        for failure in (own, *failures):
             if failure is not None:
                 raise failure

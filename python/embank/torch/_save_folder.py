@@ -17,6 +17,7 @@ from typing import IO, Any
 import torch
 
 import embank
+from embank.torch import _progress
 
 _LOCK_FILE = "save.lock"
 _FOLDER_FLAG = 0x10
@@ -25,15 +26,22 @@ _UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
 
 @contextmanager
 def locked(folder: Path, timeout: float) -> Iterator[None]:
-    """Makes the folder, and keeps other saves out of it if its file system has locks."""
+    """Makes the folder, and keeps other saves out of it if its file system has locks.
+
+    A save touches the lock's file as it gets further, which starts the others' ``timeout`` anew.
+    """
     folder.mkdir(parents=True, exist_ok=True)
     for parent in folder.resolve().parents:  # Whoever made these folders, a power cut must not take them.
         with suppress(PermissionError):
             _sync_folder(parent)
     deadline = time.monotonic() + timeout
     with (folder / _LOCK_FILE).open("ab") as file:
+        touched = os.fstat(file.fileno()).st_mtime_ns
         while not _try_to_lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB):
-            if time.monotonic() > deadline:
+            if (now := os.fstat(file.fileno()).st_mtime_ns) != touched:
+                touched, deadline = now, time.monotonic() + timeout
+                _progress.note_another_save_advanced()
+            elif time.monotonic() > deadline:
                 raise embank.CheckpointLocked(
                     f"another process is saving to {folder}. Try again once it has finished, or give each "
                     "job a folder of its own.",
@@ -42,7 +50,8 @@ def locked(folder: Path, timeout: float) -> Iterator[None]:
                 )
             time.sleep(0.02)
         try:
-            yield
+            with _progress.reporting(lambda: os.utime(file.fileno())):
+                yield
         finally:
             _try_to_lock(file, fcntl.LOCK_UN)  # Closing is not enough if a child was forked meanwhile.
 

@@ -1,0 +1,95 @@
+"""Those who wait for a save or a roll-back go on waiting for as long as it gets further, and no longer."""
+
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from functools import partial
+
+import numpy as np
+import pytest
+import torch.distributed as dist
+from ranks import on_ranks
+
+import embank
+from embank.torch import Embedding, resume, save
+from harness.faulty_s3 import FaultyS3
+
+URL = "s3://models/ads"
+TIMEOUT_S = 6
+FILES = 8  # Of the one shard. Each takes over a second to read, so all together outlast the timeout.
+
+
+@pytest.fixture
+def s3(monkeypatch):
+    with FaultyS3() as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def table(s3, tmp_path):
+    """It has been saved to `tmp_path`, and its files are slow to read from now on."""
+    seen = [""]
+
+    def delay(method, key, stage):
+        if (method, stage) == ("GET", "before") and key.endswith(".rows") and key != seen[-1]:
+            seen.append(key)
+            time.sleep(1.1)
+
+    with embank.local(shards=1) as client:
+        client.import_table("ads", np.ones((9000, 4), np.float32), optimizer=embank.Sgd(1.0))
+        table = client.table("ads")
+        for step in range(FILES):
+            table.update([step], np.ones((1, 4), np.float32))
+            save(tmp_path, {"model": Embedding(table), "step": 1}, tables_url=URL)
+        s3.fault = delay
+        yield table
+
+
+def impatient_group():
+    dist.barrier()
+    return dist.new_group(timeout=timedelta(seconds=TIMEOUT_S))
+
+
+def save_and_roll_back(folder, table, rank):
+    state, group, times = {"model": Embedding(table)}, impatient_group(), [time.monotonic()]
+    save(folder, state | {"step": 2}, tables_url=URL, group=group)
+    times.append(time.monotonic())
+    assert resume(folder, state, tables="roll back", group=group) == {"step": 2}
+    return np.diff([*times, time.monotonic()]).tolist()
+
+
+def test_a_save_and_a_roll_back_outlast_the_groups_timeout(table, tmp_path):
+    took = on_ranks(2, partial(save_and_roll_back, tmp_path), table, tmp_path)
+    assert min(took[1]) > TIMEOUT_S
+
+
+def save_in_vain(folder, table, rank):
+    with pytest.raises(RuntimeError, match="Timed out" if rank else None):
+        save(folder, {"model": Embedding(table)}, tables_url=URL, group=impatient_group())
+    (folder / "gave-up").touch()
+
+
+def test_the_ranks_time_out_if_a_save_gets_no_further(s3, table, tmp_path):
+    def hang(method, key, stage):
+        while key.endswith(".rows") and not os.path.exists(tmp_path / "gave-up"):
+            time.sleep(0.1)
+
+    s3.fault = hang
+    on_ranks(2, partial(save_in_vain, tmp_path), table, tmp_path)
+
+
+def test_a_second_save_waits_for_a_first_that_outlasts_its_timeout(s3, table, tmp_path):
+    delay, has_begun = s3.fault, threading.Event()
+    s3.fault = lambda *request: has_begun.set() or delay(*request)
+    with embank.connect(table.client.address, timeout=TIMEOUT_S) as other, ThreadPoolExecutor(1) as pool:
+        state = {"model": Embedding(other.table("ads"))}
+        first = pool.submit(save, tmp_path, {"model": Embedding(table), "step": 2}, tables_url=URL)
+        assert has_begun.wait(60)
+        save(tmp_path, state | {"step": 3})
+        first.result()
+        assert resume(tmp_path, state, tables="keep going") == {"step": 3}
