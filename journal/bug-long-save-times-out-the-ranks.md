@@ -15,7 +15,9 @@ The ranks waited for the whole transfer in one collective, and a second save had
 Transfers count their progress. Whenever the count has risen, a thread of rank 0 joins the others' collective to say so, and they wait in a new one. It also touches the folder's
 lock, which starts a second save's deadline anew. A rank that dies is noticed as before, and a transfer that is stuck still ends in the timeout.
 
-The timeout has to allow for the dense state, as before. Trainers without a process group that wait in a *step* for another's save still have only the client's timeout.
+Ctrl-C on rank 0 alone left the others in that collective, where they took its next message for the answer, and rank 0 raised `AttributeError`. All now raise `KeyboardInterrupt`.
+
+The timeout has to allow for one request to the store, and as before for the dense state. Trainers without a process group that wait in a *step* for another's save still have only the client's timeout.
 
 ## What it cost
 

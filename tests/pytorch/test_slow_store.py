@@ -1,6 +1,7 @@
 """Those who wait for a save or a roll-back go on waiting for as long as it gets further, and no longer."""
 
 import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ import torch.distributed as dist
 from ranks import on_ranks
 
 import embank
-from embank.torch import Embedding, resume, save
+from embank.torch import Embedding, Optimizer, resume, save
 from harness.faulty_s3 import FaultyS3
 
 URL = "s3://models/ads"
@@ -81,6 +82,29 @@ def test_the_ranks_time_out_if_a_save_gets_no_further(s3, table, tmp_path):
 
     s3.fault = hang
     on_ranks(2, partial(save_in_vain, tmp_path), table, tmp_path)
+
+
+def save_until_interrupted(folder, table, rank):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    (folder / f"pid-{rank}").write_text(str(os.getpid()))
+    model = Embedding(table)
+    optimizer = Optimizer(model)
+    with pytest.raises(KeyboardInterrupt):
+        save(folder, {"model": model}, tables_url=URL)
+    optimizer.step()
+    optimizer.drain()
+
+
+def test_ctrl_c_on_the_first_rank_ends_the_save_on_all(s3, table, tmp_path):
+    delay, once = s3.fault, threading.Lock()
+
+    def interrupt(method, key, stage):
+        if method == "GET" and key.endswith(".rows") and once.acquire(blocking=False):
+            os.kill(int((tmp_path / "pid-0").read_text()), signal.SIGINT)
+        delay(method, key, stage)
+
+    s3.fault = interrupt
+    on_ranks(2, partial(save_until_interrupted, tmp_path), table, tmp_path)
 
 
 def test_a_second_save_waits_for_a_first_that_outlasts_its_timeout(s3, table, tmp_path):

@@ -41,10 +41,11 @@ class Ranks:
             return action()
         result: list[T | None] = [None]
         # NCCL gathers objects on the current device, which each thread has for itself.
-        gpu = torch.cuda.current_device() if torch.cuda.is_initialized() else -1
+        cuda: Any = torch.cuda
+        gpu = cuda.current_device() if cuda.is_initialized() else -1
 
         def tell_the_others() -> None:
-            with torch.cuda.device(gpu):
+            with cuda.device(gpu):
                 self.gather(_STILL_AT_WORK)
 
         def keep_result() -> None:
@@ -52,7 +53,8 @@ class Ranks:
                 with _progress.reporting(tell_the_others):
                     result[0] = action()
 
-        self.on_all(keep_result)
+        # The others are waiting, and would take whatever rank 0 gathers next for its answer.
+        self._share_failure(keep_result, (Exception, KeyboardInterrupt))
         dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
 
@@ -60,10 +62,13 @@ class Ranks:
         """Runs ``action`` on every rank, and returns once all have finished."""
         if not dist.is_initialized():
             return action()
-        own: Exception | None = None
+        self._share_failure(action, (Exception,))
+
+    def _share_failure(self, action: Callable[[], None], kinds: tuple[type[BaseException], ...]) -> None:
+        own: BaseException | None = None
         try:
             action()
-        except Exception as error:
+        except kinds as error:
             own = error
         failures: list[Any] = self.gather(own)
         while failures[0] == _STILL_AT_WORK:
