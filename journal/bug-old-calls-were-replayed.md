@@ -22,6 +22,9 @@ the old state removes the intent, and writes only if there is one. A late first 
 
 An intent that nobody took up stayed for good, so in an outage of the store days later no trainer could open that table. The leader now drops it after 30 s.
 
+One from the last 30 s before the store goes still blocks the calls that would remove it. That is a known issue, and ignoring the intent would be worse. A coordinator without the store
+cannot tell it from one whose second write another coordinator has made, or that etcd will still apply. It would confirm that a table keeps its rows for ever, and they would expire once etcd is back.
+
 ## What it cost
 
 A new field in the map. Of two changes at the same moment, one takes a second attempt. Those changes take two writes and two round trips.
@@ -35,3 +38,4 @@ mode.
 `test_a_late_change_does_not_outlive_a_call_that_takes_it_back`, and
 `a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state` in `crates/placement/tests/decisions.rs`.
 `a_drop_that_was_given_up_does_not_make_later_opens_need_the_store`, in the same file.
+`test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up` is expected to fail.

@@ -24,6 +24,9 @@ and should it be lost, the new backup's log and the last backup's rows make up t
 are better than none then, so such a server is now the last choice for a backup. If it is chosen, it keeps them as `former-N` until the new ones are whole, and
 for good if the loss is accepted first (`node/src/server/former_copy.rs`). They give way on a disk that is down to twice its reserve, since the new copy matters more.
 
+A server that restarted in mid-copy no longer knew where those rows' log ended, and took any loss that the shard had ever had for one that concerned them. It made them an `orphan-N`, which never gives
+way, so the copy needed twice the room. The end is now noted in the folder (`former-tip`). If a crash comes before that, they are still kept.
+
 ## What it cost
 
 An old copy goes about one heartbeat later, and a move takes two more changes of the map. The map has a new field. A grown cluster no longer
@@ -35,3 +38,4 @@ The first four in `testing/sim/tests/operator.rs`, and the simulator's `operator
 `a_replica_that_is_set_aside_never_replaces_an_earlier_one` in `crates/node`.
 `rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_can_be_the_backup` in `crates/placement/tests/decisions.rs`.
 `test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole` in `tests/cluster/test_control_calls.py`, and the test after it.
+`test_a_loss_of_long_ago_does_not_make_a_stale_backups_old_rows_stay`, in the same file.

@@ -26,6 +26,12 @@ That fails if the machine's clock is put back too, and the log has grown past th
 has really been in, and gets the inputs of an ordinary day. To tell the two logs apart at any old position it would have to remember something of every entry. A mark
 for each connection, or each minute, would use up the 1,024 that checkpoints and deltas rely on. It is a known issue.
 
+That is no proof that it cannot be fixed, and these have not been tried:
+
+- Each reply also names a running hash of the log, and the primary keeps those of its latest entries. A trainer that asks again before its entry has left that window is refused, whatever the clocks say.
+  Kept on disk for the writers' expiry or longer, at 8 bytes an entry, it would cover idle trainers too. It needs a field in `Landmark`, and the backup has to keep the same.
+- A new mark when the wall clock steps against the monotonic one, or the kernel reports a new generation of its virtual machine. That covers only the hypervisors that do either.
+
 ## What it cost
 
 About 15 bytes in each request and each reply. A long pause uses up one of a shard's marks, as a failover does.

@@ -18,7 +18,7 @@ from harness.certificates import Authority
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
 from harness.wire_tap import WireTap
-from known_issues import patiently, tried_thrice
+from known_issues import expect, known_issue, patiently, tried_thrice
 
 IDS = np.arange(100)
 FOREVER, AN_HOUR = embank.Retention(), embank.Retention(ttl=3600)
@@ -773,3 +773,102 @@ def test_a_stale_backups_old_rows_go_before_its_disk_is_full(tmp_path: Path) -> 
         (disk / "clutter").write_bytes(bytes(shutil.disk_usage(disk).free - (28 << 20)))
         wait_until(lambda: [it.name for it in disk.glob("*-0")] == ["shard-0"], "the old rows go")
         add_one(cluster.address, dim=256)
+
+
+@pytest.mark.parametrize("crash", ["in mid-copy", "before the new folder is made"])
+def test_a_loss_of_long_ago_does_not_make_a_stale_backups_old_rows_stay(tmp_path: Path, crash: str) -> None:
+    with Cluster(tmp_path, servers=3, shards=1, server_flags=["--copy-rate", "64KiB"]) as cluster:
+        holders = cluster.holders()
+        for step in Node.pause, Node.destroy, Node.start:
+            for server in holders:
+                step(server)
+        wait_until(lambda: all(map(cluster.describe, holders)), "they have joined")
+        wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        add_one(cluster.address, dim=256)
+        cluster.wait_until_redundant()
+        stale = cluster.holders()[1]
+        stale.kill()
+        cluster.wait_until_redundant(without=[stale])
+        primary, backup = cluster.holders()
+        logs = [*(primary.data / "shard-0").glob("log-*")]
+
+        def is_log_trimmed() -> bool:
+            add_one(cluster.address, np.arange(25_000), dim=256)
+            return not any(map(Path.exists, logs))
+
+        wait_until(is_log_trimmed, "the old copy could not catch up")
+        backup.destroy()
+        stale.start()
+        wait_until(lambda: "keeping a replica's old rows" in stale.log.read_text(), "a copy has begun")
+        stale.kill()
+        if crash == "before the new folder is made":
+            shutil.rmtree(stale.data / "shard-0")
+        stale.start()
+        add_one(cluster.address, dim=256)
+        assert sorted(it.name for it in stale.data.glob("*-0*")) == ["former-0", "shard-0"]
+
+
+def test_accept_loss_asks_for_all_that_it_was_given_and_more(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        add_one(cluster.address)
+        one, other = map(cluster.id_of, cluster.servers)
+        for server in cluster.servers:
+            server.pause()
+        for _ in range(2):
+            cluster.id_of(cluster.new_server().start())
+
+        def is_refused() -> str:
+            done = run_embank("accept-loss", cluster.address, 0, "--without", one)
+            return done.stderr if "pass --without" in done.stderr else ""
+
+        assert wait_until(is_refused, "the other is named").endswith(f"pass --without {one},{other}\n")
+        assert "EMPTY" in cluster.run("accept-loss", 0, "--without", f"{one},{other}")
+
+
+@known_issue("A change that was given up just before etcd fails keeps trainers from declaring that table")
+def test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up(tmp_path: Path) -> None:
+    with (
+        Etcd(tmp_path / "etcd") as etcd,
+        Cluster(tmp_path, servers=2, shards=1, etcd=etcd) as cluster,
+        WireTap(cluster.address) as tap,
+    ):
+        add_one(cluster.address)
+        with patiently(lambda: embank.connect(tap.address, timeout=1)) as late:
+            (info,) = patiently(late.tables)
+            tap.hold_next(b"ads", then_cuts=True)
+            while not tap.is_holding():
+                with contextlib.suppress(embank.Unavailable):
+                    late._open_table(info, "ads", 1, retention=AN_HOUR)
+        before = cluster.status()["revision"]
+        tap.release()
+        assert cluster.status()["revision"] > before
+        etcd.kill()
+        wait_until(lambda: cluster.status()["trouble"], "the outage is noticed")
+        assert total(cluster.address) == len(IDS)
+        add_one(cluster.address)
+        with patiently(lambda: embank.connect(cluster.address, timeout=3)) as client:
+            try:
+                open_table(client, retention=FOREVER)
+            except embank.Unavailable as error:
+                expect(False, error)
+
+
+def test_a_drop_in_an_outage_is_stored_and_names_the_server_that_it_waits_for(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        add_one(cluster.address)
+        primary = cluster.holders()[0]
+        silent = cluster.id_of(primary)
+        primary.pause()
+
+        def names_it() -> bool:
+            with patiently(lambda: embank.connect(cluster.address, timeout=2)) as client:
+                patiently(lambda: client.table("other", dim=1))
+                with pytest.raises(embank.Unavailable) as raised:
+                    client.drop_table("other")
+            return f"server {silent} may only be cut off" in str(raised.value)
+
+        wait_until(names_it, "the error names the server")
+        primary.resume()
+        with embank.connect(cluster.address) as client:
+            assert [table.name for table in client.tables()] == ["ads"]
+        assert counts(cluster) == {1}

@@ -312,13 +312,20 @@ impl Coordinator {
         })
     }
 
-    /// The holders of all pairs that may be serving workers, though neither of the two reports or is among the `stopped`.
+    /// The silent holders of all pairs that may be serving workers under a primary that neither reports nor is about to
+    /// be replaced, unless one of the two is among the `stopped`.
     pub fn unheard_pairs(&self, stopped: &[ServerId]) -> Vec<ServerId> {
-        let is_unheard = |it: Member| self.monitor.report(it).is_none() && !stopped.contains(&it.server);
-        let pairs = self.map.placements().flat_map(|(it, _)| self.monitor.pair_that_may_serve(&self.map, it));
-        let unheard = pairs.filter(|pair| pair.members().all(is_unheard));
-        let servers = unheard.flat_map(|pair| Vec::from_iter(pair.members())).map(|it| it.server);
-        BTreeSet::from_iter(servers).into_iter().collect()
+        let is_unheard = |it: &Member| self.monitor.report(*it).is_none();
+        let of = |(shard, placement): (ShardId, &Placement)| {
+            let pair = self.monitor.pair_that_may_serve(&self.map, shard)?;
+            let stays = is_unheard(&pair.primary)
+                && !self.map.is_running(pair.primary)
+                && placement.forming.is_none();
+            let counts = (stays || pair.members().all(|it| is_unheard(&it)))
+                && pair.members().all(|it| !stopped.contains(&it.server));
+            counts.then(|| Vec::from_iter(pair.members().filter(is_unheard).map(|it| it.server)))
+        };
+        BTreeSet::from_iter(self.map.placements().filter_map(of).flatten()).into_iter().collect()
     }
 
     /// Whether both holders of a shard have reported after `time`, and no server has a newer map than ours. Nobody can

@@ -686,3 +686,20 @@ fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
     cluster.run(11);
     assert_eq!(cluster.change(open), Ok(false));
 }
+
+#[test]
+fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let primary = cluster.map().shards[0].active.unwrap().primary.server;
+    cluster.servers.remove(&primary.0);
+    cluster.run(3);
+    cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
+    cluster.run(1);
+    let (revision, coordinator) = (cluster.map().catalog.revision, &cluster.coordinator);
+    // Whatever the call would wait for once its change is stored, it has to ask about first.
+    assert_eq!(coordinator.shard_without_catalog(revision, &[]), Some(ShardId(0)));
+    assert_eq!(coordinator.unheard_pairs(&[]), [primary]);
+    assert_eq!(coordinator.shard_without_catalog(revision, &[primary]), None);
+    assert_eq!(coordinator.unheard_pairs(&[primary]), []);
+}

@@ -260,14 +260,14 @@ async fn check_stopped(
     for server in holders.into_iter().filter(|server| !without.contains(server)) {
         let is_stopped = neighbours::is_stopped(map.servers[&server].contact.clone());
         if tokio::time::timeout(SERVERS_TIMEOUT / 3, is_stopped).await != Ok(true) {
-            doubtful.push(server.to_string());
+            doubtful.push(server);
         }
     }
     if doubtful.is_empty() && others.is_empty() {
         return Ok(());
     }
+    let list = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ServerId::to_string)).join(",");
     if doubtful.is_empty() {
-        let list = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ServerId::to_string)).join(",");
         return Err(Cause::Other(format!(
             "server {} held other shards and does not report, but may only be paused or cut off, and still serving trainers \
              that the new history has to end: bring it back or, once you know that it is stopped or switched off, pass --without {}",
@@ -277,9 +277,10 @@ async fn check_stopped(
         .into());
     }
     Err(Cause::Other(format!(
-        "server {0} held shard {shard} and does not report, but may only be paused or cut off, with all of its rows and still \
-         serving trainers: bring it back or, once you know that it is stopped or switched off, pass --without {0}",
-        doubtful.join(",")
+        "server {} held shard {shard} and does not report, but may only be paused or cut off, with all of its rows and still \
+         serving trainers: bring it back or, once you know that it is stopped or switched off, pass --without {}",
+        list(&doubtful),
+        list(&[without, &doubtful].concat())
     ))
     .into())
 }
@@ -298,7 +299,15 @@ async fn await_shards(
 ) -> Result<(), Error> {
     await_servers(coordinator, |placement| match behind(placement) {
         Some(shard) => {
-            Err(Error::unavailable(format!("{what}, but shard {shard} is not known to go by that yet")))
+            let map = placement.map();
+            let primary = map.placement(shard).active.map(|pair| pair.primary);
+            let advice = primary.filter(|&it| !map.is_running(it)).map_or(String::new(), |it| {
+                format!(
+                    ": server {} may only be cut off, so bring it back or, if it is gone for good, run `embank forget`",
+                    it.server
+                )
+            });
+            Err(Error::unavailable(format!("{what}, but shard {shard} is not known to go by that yet{advice}")))
         }
         None => Ok(()),
     })

@@ -17,6 +17,7 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, frame};
 use serde::{Deserialize, Serialize};
 
+use super::former_copy::remove_note;
 use crate::locked_dir::Damaged;
 use crate::messages::Identity;
 use crate::{LockedDir, host};
@@ -91,8 +92,10 @@ impl DataDir {
         for shard in self.numbered(FORMER)? {
             // The last run ended before it had made the new folder.
             if !self.replica_path(shard).exists() {
+                remove_note(&self.former_path(shard))?;
                 std::fs::rename(self.former_path(shard), self.replica_path(shard))?;
             } else if self.record.identity.is_none() {
+                remove_note(&self.former_path(shard))?;
                 self.set_aside_from(&self.former_path(shard), shard)?;
             }
         }

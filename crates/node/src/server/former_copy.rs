@@ -4,6 +4,7 @@
 //! out. So their room is reported as free, and they go before the disk is full.
 
 use std::io;
+use std::path::Path;
 
 use embank_placement::{Position, RowsHeld};
 use embank_rows::ShardId;
@@ -11,9 +12,12 @@ use embank_rows::ShardId;
 use super::Server;
 use super::hosted::HostedReplica;
 
+/// Tells a later run where the log ends. Without it, any loss that was ever accepted may be about these rows.
+const TIP_FILE: &str = "former-tip";
+
 pub(super) struct FormerCopy {
     shard: ShardId,
-    /// Where its log ends, unless an earlier run of the server left it.
+    /// Where its log ends, unless the run that left it could not note that.
     tip: Option<Position>,
     bytes: u64,
 }
@@ -21,11 +25,16 @@ pub(super) struct FormerCopy {
 impl FormerCopy {
     /// The one of `shard` that is in the data folder, if any.
     pub fn find(server: &Server, shard: ShardId, tip: Option<Position>) -> io::Result<Option<Self>> {
-        let files = match std::fs::read_dir(server.data_dir.former_path(shard)) {
+        let path = server.data_dir.former_path(shard);
+        let files = match std::fs::read_dir(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             files => files?,
         };
         let bytes = files.map(|file| Ok(file?.metadata()?.len())).sum::<io::Result<u64>>()?;
+        if let Some(Err(error)) = tip.map(|tip| note_tip(&path, tip)) {
+            tracing::warn!(%error, shard = shard.0, "cannot note where the log of a replica's old rows ends");
+        }
+        let tip = tip.or_else(|| serde_json::from_slice(&std::fs::read(path.join(TIP_FILE)).ok()?).ok());
         server.capacity.count_reclaimable(0, bytes);
         tracing::info!(shard = shard.0, bytes, "keeping a replica's old rows until the new ones are here");
         Ok(Some(Self { shard, tip, bytes }))
@@ -43,6 +52,7 @@ impl FormerCopy {
         server.capacity.count_reclaimable(self.bytes, 0);
         let path = server.data_dir.former_path(self.shard);
         if self.was_given_up(server) {
+            remove_note(&path)?;
             let orphan = server.data_dir.set_aside_from(&path, self.shard)?;
             tracing::error!(
                 ?orphan,
@@ -64,5 +74,19 @@ impl FormerCopy {
     fn was_given_up(&self, server: &Server) -> bool {
         let given_up = server.map().and_then(|map| map.given_up.get(&self.shard).copied());
         given_up.is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
+    }
+}
+
+fn note_tip(folder: &Path, tip: Position) -> io::Result<()> {
+    let path = folder.join(TIP_FILE);
+    std::fs::write(&path, serde_json::to_vec(&tip)?)?;
+    [&path, folder].into_iter().try_for_each(|it| std::fs::File::open(it)?.sync_all())
+}
+
+/// Leaves in `folder` only a replica's own files, before it is one again or goes to an operator.
+pub(super) fn remove_note(folder: &Path) -> io::Result<()> {
+    match std::fs::remove_file(folder.join(TIP_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
     }
 }
