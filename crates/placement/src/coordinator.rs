@@ -269,6 +269,14 @@ impl Coordinator {
         Ok((Some(next), loss))
     }
 
+    /// Whether the call `token` would accept a loss now, or only repeats one that has. Fails if the shard is not lost.
+    pub fn would_accept_loss(&mut self, now: Time, shard: ShardId, token: u64) -> Result<bool, Error> {
+        if self.map.accepted_loss(token).is_some() {
+            return Ok(false);
+        }
+        self.change(now, &Change::AcceptLoss { shard }).map(|_| true)
+    }
+
     /// The servers that hold `shard` and do not report, unless they are forgotten or another has their place.
     /// They may be serving workers even now, or be starting with a whole copy.
     pub fn unheard_holders(&self, shard: ShardId) -> Vec<ServerId> {
@@ -304,13 +312,20 @@ impl Coordinator {
         })
     }
 
-    /// The holders of all pairs that may be serving workers, though neither of the two reports or is among the `stopped`.
+    /// The silent holders of all pairs that may be serving workers under a primary that neither reports nor is about to
+    /// be replaced, unless one of the two is among the `stopped`.
     pub fn unheard_pairs(&self, stopped: &[ServerId]) -> Vec<ServerId> {
-        let is_unheard = |it: Member| self.monitor.report(it).is_none() && !stopped.contains(&it.server);
-        let pairs = self.map.placements().flat_map(|(it, _)| self.monitor.pair_that_may_serve(&self.map, it));
-        let unheard = pairs.filter(|pair| pair.members().all(is_unheard));
-        let servers = unheard.flat_map(|pair| Vec::from_iter(pair.members())).map(|it| it.server);
-        BTreeSet::from_iter(servers).into_iter().collect()
+        let is_unheard = |it: &Member| self.monitor.report(*it).is_none();
+        let of = |(shard, placement): (ShardId, &Placement)| {
+            let pair = self.monitor.pair_that_may_serve(&self.map, shard)?;
+            let stays = is_unheard(&pair.primary)
+                && !self.map.is_running(pair.primary)
+                && placement.forming.is_none();
+            let counts = (stays || pair.members().all(|it| is_unheard(&it)))
+                && pair.members().all(|it| !stopped.contains(&it.server));
+            counts.then(|| Vec::from_iter(pair.members().filter(is_unheard).map(|it| it.server)))
+        };
+        BTreeSet::from_iter(self.map.placements().filter_map(of).flatten()).into_iter().collect()
     }
 
     /// Whether both holders of a shard have reported after `time`, and no server has a newer map than ours. Nobody can
@@ -422,6 +437,20 @@ impl Coordinator {
                 && !others.any(|other| space.has_room(map, shard, other))
         };
         map.placements().filter(is_stuck).map(|(shard, _)| (shard, space.size(shard))).collect()
+    }
+
+    /// The shards that wait for a second server, each with those that could be it if they had the open files.
+    pub fn copies_without_files(&self) -> Vec<(ShardId, Vec<ServerId>)> {
+        let (map, space) = (&*self.map, FreeSpace::of(&self.map, &self.monitor));
+        let is_gone = |member: Member| !map.is_running(member) || self.monitor.is_unhealthy(member);
+        let declining = |(shard, placement): (ShardId, &Placement)| {
+            placement.newest().filter(|pair| pair.members().any(is_gone))?;
+            let others = self.monitor.reports().map(|report| report.member);
+            let servers =
+                Vec::from_iter(others.filter(|&it| !space.has_files(map, shard, it)).map(|it| it.server));
+            (!servers.is_empty() && !self.is_lost(shard)).then_some((shard, servers))
+        };
+        map.placements().filter_map(declining).collect()
     }
 
     /// The running servers whose disks hold up training or lately did, and what is done about each.
