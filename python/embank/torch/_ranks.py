@@ -5,9 +5,14 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+import torch
 import torch.distributed as dist
 
+from embank.torch import _progress
+
 T = TypeVar("T")
+
+_STILL_AT_WORK = "still at work"
 
 
 class Ranks:
@@ -28,15 +33,28 @@ class Ranks:
         return values
 
     def on_first(self, action: Callable[[], T]) -> T | None:
-        """Runs ``action`` on rank 0, and returns its result everywhere."""
+        """Runs ``action``, which must not use the group, on rank 0, and returns its result everywhere.
+
+        The group's timeout starts anew whenever a transfer gets further.
+        """
         if not dist.is_initialized():
             return action()
         result: list[T | None] = [None]
+        # NCCL gathers objects on the current device, which each thread has for itself.
+        cuda: Any = torch.cuda
+        gpu = cuda.current_device() if cuda.is_initialized() else -1
+
+        def tell_the_others() -> None:
+            with cuda.device(gpu):
+                self.gather(_STILL_AT_WORK)
 
         def keep_result() -> None:
-            result[0] = action() if self.is_first else None
+            if self.is_first:
+                with _progress.reporting(tell_the_others):
+                    result[0] = action()
 
-        self.on_all(keep_result)
+        # The others are waiting, and would take whatever rank 0 gathers next for its answer.
+        self._share_failure(keep_result, (Exception, KeyboardInterrupt))
         dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
 
@@ -44,11 +62,17 @@ class Ranks:
         """Runs ``action`` on every rank, and returns once all have finished."""
         if not dist.is_initialized():
             return action()
-        own: Exception | None = None
+        self._share_failure(action, (Exception,))
+
+    def _share_failure(self, action: Callable[[], None], kinds: tuple[type[BaseException], ...]) -> None:
+        own: BaseException | None = None
         try:
             action()
-        except Exception as error:
+        except kinds as error:
             own = error
-        for failure in (own, *self.gather(own)):
+        failures: list[Any] = self.gather(own)
+        while failures[0] == _STILL_AT_WORK:
+            failures = self.gather(own)
+        for failure in (own, *failures):
             if failure is not None:
                 raise failure
