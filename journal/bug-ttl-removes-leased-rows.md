@@ -16,6 +16,7 @@ that of the job's last lease. All of its restored rows go that much later.
 At first only a primary's memory of its connections told a paused job from one that had ended. After a failover in the pause, 197 of 200 rows expired. The log now tells (`crates/shard/src/jobs.rs`):
 a job is there while a writer of its last round is open. A paused host keeps its writer open by asking for news once a second, on whichever connection it has. A silent one's writer is not closed within `ttl`,
 unless its connection was closed or reset and it has not come back within an eighth of that. At first a connection that timed out counted too, so a long cut of the network passed for a crash.
+So did one by a firewall that rejects packets, for Linux then reports the timeout as "connection refused" or "permission denied" (`a_cut_is_silence_...` in `crates/link/tests/link.rs`).
 
 **What stays open.** Hosts that hang up and come back later than that, as behind a proxy that is down, still lose such a row. Until they return, the shard has seen exactly what it sees of a crashed job, whose rows
 must expire on time. `a_job_that_has_drained_or_gone_...` and the expected failure `hosts_that_come_back_long_after_a_reset_...` differ only in what comes afterwards, so no rule passes both.
