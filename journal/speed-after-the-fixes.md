@@ -1,6 +1,6 @@
 # What the fixes cost in speed
 
-Nothing that this benchmark can see. It ran `5dff9c7` and `5564f07` in turn, five times each, on a 32-core machine that ran nothing else:
+A DDP job with `in_backward` [lost about 15%](#after-the-later-fixes). The first fixes cost nothing that `embank bench` can see. It ran `5dff9c7` and `5564f07` in turn, five times each, on a 32-core machine that ran nothing else:
 
     embank bench --workload clicks --steps 600 --warmup 100 --servers 4 --workers 8 --heldout 10k --hosts 4 --barrier
 
@@ -14,3 +14,22 @@ Figures are medians and ranges, in thousands of samples a second.
 
 The synchronous job had the same digest in all ten runs. The benchmark has no PyTorch, retention, checkpoint or fault, so it says nothing of what
 the fixes cost there. Each bug's own entry says what its fix adds.
+
+## After the later fixes
+
+`5dff9c7` and `dab4ee2` in turn, three times each, with the same commands and a DDP job of 16 ranks:
+
+    python benchmarks scoreboard uncapped --rivals none --steps 100 --heldout 8192
+
+| Job | Before | After |
+|---|--:|--:|
+| Synchronous | 300 (283 to 312) | 311 (298 to 321) |
+| One host | 400 (394 to 446) | 426 (413 to 432) |
+| Free-running | 249 (232 to 280) | 296 (269 to 304) |
+| DDP, with `in_backward` | 176 (140 to 178) | **150 (137 to 151)** |
+
+**The DDP job is probably about 15% slower,** or 8 ms a step. The ranges overlap by one slow run, in which the machine waited longest for its cores.
+The likely cause is [the ranks' vote](bug-nan-on-one-rank.md) before they push, which was not timed alone.
+
+The synchronous job still has one digest. The DDP job repeats on each build, and its held-out loss went from 0.5361213 to 0.5361357,
+which is 0.006% and 0.008% over synchronous training. Which fix changed its bits was not traced.

@@ -1,7 +1,7 @@
-"""A test for each open bug in the README's known issues. Each asserts the right behaviour, and must fail.
+"""For the test of each open bug in the README's known issues. It asserts the right behaviour, and must fail.
 
 Only `expect` counts as that failure, so a set-up that breaks is a real one. When a bug is fixed its test
-passes, which fails the run: take off the mark, move the test to its area, and remove the README's entry.
+passes, which fails the run: take off the mark, and remove the README's entry.
 
 No test may pass by luck. So a wait for something that the bug prevents is short, a wait for something
 that it causes is long, and a race is tried until it is lost.
