@@ -11,7 +11,7 @@ That also covers `compact` rows of over 1,024 floats, which travel as `int8`.
 Only answers to reads have changed. Gradients, and so logs, are as they were.
 
 **What it cost.** Such a row takes twice the bytes. Of normally distributed rows of 64 floats that is about 2%, and more of wider or trained ones: on `shop`, 8 hosts moved 10% more bytes with 16 floats, and 23% more with 64. A read of `int8` rows is cut into pieces of half as many rows.
-Training under `int8` gives other bits than before. For its quality, see [the record](quality-after-the-fixes.md#corrected-int8-rows).
+Training under `int8` gives other bits than before. So does a synchronous job under `compact` whose hosts have several trainers, since their unannounced lookups travel as `int8`. For its quality, see [the record](quality-after-the-fixes.md#corrected-int8-rows).
 
 **The tests.** `a_row_arrives_within_about_a_hundredth_of_its_length_however_far_one_column_stands_out` and the next in `crates/wire/src/pulled.rs`, and
 `test_a_lookup_is_within_about_a_hundredth_of_a_row_with_one_dominant_column` in `tests/cache/test_cache.py`.

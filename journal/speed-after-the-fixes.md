@@ -32,4 +32,5 @@ the fixes cost there. Each bug's own entry says what its fix adds.
 The likely cause is [the ranks' vote](bug-nan-on-one-rank.md) before they push, which was not timed alone.
 
 The synchronous job still has one digest. The DDP job repeats on each build, and its held-out loss went from 0.5361213 to 0.5361357,
-which is 0.006% and 0.008% over synchronous training. Which fix changed its bits was not traced.
+which is 0.006% and 0.008% over synchronous training. A smaller job changes at `690a0ac`, with [the corrected `int8` rows](bug-int8-errs-on-a-dominant-column.md),
+and gives the same loss without `in_backward`.
