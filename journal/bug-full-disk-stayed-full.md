@@ -18,9 +18,13 @@ Nor did any drop on a disk with no byte free, since it could be neither stored n
 
 A server now holds that room (`server/ballast.rs`), in a file with no name and no contents, which no recovery can meet and no stopped server leaves behind. Its size follows what the disk has yet to take:
 new rows, queued blocks, and changed rows up to the garbage at which compaction begins. So the server's own writes are refused while all that it has taken can still be saved.
-The room is given up only for a map that drops a table or changes a retention, and not when the disk fills, for then the other program would get it. It is taken again once it fits with half of the reserve to spare.
+The room is given up only for a map that drops a table or changes a retention, and not when the disk fills, for then the other program would get it.
 
 A third cause turned up: a flush began only after 16 MiB of log, and the newest log file, of up to 32 MiB, never went. After a drop on a disk that has been low, the log now goes on in a new file and a flush begins at once.
+
+The room was first given up only at the moment of the drop, and only if less than half of the reserve was left. With a little more it was kept, and the compaction, which starts only
+if all that it will write is free, waited for ever beside it. That failed `test_no_more_new_rows_are_taken_than_the_disk_can_save` about one time in seven on a busy machine.
+It is now given up from the drop until writes are taken again, so a server holds none while a drop has freed too little. The test is in `ballast.rs`.
 
 A program that goes on writing takes the room that a drop frees, as it takes any other. The runbook says to stop it first.
 

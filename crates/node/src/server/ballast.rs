@@ -22,11 +22,18 @@ pub(super) struct Ballast {
     file: Option<File>,
     bytes: u64,
     reserve_bytes: u64,
+    /// Rows have been removed, and the disk has been too full for writes ever since.
+    is_given_up: bool,
 }
 
 impl Ballast {
     pub fn new(folder: &Path, reserve_bytes: u64) -> Self {
-        Self { file: nameless_file(folder).inspect_err(warn).ok(), bytes: 0, reserve_bytes }
+        Self {
+            file: nameless_file(folder).inspect_err(warn).ok(),
+            bytes: 0,
+            reserve_bytes,
+            is_given_up: false,
+        }
     }
 
     /// How much to hold for rows that take `rows_bytes`, of which the disk has yet to take `unsaved_bytes`.
@@ -35,7 +42,8 @@ impl Ballast {
         MIN_BYTES + (self.reserve_bytes / 16 + rows_bytes).min(self.reserve_bytes / 4) + unsaved_bytes
     }
 
-    /// Holds `wanted_bytes` if they fit. If not, it keeps what it has, unless that `is_needed` now.
+    /// Holds `wanted_bytes` if they fit. If not, it keeps what it has. Once that `is_needed` on a disk that is too full
+    /// for writes, it holds nothing until there is room for them, since making room may take many steps.
     /// Returns what is free besides the wanted room, given what the file system says is free.
     pub fn adjust(&mut self, free_bytes: u64, wanted_bytes: u64, is_needed: bool) -> u64 {
         // Some file systems only pretend to allocate.
@@ -44,7 +52,9 @@ impl Ballast {
         let left_bytes = free_bytes.saturating_add(held_bytes.min(self.bytes)).saturating_sub(wanted_bytes);
         // So that a disk with room to spare sees few changes.
         let slack = (left_bytes.saturating_sub(self.reserve_bytes) / 8).min(wanted_bytes / 4);
+        self.is_given_up = (self.is_given_up || is_needed) && left_bytes <= self.reserve_bytes;
         let bytes = match left_bytes >= MIN_LEFT_BYTES.max(self.reserve_bytes / 2) {
+            _ if self.is_given_up => 0,
             true if (wanted_bytes..=wanted_bytes + 2 * slack).contains(&self.bytes) => self.bytes,
             true => wanted_bytes + slack,
             false if is_needed => 0,
@@ -87,4 +97,25 @@ fn nameless_file(folder: &Path) -> io::Result<File> {
 #[cfg(not(target_os = "linux"))]
 fn nameless_file(_folder: &Path) -> io::Result<File> {
     Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_room_is_given_up_from_a_removal_until_writes_are_taken_again() {
+        const MIB: u64 = 1 << 20;
+        let folder = tempfile::tempdir().unwrap();
+        let mut ballast = Ballast::new(folder.path(), 8 * MIB);
+        let mut held_with = |left_mib: u64, is_needed| {
+            ballast.adjust((left_mib + 1) * MIB - ballast.bytes, MIB, is_needed);
+            ballast.bytes
+        };
+        assert_eq!(held_with(5, false), MIB);
+        // A compaction starts only if all that it will write is free.
+        assert_eq!([held_with(5, true), held_with(2, false), held_with(8, false)], [0; 3]);
+        assert!(held_with(9, false) >= MIB);
+        assert_eq!(held_with(5, false), MIB);
+    }
 }
