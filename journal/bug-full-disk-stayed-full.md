@@ -22,9 +22,9 @@ The room is given up only for a map that drops a table or changes a retention, a
 
 A third cause turned up: a flush began only after 16 MiB of log, and the newest log file, of up to 32 MiB, never went. After a drop on a disk that has been low, the log now goes on in a new file and a flush begins at once.
 
-The room was first given up only at the moment of the drop, and only if less than half of the reserve was left. With a little more it was kept, and the compaction, which starts only
-if all that it will write is free, waited for ever beside it. That failed `test_no_more_new_rows_are_taken_than_the_disk_can_save` about one time in seven on a busy machine.
-It is now given up from the drop until writes are taken again, so a server holds none while a drop has freed too little. The test is in `ballast.rs`.
+The room was first given up only at the moment of the drop, and only if less than half of the reserve was left. With a little more it was kept, and in one run in seven the disk was
+still full 4 s after the drop, beside 13 MB of held room. It is now given up from the drop until writes are taken again, so a server holds none while a drop has freed too little. The test is in `ballast.rs`.
+`test_no_more_new_rows_are_taken_than_the_disk_can_save` has failed once before that change and once since, with the disk full for good. The cause of that is not known.
 
 A program that goes on writing takes the room that a drop frees, as it takes any other. The runbook says to stop it first.
 
