@@ -15,4 +15,7 @@ The excess now goes in further parts of the same step, which name no rates. A sh
 Only rows that are each larger than a share still go plainly. If all hosts are far beyond their shares, rounds close by size and so more often than the hosts step. Leases follow from rounds, and may then be longer, within the table's bounds.
 A host still waits once it has 64 MiB / shards unacknowledged on a shard, however that came about.
 
-**The tests.** `crates/cache/tests/cache/free_running.rs`, and `the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer` in `crates/replica/tests/rounds/free.rs`.
+**A fault of that fix.** Each part reserved memory for all the rows that were still to go, and kept it until it was acknowledged. A step of 26 MB, on one of 4,096 hosts, took 105 GB of address space.
+Now a further part is offered at most twice as many rows as the one before it took.
+
+**The tests.** `tests/jobs/test_oversized_steps.py`, `crates/cache/tests/cache/free_running.rs`, and `the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer` in `crates/replica/tests/rounds/free.rs`.

@@ -41,9 +41,12 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
             }
             // A plain push would wait for the round to close, and the next step for that push.
             while (1..before).contains(&rows.len()) {
-                before = rows.len();
-                push_part(plan, &mut rows, Part::Free, share, state);
+                // A part reserves memory for all the rows that it is offered.
+                let offered = rows.len().min(2 * (before - rows.len()));
+                let mut left = &rows[..offered];
+                push_part(plan, &mut left, Part::Free, share, state);
                 state.stream.pushes.mark_continuation();
+                (before, rows) = (rows.len(), &rows[offered - left.len()..]);
             }
         }
         Mode::Synchronous => {
