@@ -12,5 +12,9 @@ Now `Optimizer` refuses only a trained table that is too large alone. If the tab
 
 **A corner of that.** It was one rank's count, so two ranks of a host that stepped different tables still ended the job. Now each adds its tables to a list for that host and step in the process group's store,
 and raises if they do not fit with those already there. No rank waits for another, so `Join` is not affected. That costs two or three calls to the store in a step, only where the tables would not all fit together.
+A store in a file (`file://`) never shrinks, and so grows by 100 to 200 bytes for each rank in each such step. A TCP store keeps two keys for each host and optimizer.
 
-**The tests.** `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job`, `test_step_all_rows_counts_only_the_tables_that_step_together` and `test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host` in `tests/pytorch/test_jobs.py`.
+**A fault of that list.** A table stayed on it after its `step()` had raised, as with `Unavailable`. If the trainer then dropped that gradient and stepped another table, it was refused, however often it tried.
+The list now says whose each table is, and a rank whose step fails takes its own off.
+
+**The tests.** `test_step_all_rows_does_not_count_a_gradient_that_was_dropped`, `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job`, `test_step_all_rows_counts_only_the_tables_that_step_together` and `test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host` in `tests/pytorch/test_jobs.py`.

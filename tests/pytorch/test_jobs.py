@@ -382,3 +382,48 @@ def test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host(tmp_path):
             3, step_other_tables_than_the_hosts_other_rank, client.table("unused", 1), tmp_path
         )
     assert outcomes == [[0.9703, 0.9801]] * 3
+
+
+def drop_a_failed_step_and_step_the_other_table(table, rank):
+    """Ranks 0 and 1 share a host, which has room in a step for either table, but not for both."""
+    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
+    with embank.connect(table.client.address, cache=cache) as client:
+        model = nn.ModuleList(
+            nn.Embedding.from_pretrained(torch.ones(65_000, 64), freeze=False) for _ in range(2)
+        )
+        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        optimizer = Optimizer(model)
+
+        def step(used):
+            optimizer.zero_grad()
+            model[used](torch.tensor([rank])).sum().backward()
+            optimizer.step()
+
+        def failed_step(used):
+            late = embank.Unavailable("the previous step is not complete")
+            with patch.object(embank.Job, "step", side_effect=late), pytest.raises(embank.Unavailable):
+                step(used)
+
+        failed_step(0)
+        dist.barrier()
+        step(1)
+
+        # A rank takes back only its own claim.
+        if rank != 1:
+            step(0)
+        dist.barrier()
+        if rank == 1:
+            failed_step(0)
+            with pytest.raises(ValueError, match="more shards"):
+                step(1)
+            step(0)
+        optimizer.drain()
+        return [round(float(it.table.read([1000])[0].mean()), 4) for it in model]
+
+
+def test_step_all_rows_does_not_count_a_gradient_that_was_dropped(tmp_path):
+    with embank.local(shards=2) as client:
+        outcomes = on_ranks(
+            3, drop_a_failed_step_and_step_the_other_table, client.table("unused", 1), tmp_path
+        )
+    assert outcomes == [[0.99, 0.99]] * 3

@@ -91,18 +91,16 @@ class Membership:
         job = self.open_job()
         if job.trainers == 1:
             return self._check_together(it for it in tables if it.name in own)
-        store, key = dist.distributed_c10d._get_default_store(), f"{job.name}-{job.host}-{job.next_step}"
-        if key not in self._claims:
+        if (key := self._key_of_step()) not in self._claims:
             self._claims.append(key)
         if len(self._claims) > 2:  # A rank is at most one step ahead of its host's others.
-            store.delete_key(self._claims.popleft())
-        seen = ""
-        while True:
-            names = own.union(json.loads(seen or "[]"))
-            self._check_together(it for it in self._all_rows if it.name in names)
-            wanted = json.dumps(sorted(names))
-            if (seen := store.compare_set(key, seen, wanted).decode()) == wanted:
-                return
+            dist.distributed_c10d._get_default_store().delete_key(self._claims.popleft())
+        self._claim(key, own)
+
+    def withdraw_step(self) -> None:
+        """Takes this rank's tables off the list if its step is still open, since it may try again with others."""
+        if self._claims and not self.job.closed and (key := self._key_of_step()) in self._claims:
+            self._claim(key, set())
 
     def open_job(self) -> Job:
         if self.job.closed and not self._tables[0].client.closed:
@@ -114,6 +112,20 @@ class Membership:
 
     def is_shared(self, table: Table) -> bool:
         return self._users[table.name] > 1
+
+    def _key_of_step(self) -> str:
+        return f"{self.job.name}-{self.job.host}-{self.job.next_step}"
+
+    def _claim(self, key: str, own: set[str]) -> None:
+        store, seen = dist.distributed_c10d._get_default_store(), ""
+        while True:
+            claims = json.loads(seen or "{}") | {str(self.job.trainer): sorted(own)}
+            if own:
+                names = own.union(*claims.values())
+                self._check_together(it for it in self._all_rows if it.name in names)
+            wanted = json.dumps(claims, sort_keys=True)
+            if (seen := store.compare_set(key, seen, wanted).decode()) == wanted:
+                return
 
     def _check_together(self, tables: Iterable[Table]) -> None:
         self._check_rows({table: self._all_rows[table] for table in tables})

@@ -398,8 +398,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             )
         for module in self._table_modules:
             module._calls.forget()
-        for client in self._clients:
-            self._push_to(client, divisor)
+        try:
+            for client in self._clients:
+                self._push_to(client, divisor)
+        except BaseException:
+            if self._membership:
+                self._membership.withdraw_step()
+            raise
 
     def _job_on(self, client: Client) -> Job | None:
         if self._membership:
