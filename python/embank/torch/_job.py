@@ -98,7 +98,7 @@ class Membership:
         self._claim(key, own)
 
     def withdraw_step(self) -> None:
-        """Takes this rank's tables off the list if its step is still open, since it may try again with others."""
+        """Takes this rank's tables off the list of a step that is still open: it may try others next."""
         if self._claims and not self.job.closed and (key := self._key_of_step()) in self._claims:
             self._claim(key, set())
 
