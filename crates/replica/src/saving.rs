@@ -160,6 +160,8 @@ impl Pacer {
             (self.dropped_tables, self.was_disk_low) = (dropped_tables(shard), is_disk_low);
             (self.logged_at_flush, self.saved_since_flush, self.is_flush_wanted) = (logged, 0, false);
         }
+        let flushes_for_drop = self.freed_by_flush == u64::MAX && self.saver.flush_progress().is_some();
+        self.saver.set_log_in_the_way(is_disk_low && (flushes_for_drop || self.flush_for_drop.is_some()));
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
         // Compactions go first, and after a table is dropped they may take long. Writes must go on meanwhile.
         let slack = OVERDUE_SHARE + 2.0 * (self.saved_since_flush / CATCH_UP_RATIO) as f64 / interval as f64;

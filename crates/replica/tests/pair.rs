@@ -426,32 +426,38 @@ fn a_disk_that_a_flush_has_filled_gets_room_back_when_rows_go() {
     }
 }
 
+const DROPPED: TableId = TableId(2);
+
+fn push_rows(pair: &mut Pair, table: TableId, ids: Vec<u64>) {
+    let writer = pair.open();
+    for (ids, sequence) in ids.chunks(100).zip(1..) {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+        ids.iter()
+            .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+        let tables = vec![TablePush { table, rows: rows.finish() }];
+        let push = Push { writer, sequence: Sequence(sequence), tag: None, tables };
+        assert!(matches!(pair.ask(RequestBody::Push(push)), Some(ReplyBody::Acknowledged { .. })));
+    }
+}
+
+fn set_disk(pair: &mut Pair, disk: bool) {
+    pair.replicas[0].0.set_headroom(Headroom { memory: true, disk });
+}
+
+fn change_catalog(pair: &mut Pair, change: fn(&mut Vec<TableInfo>)) {
+    let mut catalog = pair.replicas[0].0.shard().unwrap().catalog().clone();
+    (catalog.revision, catalog.last_table) = (catalog.revision + 1, DROPPED);
+    change(&mut catalog.tables);
+    pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog));
+    pair.settle();
+}
+
 /// Whether a full disk gets room back when a table that is only in the log is dropped, while a flush is stuck on
 /// the `pushed` rows of another table, which had 10,000 before. If the server `holds_room`, the drop gets that of the
 /// unsaved rows, and what is wanted for them afterwards does not count as free.
 fn dropping_a_logged_table_makes_room(pushed: impl Iterator<Item = u64>, holds_room: bool) -> bool {
     const RESERVE_BYTES: u64 = 64 << 10;
-    const DROPPED: TableId = TableId(2);
     let mut pair = Pair::with(["one", "other"], 256 << 10, RESERVE_BYTES);
-    let push_rows = |pair: &mut Pair, table, ids: Vec<u64>| {
-        let writer = pair.open();
-        for (ids, sequence) in ids.chunks(100).zip(1..) {
-            let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
-            ids.iter()
-                .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
-            let tables = vec![TablePush { table, rows: rows.finish() }];
-            let push = Push { writer, sequence: Sequence(sequence), tag: None, tables };
-            assert!(matches!(pair.ask(RequestBody::Push(push)), Some(ReplyBody::Acknowledged { .. })));
-        }
-    };
-    let set_disk = |pair: &mut Pair, disk| pair.replicas[0].0.set_headroom(Headroom { memory: true, disk });
-    let change_catalog = |pair: &mut Pair, change: fn(&mut Vec<TableInfo>)| {
-        let mut catalog = pair.replicas[0].0.shard().unwrap().catalog().clone();
-        (catalog.revision, catalog.last_table) = (catalog.revision + 1, DROPPED);
-        change(&mut catalog.tables);
-        pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog));
-        pair.settle();
-    };
     push_rows(&mut pair, TABLE, (0..10_000).collect());
     // A low disk has all rows flushed.
     set_disk(&mut pair, false);
@@ -491,6 +497,37 @@ fn a_dropped_tables_log_goes_from_a_full_disk_though_a_large_table_has_a_few_cha
 #[test]
 fn a_dropped_tables_log_goes_from_a_full_disk_though_another_has_many_new_rows_in_it() {
     assert!(dropping_a_logged_table_makes_room(10_000..13_000, true));
+}
+
+#[test]
+fn a_dropped_tables_log_goes_ahead_of_a_compaction_that_does_not_fit() {
+    const RESERVE_BYTES: u64 = 64 << 10;
+    let mut pair = Pair::with(["one", "other"], 2 << 20, RESERVE_BYTES);
+    change_catalog(&mut pair, |it| it.push(TableInfo { id: DROPPED, name: "u".into(), ..it[0].clone() }));
+    // Both tables are saved in one extent, whose other rows take more than the reserve.
+    push_rows(&mut pair, TABLE, (0..2500).collect());
+    (0..8).for_each(|_| push_rows(&mut pair, DROPPED, (0..2500).collect()));
+    set_disk(&mut pair, false);
+    pair.wait(EXPIRY / 2);
+    assert_eq!(pair.replicas[0].0.unsaved_bytes(), 0);
+    set_disk(&mut pair, true);
+    (0..5).for_each(|_| push_rows(&mut pair, DROPPED, (0..2500).collect()));
+    set_disk(&mut pair, false);
+    let fs = pair.replicas[0].1.fs_mut();
+    let spares = fs.list().unwrap().into_iter().filter(|name| name.starts_with("spare"));
+    let spare_bytes: u64 = spares.map(|name| fs.size(&name).unwrap()).sum();
+    fs.set_capacity(Some(fs.used_bytes() - spare_bytes + RESERVE_BYTES));
+
+    change_catalog(&mut pair, |it| it.truncate(1));
+    pair.wait(Duration::from_secs(40));
+    let (primary, disk) = &mut pair.replicas[0];
+    assert!(
+        disk.fs_mut().free_bytes().unwrap() > RESERVE_BYTES + 200_000,
+        "the log and the garbage have gone"
+    );
+    let mut fs = disk.fs_mut().clone();
+    fs.crash(0);
+    assert_eq!(digest_after_a_restart(fs), primary.shard().unwrap().digest());
 }
 
 #[test]

@@ -55,6 +55,7 @@ pub struct Saver {
     is_manifest_due: bool,
     /// The live bytes, and whether the disk was low, when nothing was found to need compacting.
     found_compact: Option<(u64, bool)>,
+    is_log_in_the_way: bool,
 }
 
 struct Flush {
@@ -62,6 +63,13 @@ struct Flush {
     header: Bytes,
     walk: Walk,
     rows: u64,
+}
+
+impl Flush {
+    fn bytes_left(&self, shard: &Shard) -> u64 {
+        let tombstones: u64 = shard.tables.values().map(|it| it.tombstone_bytes(self.position)).sum();
+        tombstones + self.walk.bytes_left(shard, RowStore::count_unsaved)
+    }
 }
 
 struct Compaction {
@@ -93,6 +101,7 @@ impl Saver {
             filling: None,
             is_manifest_due: false,
             found_compact: None,
+            is_log_in_the_way: false,
         }
     }
 
@@ -104,6 +113,14 @@ impl Saver {
             Some(Flush { position: shard.applied, header: shard.header(), rows: walk.rows_left(), walk });
         self.extents.age();
         self.found_compact = None;
+    }
+
+    /// Says whether a full disk waits for the end of a flush that is under way, or about to begin. No compaction that has
+    /// more to write than that flush then starts ahead of it, since it could take the last room and not finish.
+    pub fn set_log_in_the_way(&mut self, is_in_the_way: bool) {
+        if std::mem::replace(&mut self.is_log_in_the_way, is_in_the_way) != is_in_the_way {
+            self.found_compact = None;
+        }
     }
 
     /// Has a file written anew from memory, unless it is the log: that goes with the next flush.
@@ -150,12 +167,7 @@ impl Saver {
             (Some(Compaction { victims, walk }), _) => {
                 Some(walk.bytes_left(shard, |rows| victims.iter().map(|&it| rows.count_saved_in(it)).sum()))
             }
-            (None, Some(flush)) => {
-                let tombstones: u64 =
-                    shard.tables.values().map(|it| it.tombstone_bytes(flush.position)).sum();
-                Some(tombstones + flush.walk.bytes_left(shard, RowStore::count_unsaved))
-                    .filter(|&it| it <= log_bytes)
-            }
+            (None, Some(flush)) => Some(flush.bytes_left(shard)).filter(|&it| it <= log_bytes),
             (None, None) => None,
         }
     }
@@ -262,7 +274,11 @@ impl Saver {
         let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
         let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
         let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
-        self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes)
+        let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes);
+        let bytes = || victims.iter().map(|&it| shard.bytes_saved_in(it)).sum::<u64>();
+        let must_wait = self.is_log_in_the_way
+            && self.flush.as_ref().is_none_or(|flush| flush.bytes_left(shard) < bytes());
+        if must_wait { Vec::new() } else { victims }
     }
 
     fn max_garbage_bytes(&self, live_bytes: u64, is_disk_low: bool) -> u64 {
