@@ -32,6 +32,10 @@ A later review found three more holes:
   has also seen its note without it, and said so in `unconfirmed-NUMBER-CHECKSUM.late`.
 - A writer that took back the last manifest freed its number, so a removal that S3 repeated late could have hit the next checkpoint. It now leaves that manifest, void.
 
+The next review found a success without files. A writer woke *during* a prune that had taken its day-old files for abandoned but not yet removed them. It found them all and confirmed its manifest, and the latest
+checkpoint could then not be restored. A writer that has lost its lock and finds a prune's `.late` note now fails if one of its files is over half a day old, and leaves the manifest with its notes, so that it counts only while it is whole.
+The prune writes that note before it lists the manifests, and the writer looks for it after its manifest, so one of them sees the other. The prune judges the files' age before it lists the manifests.
+
 ## What it cost
 
 Two more small requests for each checkpoint, and two listings for each prune. A writer that dies before its manifest leaves the empty note for good, since it may only have stalled. A writer
@@ -39,5 +43,5 @@ during whose work a late manifest appears does that work again.
 
 ## The test
 
-The tests of a writer that stalls or is killed, of a late manifest's number, of a checkpoint that was returned and of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
+The tests of a writer that stalls, wakes or is killed, of a late manifest's number, of a checkpoint that was returned and of a name that is taken, in `tests/checkpoints/test_nothing_sound_is_lost.py`, and
 `test_a_writer_that_stalls_after_another_was_late_keeps_its_files` in `tests/checkpoints/test_s3_faults.py`.

@@ -3,9 +3,10 @@
 import os
 import signal
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -238,6 +239,44 @@ def test_a_writer_that_stalls_after_its_manifest_does_not_give_way_to_one_withou
             embank.prune_checkpoints(url, keep=1)
         assert (url / "checkpoint-000003.json").exists()
     assert embank.verify_checkpoint(url).id == 2 and stalled.returncode == 0
+
+
+STALL_REMOVAL = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int unlink(const char *path) {
+    static int files;
+    if (strstr(path, ".rows") && !files++) raise(SIGSTOP);
+    return syscall(SYS_unlinkat, AT_FDCWD, path, 0);
+}
+"""
+
+
+def test_a_writer_that_wakes_while_a_prune_takes_its_files_does_not_report_success(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url, library = tmp_path / "saved", tmp_path / "removal.so"
+    compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
+    subprocess.run(compiler, input=STALL_REMOVAL, text=True, check=True)
+    sound = client.checkpoint(url)
+    with ExitStack() as stack:
+        with stalled_checkpoint(client, url, after=False) as stalled:
+            for path in url.glob("rows/*"):
+                os.utime(path, (0, 0))
+            command = [sys.executable, "-c", f"import embank; embank.prune_checkpoints({str(url)!r}, keep=1)"]
+            prune = subprocess.Popen(command, env=os.environ | {"LD_PRELOAD": str(library)})
+            stack.enter_context(prune)
+            stack.callback(prune.kill)
+            os.waitid(os.P_PID, prune.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert prune.poll() is None
+        prune.send_signal(signal.SIGCONT)
+        assert prune.wait() == 0
+    assert client.restore(url, overwrite=True) == sound and stalled.returncode == 1
+    assert client.checkpoint(url).id == 3
 
 
 def test_the_number_of_a_late_manifest_is_not_used_again(client: embank.Client, tmp_path: Path) -> None:

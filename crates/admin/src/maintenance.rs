@@ -1,7 +1,6 @@
 //! Lists, verifies and prunes the checkpoints in a location. None of it needs a cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS};
 use embank_checkpoint::row_file;
@@ -12,9 +11,6 @@ use embank_wire::transfer::RowFile;
 use crate::task_pool::TaskPool;
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
-
-/// A file that no manifest names may belong to a checkpoint that is still being taken, until it is this old.
-const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 /// What a prune removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -104,6 +100,10 @@ fn remove_old(
     manifest::note_late_manifests(location)?;
     // Listed before the manifests, so that no file is judged without the manifest that names it.
     let files = location.list(ROWS)?;
+    // As of now, since a manifest may come at any time after this.
+    let is_abandoned = |age| age > manifest::ABANDONED_AFTER;
+    let abandoned = files.iter().filter(|file| file.modified.elapsed().is_ok_and(is_abandoned));
+    let abandoned = BTreeSet::from_iter(abandoned.map(|file| &file.name));
     let (taken, notes) = (manifest::ids(location)?, manifest::unconfirmed(location)?);
     let mut old = list(location)?;
     // A void manifest goes only once a later one keeps its number from being used again.
@@ -130,7 +130,7 @@ fn remove_old(
         pruned.checkpoints.push(id);
     }
     for file in files.iter().filter(|file| file.name.ends_with(".rows") && !needed.contains(&file.name)) {
-        if released.contains(&file.name) || file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER) {
+        if released.contains(&file.name) || abandoned.contains(&file.name) {
             location.remove(&file.name)?;
             pruned.bytes += file.bytes;
         }

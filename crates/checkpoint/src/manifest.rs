@@ -7,6 +7,7 @@
 //! unconfirmed, from before its writer last checks the lock until that writer has settled it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
@@ -24,6 +25,9 @@ use crate::{Error, Result, WriteLock, row_file};
 pub const ROWS: &str = "rows";
 
 const FORMAT: u32 = 3;
+
+/// A file that no manifest names may belong to a checkpoint that is still being taken, until it is this old.
+pub const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 const UNCONFIRMED: &str = "unconfirmed-";
 /// Ends a second note, by which a prune says that the manifest was not there yet.
@@ -242,8 +246,14 @@ impl Checkpoint {
         let mut outcome = Ok(location.publish(&name(self.id), text.into())?);
         if outcome == Ok(true)
             && let Err(lost) = lock.renew()
-            && !self.may_stay(location)?
         {
+            if self.may_stay(location)? {
+                // A prune that began before the manifest came may yet take its files. The notes then make it void.
+                if unconfirmed(location)?.contains(&format!("{note}{LATE}")) && !self.is_recent(location)? {
+                    return Err(lost);
+                }
+                return location.remove(&note).and(outcome);
+            }
             // The last number stays taken, by a void manifest. Or a removal that S3 acts on late could hit its next owner.
             if ids(location)?.last() == Some(&self.id) && is_void(location, self.id, &unconfirmed(location)?)?
             {
@@ -270,6 +280,14 @@ impl Checkpoint {
             }
         }
         Ok(ids.contains(&self.id))
+    }
+
+    /// Whether all its files are there, and too new to pass for abandoned even by a clock that is hours ahead.
+    fn is_recent(&self, location: &Location) -> Result<bool> {
+        let mut files = location.list(ROWS)?;
+        files.retain(|file| file.modified.elapsed().unwrap_or_default() < ABANDONED_AFTER / 2);
+        let recent = BTreeSet::from_iter(files.iter().map(|file| &file.name));
+        Ok(self.files().all(|file| recent.contains(&file.name)))
     }
 
     fn has_its_files(&self, location: &Location) -> Result<bool> {
