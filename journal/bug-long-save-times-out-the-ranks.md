@@ -16,6 +16,9 @@ Transfers count their progress. Whenever the count has risen, a thread of rank 0
 lock, which starts a second save's deadline anew. A rank that dies is noticed as before, and a transfer that is stuck still ends in the timeout.
 
 Ctrl-C on rank 0 alone left the others in that collective, where they took its next message for the answer, and rank 0 raised `AttributeError`. All now raise `KeyboardInterrupt`.
+A review found two siblings. A handler of SIGTERM that exits had the same effect. And Ctrl-C on a waiting rank, so also on all ranks, took it out between the two collectives of a gather, on which gloo aborted
+the process. Rank 0 now shares whatever it raises, and a waiting rank holds what its handlers of SIGINT and SIGTERM raise until rank 0 has answered. So Ctrl-C on a waiting rank alone takes effect when the transfer ends.
+A signal during the other, short collectives of a save can still put the ranks out of step, as in any collective of PyTorch.
 
 The timeout has to allow for one request to the store, and as before for the dense state. Trainers without a process group that wait in a *step* for another's save still have only the client's timeout.
 

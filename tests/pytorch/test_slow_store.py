@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -105,6 +106,44 @@ def test_ctrl_c_on_the_first_rank_ends_the_save_on_all(s3, table, tmp_path):
 
     s3.fault = interrupt
     on_ranks(2, partial(save_until_interrupted, tmp_path), table, tmp_path)
+
+
+def save_until_signalled(folder, table, rank):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
+    (folder / f"pid-{rank}").write_text(str(os.getpid()))
+    model = Embedding(table)
+    optimizer = Optimizer(model)
+    with pytest.raises((KeyboardInterrupt, SystemExit)) as raised:
+        save(folder, {"model": model}, tables_url=URL)
+    assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    optimizer.step()
+    optimizer.drain()
+    return raised.typename
+
+
+@pytest.mark.parametrize(
+    ("number", "ranks", "raised"),
+    [
+        (signal.SIGINT, [1, 0], "KeyboardInterrupt"),
+        (signal.SIGINT, [1], "KeyboardInterrupt"),
+        (signal.SIGTERM, [0], "SystemExit"),
+    ],
+    ids=["ctrl-c on all", "ctrl-c on one that waits", "a handler that exits"],
+)
+def test_a_signal_in_a_save_raises_on_all_ranks(s3, table, tmp_path, number, ranks, raised):
+    delay, seen = s3.fault, set()
+
+    def interrupt(method, key, stage):
+        if method == "GET" and key.endswith(".rows") and key not in seen:
+            seen.add(key)
+            # By the third file every rank has long been waiting.
+            for rank in ranks if len(seen) == 3 else ():
+                os.kill(int((tmp_path / f"pid-{rank}").read_text()), number)
+        delay(method, key, stage)
+
+    s3.fault = interrupt
+    assert on_ranks(2, partial(save_until_signalled, tmp_path), table, tmp_path) == [raised] * 2
 
 
 def test_a_second_save_waits_for_a_first_that_outlasts_its_timeout(s3, table, tmp_path):

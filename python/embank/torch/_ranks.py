@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import signal
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
 from typing import Any, TypeVar
 
 import torch
@@ -54,25 +58,58 @@ class Ranks:
                     result[0] = action()
 
         # The others are waiting, and would take whatever rank 0 gathers next for its answer.
-        self._share_failure(keep_result, (Exception, KeyboardInterrupt))
-        dist.broadcast_object_list(result, group=self.group, group_src=0)
+        held: list[BaseException] = []
+        with nullcontext() if self.is_first else _holding_interrupts(held):
+            self._share_failure(keep_result, BaseException, held)
+            dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
 
     def on_all(self, action: Callable[[], None]) -> None:
         """Runs ``action`` on every rank, and returns once all have finished."""
         if not dist.is_initialized():
             return action()
-        self._share_failure(action, (Exception,))
+        self._share_failure(action, Exception)
 
-    def _share_failure(self, action: Callable[[], None], kinds: tuple[type[BaseException], ...]) -> None:
+    def _share_failure(
+        self, action: Callable[[], None], kind: type[BaseException], held: Sequence[BaseException] = ()
+    ) -> None:
         own: BaseException | None = None
         try:
             action()
-        except kinds as error:
+        except kind as error:
             own = error
         failures: list[Any] = self.gather(own)
         while failures[0] == _STILL_AT_WORK:
-            failures = self.gather(own)
+            failures = self.gather(held[0] if held else own)
         for failure in (own, *failures):
             if failure is not None:
                 raise failure
+
+
+@contextmanager
+def _holding_interrupts(held: list[BaseException]) -> Iterator[None]:
+    """Keeps what the handlers of SIGINT and SIGTERM raise in ``held``, and raises it after the block.
+
+    To gather objects takes two collectives, and gloo aborts the process if a rank leaves between them.
+    """
+
+    def hold(handler: Callable[..., object], *arguments: object) -> None:
+        try:
+            handler(*arguments)
+        except BaseException as error:
+            held.append(error)
+
+    def put_back(number: int, ours: object, handler: Any) -> None:
+        if signal.getsignal(number) is ours:  # A handler may have named its successor.
+            signal.signal(number, handler)
+
+    with ExitStack() as handlers:
+        if threading.current_thread() is threading.main_thread():
+            for number in signal.SIGINT, signal.SIGTERM:
+                if callable(handler := signal.getsignal(number)):
+                    ours = partial(hold, handler)
+                    handlers.callback(put_back, number, ours, handler)
+                    signal.signal(number, ours)
+        yield
+    if held:
+        raise held[0]
