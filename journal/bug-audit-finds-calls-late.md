@@ -20,12 +20,9 @@ Four short runs on the same six cores, with more drains than usual, tell the two
 No step took over 0.3 s. So the pace follows the cores and not the strangers, and the rule convicted a drain that nobody held up.
 One run keeps six cores busy, not four as its README said, and its servers' threads wait for a core six times as long as they run.
 
-The limit is still 2.5 s. A drain now records how long an onlooking thread waits for each turn on a core, and each step is allowed 20 such waits, of at most 1 ms.
-That is the least that a step took in those runs, so a drain that waits 2.5 s for a stranger is still convicted. A first version allowed the median, 50 waits of any length:
-on a crowded machine it passed a drain of 20 s that waited 2 s again and again. The price of the stricter rule is that busy cores can still refute it, from 3.2 s at the waits above.
-No single step may wait 2.5 s, whatever the cores do.
-Four stories in `testing/audit/tests/test_job_rules.py` show that it convicts a slow drain on free cores, one that busy cores do not explain, many short waits, and one long step.
-With `waits-for-slow-worker` planted, under the whole load on busy cores, the old rule and even that first version convict the same number of drains: 20 of 82.
+**The rule stays as it was, so judge lateness only with cores to spare.** Two replacements were tried, which allowed each step 50, and then 20, of the waits for a core that the kernel counted.
+The first passed a drain of 20 s. The second caught the planted `waits-for-slow-worker` as often as the old rule, but let drains of up to 3.7 s through and still convicted a busy machine.
+Neither was as strict, and both were taken out.
 
 ## Stuck lookups and flushes: a deletion that met a sweep
 

@@ -14,13 +14,6 @@ from testing.audit.verdict import Verdict
 SLACK_S = 2.5
 """How late a timer may fire, or a healthy call return, on a busy machine."""
 
-_WAITS_FOR_A_CORE_IN_A_STEP = 20
-"""A step passes through many threads of its hosts, of eight primaries and of their backups. On busy cores,
-with nobody in trouble, an empty one takes 20 to 110 times as long as one thread waits for its turn.
-Only the least of that is sure to be the machine's: any more could hide a wait for a stranger."""
-_LONGEST_WAIT_FOR_A_CORE_S = 0.001
-"""That was not measured for longer waits, so they excuse no more."""
-
 _CLIENT_CALLS = (
     *("lookup", "prefetch", "update", "flush", "read"),
     *("bulk lookup", "bulk update", "bulk read"),
@@ -171,15 +164,8 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
             if first is call and call.data.get("steps_taken"):
                 beyond_usual = waited - call.data["steps_taken"] * usual_step_s
-                unexplained = min(beyond_usual, waited * (1 - _share_spent_waiting_for_cores(call)))
-                waited = min(waited, max(unexplained, call.data.get("longest_step_s", waited)))
+                waited = min(waited, max(beyond_usual, call.data.get("longest_step_s", waited)))
             verdict.calls(promise, claim, waited > SLACK_S, episode, call, why=f"it waited {waited:.1f} s")
-
-
-def _share_spent_waiting_for_cores(drain: Call) -> float:
-    """By the kernel's count for a thread that only looks on, which a wait for a stranger does not raise."""
-    wait_s: float = min(drain.data.get("wait_for_core_s", 0.0), _LONGEST_WAIT_FOR_A_CORE_S)
-    return _WAITS_FOR_A_CORE_IN_A_STEP * wait_s * int(drain.data["steps_taken"]) / drain.seconds
 
 
 def _usual_empty_step_s(history: History, episodes: list[Call]) -> float:

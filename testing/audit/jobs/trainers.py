@@ -239,23 +239,20 @@ class Trainer(_Member):
             self._recorder.call("flush", name=name, **self._position()) as got,
             ThreadPoolExecutor(1) as pool,
         ):
-            timing = pool.submit(self._time_steps, is_over)
+            longest = pool.submit(self._time_longest_step, is_over)
             try:
                 call()  # On the main thread, as in a user's script, so that signals reach it.
             finally:
                 is_over.set()
-                got.update(steps_taken=self._job.next_step - first, **timing.result())
+                got.update(steps_taken=self._job.next_step - first, longest_step_s=longest.result())
 
-    def _time_steps(self, is_over: threading.Event) -> dict[str, float]:
+    def _time_longest_step(self, is_over: threading.Event) -> float:
         step, since, longest = self._job.next_step, time.monotonic(), 0.0
         while not is_over.wait(0.02):
             longest = max(longest, time.monotonic() - since)
             if step != self._job.next_step:
                 step, since = self._job.next_step, time.monotonic()
-        return {
-            "longest_step_s": max(longest, time.monotonic() - since),
-            "wait_for_core_s": _wait_for_core_s(),
-        }
+        return max(longest, time.monotonic() - since)
 
     def _position(self) -> dict[str, int]:
         return {"batch": self._batch, "step": self._job.next_step}
@@ -295,15 +292,6 @@ class Onlooker(_Member):
             gradients, facts = self._count(rows, draw)
             with self._recorder.call("update", **facts):
                 self._table.update(oracle.ids(rows), gradients)
-
-
-def _wait_for_core_s() -> float:
-    """How long this thread has waited for each of its turns on a core, or 0 if Linux does not say."""
-    try:
-        _, waited_ns, turns = map(int, Path("/proc/thread-self/schedstat").read_text().split())
-    except OSError:
-        return 0.0
-    return waited_ns / 1e9 / max(turns, 1)
 
 
 def _digest(array: NDArray[Any]) -> str:

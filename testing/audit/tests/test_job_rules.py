@@ -231,31 +231,6 @@ def leased_only_saturation_excuses_a_slow_drain(story: Story, wrong: bool) -> st
     return _drains(story, usual_s=3, is_saturated=not wrong)
 
 
-def _drain_on_busy_cores(
-    story: Story, seconds: float, wait_for_core_s: float, longest_step_s: float = 0.1
-) -> str:
-    story.add("operator", "episode", name="pause_worker", worker="stranger").latest += 60
-    facts = {"steps_taken": 60, "longest_step_s": longest_step_s, "wait_for_core_s": wait_for_core_s}
-    story.add(story.ann, "flush", seconds=seconds, error=None, **facts)
-    return "9"
-
-
-def leased_a_drain_is_slow_though_cores_are_free(story: Story, wrong: bool) -> str:
-    return _drain_on_busy_cores(story, 3, wait_for_core_s=0.0001 if wrong else 0.0007)
-
-
-def leased_a_drain_is_slower_than_busy_cores_explain(story: Story, wrong: bool) -> str:
-    return _drain_on_busy_cores(story, 3.5 if wrong else 3.2, wait_for_core_s=0.0007)
-
-
-def leased_no_load_excuses_many_short_waits_for_a_stranger(story: Story, wrong: bool) -> str:
-    return _drain_on_busy_cores(story, 20 if wrong else 3.5, wait_for_core_s=0.01, longest_step_s=2)
-
-
-def leased_busy_cores_excuse_no_long_step(story: Story, wrong: bool) -> str:
-    return _drain_on_busy_cores(story, 3.5, wait_for_core_s=0.01, longest_step_s=2.6 if wrong else 0.3)
-
-
 def fading_a_life_lacks_a_drained_update(story: Story, wrong: bool) -> str:
     story.update(2)
     story.serve(story.onlooker, "read", 1, version=LIFE + 1)  # One was not admitted.

@@ -364,6 +364,26 @@ fn training_goes_on_while_etcd_is_down_and_only_failover_waits() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: A shard stops if the coordinators or etcd fail in the middle of its planned move"
+)]
+fn training_goes_on_if_etcd_fails_in_the_middle_of_a_planned_move() {
+    stage(3, as_is, |world, primary, _| {
+        world.inject(Fault::Change(Change::Drain { server: world.id(primary), drained: true }));
+        wait(world, |world| world.map().shards[0].forming.is_some());
+        world.inject(Fault::Pause(Etcd));
+        world.run_for(seconds(1.0));
+        let has_trained = trains(world, 5.0);
+        world.inject(Fault::Resume(Etcd));
+        assert!(trains(world, 3.0));
+        assert!(
+            has_trained,
+            "known issue: A shard stops if the coordinators or etcd fail in the middle of its planned move"
+        );
+    });
+}
+
+#[test]
 fn a_coordinator_that_is_paused_or_hears_nobody_moves_nothing() {
     stage(3, as_is, |world, _, _| {
         let epoch = world.map().shards[0].epoch();
