@@ -471,6 +471,11 @@ impl Replica {
         self.core.state.memory_bytes()
     }
 
+    /// Whether it has yet to rid a disk that has been short of room of a dropped table, which takes room at first.
+    pub fn is_clearing_drop(&self) -> bool {
+        self.core.state.is_clearing_drop()
+    }
+
     /// How much more of the disk its extents will take before its log can go.
     pub fn unsaved_bytes(&self) -> u64 {
         self.core.state.unsaved_bytes()

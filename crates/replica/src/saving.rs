@@ -58,6 +58,8 @@ pub(crate) struct Pacer {
     /// At any time since the latest flush began.
     was_disk_low: bool,
     pub is_overdue: bool,
+    /// From a drop on a disk that has been low, until its flush and its compactions are all on the disk.
+    pub is_clearing_drop: bool,
 }
 
 impl Pacer {
@@ -76,6 +78,7 @@ impl Pacer {
             is_disk_low: false,
             was_disk_low: false,
             is_overdue: false,
+            is_clearing_drop: false,
         }
     }
 
@@ -106,6 +109,7 @@ impl Pacer {
             out.disk(Command::EndLogFile);
             // A flush that is under way has to end first.
             (self.flush_for_drop, self.freed_by_flush) = (Some(log.tip()), u64::MAX);
+            self.is_clearing_drop = true;
         }
     }
 
@@ -182,7 +186,11 @@ impl Pacer {
             if now < self.next_block && !is_behind && headroom == Headroom::AMPLE {
                 return Some(self.next_block);
             }
-            match self.saver.step(shard, is_disk_low)? {
+            let Some(step) = self.saver.step(shard, is_disk_low) else {
+                self.is_clearing_drop &= self.flush_for_drop.is_some() || queue.bytes() > 0;
+                return None;
+            };
+            match step {
                 SaveStep::Block(extent, block) => {
                     self.next_block = now + time_for(block.len(), config.save_bytes_per_s);
                     self.saved_since_flush += block.len() as u64;

@@ -257,6 +257,10 @@ impl AppliedState {
         wake
     }
 
+    pub fn is_clearing_drop(&self) -> bool {
+        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.is_clearing_drop)
+    }
+
     pub fn unsaved_bytes(&self) -> u64 {
         match &self.rows {
             Rows::Present { shard, pacer, .. } => pacer.growth_bytes(shard) + self.queue.bytes(),

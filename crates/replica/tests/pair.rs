@@ -520,6 +520,31 @@ fn a_dropped_tables_log_goes_from_a_low_disk_though_it_is_short_and_all_in_the_n
 }
 
 #[test]
+fn a_replica_asks_for_the_held_room_until_a_drop_is_cleared_though_the_disk_had_room_for_a_moment() {
+    let mut pair = pair_with_rows(2000, 64 << 10, |_| {});
+    let set_disk = |pair: &mut Pair, disk| {
+        pair.replicas[0].0.set_headroom(Headroom { memory: true, disk });
+        pair.wait(Duration::from_secs(2));
+        pair.replicas[0].0.is_clearing_drop()
+    };
+    let mut catalog = pair.replicas[0].0.shard().unwrap().catalog().clone();
+    let fs = pair.replicas[0].1.fs_mut();
+    let spares = fs.list().unwrap().into_iter().filter(|name| name.starts_with("spare"));
+    let spare_bytes: u64 = spares.map(|name| fs.size(&name).unwrap()).sum();
+    fs.set_capacity(Some(fs.used_bytes() - spare_bytes + 6000));
+    let writer = pair.open();
+    pair.push(writer, 1, 1.0);
+    assert!(!set_disk(&mut pair, false), "another program would get the room");
+
+    // A second table has come and gone.
+    (catalog.revision, catalog.last_table) = (catalog.revision + 1, TableId(2));
+    pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog));
+    assert_eq!([false, true, false].map(|disk| set_disk(&mut pair, disk)), [true; 3]);
+    pair.replicas[0].1.fs_mut().set_capacity(None);
+    assert!(!set_disk(&mut pair, false));
+}
+
+#[test]
 fn a_replica_says_how_much_room_its_next_flush_will_keep() {
     const ROW_BYTES: u64 = 40;
     let mut pair = pair_with_rows(20_000, 0, |_| {});

@@ -99,7 +99,14 @@ impl Extents {
 
     /// The extents whose live rows, about `batch_bytes` of them, should be written anew so that they can go.
     /// There are none unless some are damaged, garbage exceeds `max_garbage_bytes`, or tombstones have piled up.
-    pub fn choose_victims(&self, shard: &Shard, max_garbage_bytes: u64, batch_bytes: u64) -> Vec<ExtentId> {
+    /// None goes before all are written, so a low disk gets no more than it takes to be rid of the excess.
+    pub fn choose_victims(
+        &self,
+        shard: &Shard,
+        max_garbage_bytes: u64,
+        batch_bytes: u64,
+        is_disk_low: bool,
+    ) -> Vec<ExtentId> {
         let all_live = shard.saved_bytes();
         let counted_bytes = |extent: &Extent| match extent.is_recent && !extent.has_tombstones {
             true => extent.rows_bytes,
@@ -112,9 +119,15 @@ impl Extents {
         let mut candidates: Vec<_> =
             with_rows.map(|it| (it.id, shard.bytes_saved_in(it.id), counted_bytes(it))).collect();
 
-        if candidates.iter().map(|(_, live, bytes)| bytes - live).sum::<u64>() > max_garbage_bytes {
+        let mut garbage_bytes: u64 = candidates.iter().map(|(_, live, bytes)| bytes - live).sum();
+        if garbage_bytes > max_garbage_bytes {
             candidates.retain(|(_, live, bytes)| live < bytes);
             candidates.sort_by_key(|&(_, live, bytes)| (u128::from(live) << 32) / u128::from(bytes));
+            candidates.retain(|(_, live, bytes)| {
+                let is_in_excess = garbage_bytes > max_garbage_bytes;
+                garbage_bytes -= bytes - live;
+                is_in_excess || !is_disk_low
+            });
         } else if !is_repairing && tombstones <= all_live / TOMBSTONES_PART {
             return Vec::new();
         }

@@ -262,7 +262,7 @@ impl Saver {
         let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
         let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
         let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
-        self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes)
+        self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes, is_disk_low)
     }
 
     fn max_garbage_bytes(&self, live_bytes: u64, is_disk_low: bool) -> u64 {

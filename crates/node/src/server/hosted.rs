@@ -158,6 +158,10 @@ impl HostedReplica {
         if summary.is_serving {
             self.server.metrics.count_work(host::now() - began);
         }
+        // The drop may have eased the disk for a moment, in which the server took its room again.
+        if running.replica.is_clearing_drop() {
+            self.server.capacity.make_way_for_removal();
+        }
         running.replica.take_round_times().inspect(|times| self.server.metrics.count_rounds(times));
         if running.replica.next_wake() < running.timer_set_for || has_retired {
             running.timer_set_for = running.replica.next_wake();

@@ -191,6 +191,24 @@ fn a_flush_of_half_the_rows_needs_only_a_twentieth_of_their_size_free() {
 }
 
 #[test]
+fn a_compaction_on_a_low_disk_needs_no_room_for_an_extent_without_garbage() {
+    let mut saved = Saved::new(
+        Logged::new(config(), SGD, Staleness::default()),
+        SaveConfig { block_bytes: 4096, ..SaveConfig::default() },
+    );
+    let writer = saved.logged.open();
+    for (sequence, ids) in [(1, 0..10_000), (2, 10_000..15_000)] {
+        saved.update(writer, sequence, ids);
+        saved.flush(false);
+    }
+    let ids = (0..9000).map(RowId).collect();
+    saved.logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default() });
+    let row_bytes = saved.logged.shard.rows_bytes() / 6000;
+    saved.saver.begin_flush(&saved.logged.shard);
+    assert_eq!(saved.saver.make_room(&saved.logged.shard, 0), Some(1000 * row_bytes));
+}
+
+#[test]
 fn memory_and_disk_stay_flat_while_ids_drift() {
     let ((mut saved, writer), step) = (filled(), ROWS / 10);
     let mut early_memory_bytes = 0;
