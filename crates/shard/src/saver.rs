@@ -274,7 +274,7 @@ impl Saver {
         let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
         let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
         let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
-        let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes);
+        let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes, is_disk_low);
         let bytes = || victims.iter().map(|&it| shard.bytes_saved_in(it)).sum::<u64>();
         let must_wait = self.is_log_in_the_way
             && self.flush.as_ref().is_none_or(|flush| flush.bytes_left(shard) < bytes());
