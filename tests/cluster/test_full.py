@@ -231,6 +231,28 @@ def test_and_though_another_tables_new_rows_in_the_log_outgrow_the_reserve(
             assert (client.table(f"kept-{turn}").read(np.arange(len(rows)))[0] == rows).all()
 
 
+def test_and_though_the_disk_fills_again_while_an_earlier_drop_is_being_cleared(tmp_path: Path) -> None:
+    """After the first drop the other table is saved at a gentle pace, which takes most of a second."""
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "4MiB"])
+    [server] = cluster.servers
+    on_a_small_disk(server, "96m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        for name, rows in ("first", 10), ("second", 40_000):
+            client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        table = open_table(client)
+        wait_until(lambda: held_bytes(server) > 12 << 20, "it holds room for the rows")
+        fill(server)
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        (disk_of(server) / "clutter").unlink()
+        wait_until_writable(cluster, table)
+        client.drop_table("first")
+        time.sleep(0.2)  # The server looks at its disk every 50 ms.
+        fill(server)
+        wait_until(lambda: held_bytes(server) > 1 << 20, "it is seen to have kept its room", 10)
+        client.drop_table("second")
+        wait_until_writable(cluster, table)
+
+
 def test_so_does_a_limit_on_its_rows(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "4MiB"])
     [server] = cluster.servers

@@ -144,6 +144,8 @@ pub struct ReplicaStats {
     pub bytes_scrubbed: u64,
     /// How often a file was found damaged instead. Each is written anew from memory.
     pub files_damaged: u64,
+    /// Changes to the tables that it has applied, and that dropped one or gave it another retention.
+    pub removals: u64,
     /// Bytes of rows sent to other servers.
     pub bytes_copied: u64,
     /// Bytes added to the log.

@@ -15,6 +15,7 @@ mod copy_pace;
 mod estimate;
 mod follower;
 mod growth;
+mod held_room;
 mod holders;
 mod interface;
 mod lag;
@@ -48,6 +49,7 @@ use embank_wire::{Epoch, JobId, Refusal, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
 use crate::follower::Follower;
+pub use crate::held_room::{DiskNeeds, HeldRoom};
 use crate::interface::Outbox;
 pub use crate::interface::{ConnectionId, MemoryShare, Output, ReplicaConfig, ReplicaStats, ReserveReply};
 use crate::log::Log;
@@ -471,9 +473,9 @@ impl Replica {
         self.core.state.memory_bytes()
     }
 
-    /// Whether it has yet to rid a disk that has been short of room of a dropped table, which takes room at first.
-    pub fn is_clearing_drop(&self) -> bool {
-        self.core.state.is_clearing_drop()
+    /// How much of the disk a compaction may take before it gives more back, unless there is nothing to save or to evict.
+    pub fn compaction_bytes(&self) -> u64 {
+        self.core.state.compaction_bytes()
     }
 
     /// How much more of the disk its extents will take before its log can go.

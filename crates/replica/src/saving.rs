@@ -58,8 +58,10 @@ pub(crate) struct Pacer {
     /// At any time since the latest flush began.
     was_disk_low: bool,
     pub is_overdue: bool,
-    /// From a drop on a disk that has been low, until its flush and its compactions are all on the disk.
-    pub is_clearing_drop: bool,
+    /// The latest turn found nothing to save, nothing on its way to the disk, and no flush to wait for.
+    is_idle: bool,
+    /// From a drop or a new retention, until no table has more rows than it may keep.
+    pub is_removing: bool,
 }
 
 impl Pacer {
@@ -78,7 +80,8 @@ impl Pacer {
             is_disk_low: false,
             was_disk_low: false,
             is_overdue: false,
-            is_clearing_drop: false,
+            is_idle: false,
+            is_removing: false,
         }
     }
 
@@ -109,13 +112,17 @@ impl Pacer {
             out.disk(Command::EndLogFile);
             // A flush that is under way has to end first.
             (self.flush_for_drop, self.freed_by_flush) = (Some(log.tip()), u64::MAX);
-            self.is_clearing_drop = true;
         }
     }
 
     /// See [`Saver::growth_bytes`].
     pub fn growth_bytes(&self, shard: &Shard) -> u64 {
         self.saver.growth_bytes(shard)
+    }
+
+    /// See [`crate::Replica::compaction_bytes`].
+    pub fn compaction_bytes(&self, shard: &Shard) -> u64 {
+        if self.is_idle && !self.is_removing { 0 } else { self.saver.batch_bytes(shard, false) }
     }
 
     /// See [`Saver::shrink_at_once`].
@@ -145,7 +152,8 @@ impl Pacer {
         queue: &mut SaveQueue,
     ) -> Option<Time> {
         let is_disk_low = !headroom.disk;
-        self.is_disk_low = is_disk_low;
+        (self.is_disk_low, self.is_idle) = (is_disk_low, false);
+        self.is_removing = self.is_removing && shard.swept_tables().any(|table| shard.is_over_limit(table));
         let interval = match is_disk_low {
             true => config.min_log_bytes / LOW_DISK_PART,
             false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
@@ -189,7 +197,7 @@ impl Pacer {
                 return Some(self.next_block);
             }
             let Some(step) = self.saver.step(shard, is_disk_low) else {
-                self.is_clearing_drop &= self.flush_for_drop.is_some() || queue.bytes() > 0;
+                self.is_idle = self.flush_for_drop.is_none() && queue.bytes() == 0;
                 return None;
             };
             match step {

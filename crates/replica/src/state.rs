@@ -208,6 +208,12 @@ impl AppliedState {
         if let Rows::Arriving { loader: Some(loader), .. } = &mut self.rows {
             loader.apply(index, entry);
         }
+        if let (LogEntry::Catalog(catalog), Rows::Present { shard, pacer, .. }) = (entry, &mut self.rows)
+            && catalog.may_remove_rows_of(shard.catalog())
+        {
+            out.stats.removals += 1;
+            pacer.is_removing = true;
+        }
         let Some(digest) = self.shard_mut().and_then(|shard| shard.apply(index, entry)) else { return true };
         self.digest = Some((index, digest));
         while self.expected.pop_front_if(|expected| expected.0 < index).is_some() {}
@@ -257,8 +263,8 @@ impl AppliedState {
         wake
     }
 
-    pub fn is_clearing_drop(&self) -> bool {
-        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.is_clearing_drop)
+    pub fn compaction_bytes(&self) -> u64 {
+        if let Rows::Present { shard, pacer, .. } = &self.rows { pacer.compaction_bytes(shard) } else { 0 }
     }
 
     pub fn unsaved_bytes(&self) -> u64 {

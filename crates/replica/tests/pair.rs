@@ -557,12 +557,12 @@ fn a_dropped_tables_log_goes_from_a_low_disk_though_it_is_short_and_all_in_the_n
 }
 
 #[test]
-fn a_replica_asks_for_the_held_room_until_a_drop_is_cleared_though_the_disk_had_room_for_a_moment() {
+fn a_replica_counts_on_a_compaction_until_a_drop_is_cleared_though_the_disk_had_room_for_a_moment() {
     let mut pair = pair_with_rows(2000, 64 << 10, |_| {});
     let set_disk = |pair: &mut Pair, disk| {
         pair.replicas[0].0.set_headroom(Headroom { memory: true, disk });
         pair.wait(Duration::from_secs(2));
-        pair.replicas[0].0.is_clearing_drop()
+        pair.replicas[0].0.compaction_bytes() > 0
     };
     let mut catalog = pair.replicas[0].0.shard().unwrap().catalog().clone();
     let fs = pair.replicas[0].1.fs_mut();
@@ -571,7 +571,8 @@ fn a_replica_asks_for_the_held_room_until_a_drop_is_cleared_though_the_disk_had_
     fs.set_capacity(Some(fs.used_bytes() - spare_bytes + 6000));
     let writer = pair.open();
     pair.push(writer, 1, 1.0);
-    assert!(!set_disk(&mut pair, false), "another program would get the room");
+    set_disk(&mut pair, false);
+    assert_eq!(pair.replicas[0].0.stats().removals, 0, "another program would get the room");
 
     // A second table has come and gone.
     (catalog.revision, catalog.last_table) = (catalog.revision + 1, TableId(2));

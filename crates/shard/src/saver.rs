@@ -147,6 +147,12 @@ impl Saver {
         unsaved_bytes.min(rows_bytes.saturating_sub(saved_bytes) + more_garbage_bytes)
     }
 
+    /// About how much a compaction writes at most, before its victims go.
+    pub fn batch_bytes(&self, shard: &Shard, is_disk_low: bool) -> u64 {
+        let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
+        if is_disk_low { extent_bytes } else { extent_bytes.max(shard.saved_bytes() / BATCH_PART) }
+    }
+
     /// Turns to whatever gives room back soonest, once the disk has refused a step. Returns at most how many bytes the
     /// steps until then will take. The flush counts only if that is at most `log_bytes`, which its end lets go.
     ///
@@ -272,8 +278,7 @@ impl Saver {
     fn choose_victims(&self, shard: &Shard, is_disk_low: bool) -> Vec<ExtentId> {
         let live_bytes = shard.saved_bytes();
         let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
-        let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
-        let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
+        let batch_bytes = self.batch_bytes(shard, is_disk_low);
         let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes, is_disk_low);
         let bytes = || victims.iter().map(|&it| shard.bytes_saved_in(it)).sum::<u64>();
         let must_wait = self.is_log_in_the_way

@@ -107,6 +107,11 @@ impl Catalog {
     pub fn named(&self, name: &str) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.name == name && !table.loading)
     }
+
+    /// Whether a table of an `older` catalog has been dropped, or given another retention.
+    pub fn may_remove_rows_of(&self, older: &Self) -> bool {
+        older.tables.iter().any(|old| self.table(old.id).is_none_or(|new| new.retention != old.retention))
+    }
 }
 
 /// Where each shard is served. All that a worker needs of the map, and small enough to send to a

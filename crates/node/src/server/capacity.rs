@@ -7,13 +7,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Result;
 use embank_placement::Space;
-use embank_replica::Headroom;
+use embank_replica::{DiskNeeds, Headroom, HeldRoom};
 use embank_wire::status::Usage;
 
 use super::Server;
@@ -41,11 +41,13 @@ pub(super) struct Capacity {
     overhead_bytes: AtomicU64,
     /// What the disk has yet to take of the rows. See [`embank_replica::Replica::unsaved_bytes`].
     unsaved_bytes: AtomicU64,
+    /// See [`embank_replica::Replica::compaction_bytes`].
+    compaction_bytes: AtomicU64,
     /// Besides the room that the [`Ballast`] holds, or should hold.
     disk_free_bytes: AtomicU64,
     /// Files that go as soon as their room is needed.
     reclaimable_bytes: AtomicU64,
-    is_ballast_needed: AtomicBool,
+    has_removal: AtomicBool,
 }
 
 impl Capacity {
@@ -59,9 +61,10 @@ impl Capacity {
             owed_bytes: 0.into(),
             overhead_bytes: 0.into(),
             unsaved_bytes: 0.into(),
+            compaction_bytes: 0.into(),
             disk_free_bytes,
             reclaimable_bytes: 0.into(),
-            is_ballast_needed: false.into(),
+            has_removal: false.into(),
         })
     }
 
@@ -133,9 +136,16 @@ impl Capacity {
         }
     }
 
+    /// Notes that one replica's compactions may need more or less.
+    pub fn count_compaction(&self, before: u64, after: u64) {
+        if before != after {
+            self.compaction_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
     /// Has the [`Ballast`] give up its room if the disk is short of it, because rows are about to be removed.
     pub fn make_way_for_removal(&self) {
-        self.is_ballast_needed.store(true, Relaxed);
+        self.has_removal.store(true, Release);
     }
 
     /// How many replicas share the memory.
@@ -178,7 +188,8 @@ impl Capacity {
 pub(super) fn watch(server: Arc<Server>) -> Result<()> {
     let watch = move || {
         let (capacity, mut had) = (&server.capacity, Headroom::AMPLE);
-        let mut ballast = Ballast::new(server.data_dir.path(), capacity.disk_reserve_bytes);
+        let mut ballast = Ballast::new(server.data_dir.path());
+        let mut room = HeldRoom::new(capacity.disk_reserve_bytes, server.config.batch_bytes);
         let mut next_release = host::now() + RELEASE_INTERVAL;
         loop {
             if host::now() >= next_release {
@@ -188,11 +199,19 @@ pub(super) fn watch(server: Arc<Server>) -> Result<()> {
             if let Some(resident_bytes) = host::resident_bytes() {
                 capacity.count_process(resident_bytes + server.buffers.unused_bytes() as u64);
             }
-            let is_needed = capacity.is_ballast_needed.swap(false, Relaxed);
-            let wanted_bytes =
-                ballast.wanted_bytes(capacity.rows_bytes.load(Relaxed), capacity.unsaved_bytes.load(Relaxed));
-            let free_bytes = host::free_disk_bytes(server.data_dir.path()).unwrap_or(0);
-            capacity.disk_free_bytes.store(ballast.adjust(free_bytes, wanted_bytes, is_needed), Relaxed);
+            let needs = DiskNeeds {
+                // First, so that the figures are at least as new as the removal.
+                has_removal: capacity.has_removal.swap(false, Acquire),
+                rows_bytes: capacity.rows_bytes.load(Relaxed),
+                unsaved_bytes: capacity.unsaved_bytes.load(Relaxed),
+                compaction_bytes: capacity.compaction_bytes.load(Relaxed),
+                free_bytes: host::free_disk_bytes(server.data_dir.path())
+                    .unwrap_or(0)
+                    .saturating_add(ballast.allocated_bytes()),
+            };
+            let (held_bytes, left_bytes) = room.adjust(ballast.bytes, needs);
+            ballast.resize(held_bytes);
+            capacity.disk_free_bytes.store(left_bytes, Relaxed);
             let (headroom, Usage { memory_bytes, disk_free_bytes, .. }) =
                 (capacity.headroom(), capacity.usage());
             match headroom {

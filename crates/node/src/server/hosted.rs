@@ -40,6 +40,7 @@ pub(super) struct Summary {
     pub memory_bytes: u64,
     owed_bytes: u64,
     unsaved_bytes: u64,
+    compaction_bytes: u64,
 }
 
 struct Running {
@@ -64,7 +65,7 @@ impl HostedReplica {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
         let config = ReplicaConfig { mark_seed: embank_link::random(), ..server.config.clone() };
         let replica = Replica::new(settings, server.member, config, found, host::now());
-        let summary = Mutex::new(Summary { memory_bytes: 0, unsaved_bytes: 0, ..Summary::of(&replica) });
+        let summary = Mutex::new(Summary { memory_bytes: 0, unsaved_bytes: 0, compaction_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();
         maps.mark_changed();
         let running = Running {
@@ -158,10 +159,6 @@ impl HostedReplica {
         if summary.is_serving {
             self.server.metrics.count_work(host::now() - began);
         }
-        // The drop may have eased the disk for a moment, in which the server took its room again.
-        if running.replica.is_clearing_drop() {
-            self.server.capacity.make_way_for_removal();
-        }
         running.replica.take_round_times().inspect(|times| self.server.metrics.count_rounds(times));
         if running.replica.next_wake() < running.timer_set_for || has_retired {
             running.timer_set_for = running.replica.next_wake();
@@ -169,6 +166,7 @@ impl HostedReplica {
         }
         if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
             (summary.memory_bytes, summary.owed_bytes, summary.unsaved_bytes) = (0, 0, 0);
+            summary.compaction_bytes = 0;
             self.server.capacity.remove_replica();
             disk.retire(replica);
         }
@@ -210,9 +208,15 @@ impl HostedReplica {
 
     fn publish(&self, summary: Summary) {
         let before = std::mem::replace(&mut *self.summary.lock(), summary);
+        // Before the room that a drop frees shows.
+        self.server.capacity.count_compaction(before.compaction_bytes, summary.compaction_bytes);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
         self.server.capacity.count_owed(before.owed_bytes, summary.owed_bytes);
         self.server.capacity.count_unsaved(before.unsaved_bytes, summary.unsaved_bytes);
+        // A shard may come to a removal well after the map did, and after the others have eased the disk.
+        if summary.stats.removals > before.stats.removals {
+            self.server.capacity.make_way_for_removal();
+        }
         if summary.report.is_news_since(&before.report) {
             self.server.report_due.notify_one();
         }
@@ -276,6 +280,7 @@ impl Summary {
             memory_bytes,
             owed_bytes: replica.owed_bytes(),
             unsaved_bytes: replica.unsaved_bytes(),
+            compaction_bytes: replica.compaction_bytes(),
         }
     }
 }

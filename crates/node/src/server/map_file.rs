@@ -1,6 +1,5 @@
 //! The thread that saves each new cluster map in the data folder, so that the control thread waits for no disk.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
@@ -52,7 +51,7 @@ fn save_maps(
     let mut has_failed = false;
     while has_failed || woken.recv().is_ok() {
         let Some(map) = newest.borrow().clone() else { continue };
-        if on_disk.as_ref().is_some_and(|old| may_remove_rows(old, &map)) {
+        if on_disk.as_ref().is_some_and(|old| map.catalog.may_remove_rows_of(&old.catalog)) {
             server.capacity.make_way_for_removal();
         }
         match server.data_dir.save_map(&map) {
@@ -68,10 +67,4 @@ fn save_maps(
             }
         }
     }
-}
-
-/// Whether a table has been dropped, or given another retention.
-fn may_remove_rows(old: &ClusterMap, new: &ClusterMap) -> bool {
-    let kept: HashMap<_, _> = new.catalog.tables.iter().map(|table| (table.id, &table.retention)).collect();
-    old.catalog.tables.iter().any(|table| kept.get(&table.id) != Some(&&table.retention))
 }

@@ -1,0 +1,351 @@
+//! Several shards on one disk that fills, in an order that a seed decides: a removal must always lead back to writes.
+//!
+//! All sizes are those of a real server, divided by 512.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
+use embank_replica::{DiskNeeds, Headroom, HeldRoom, Output, Replica, ReplicaConfig};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_shard::ShardConfig;
+use embank_store::{Command, Disk, DiskConfig, SimFs};
+use embank_wire::{
+    ClusterId, History, Push, PushedRow, PushedRowsBuilder, ReplyBody, Request, RequestBody, RequestId,
+    Sequence, ServerId, TableInfo, TablePush, Time, WriterId,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const BLOCK_BYTES: u64 = 2048;
+const RESERVE_BYTES: u64 = 256 * BLOCK_BYTES;
+const DIM: usize = 16;
+const ROWS_A_PUSH: u64 = 20;
+/// Below the size at which the log keeps spare files.
+const LARGE_DISK_BYTES: u64 = 1 << 29;
+
+/// One shard. One of its replicas is on the shared disk, and the other has all the room that it wants.
+struct Shard {
+    replicas: [(Replica, Disk<SimFs>); 2],
+    ours: usize,
+    waiting: VecDeque<Command>,
+    /// How likely its disk's thread is to run in a step, and its primary to hear of a new map.
+    speed: f64,
+    revision: u64,
+    removals: u64,
+    answer: Option<ReplyBody>,
+}
+
+struct Server {
+    shards: Vec<Shard>,
+    map: ClusterMap,
+    /// The catalog of the map that is on the disk. The shards get no newer one.
+    saved: ClusterMap,
+    room: HeldRoom,
+    held_bytes: u64,
+    has_room: bool,
+    has_removal: bool,
+    /// What another program has left of the disk.
+    disk_bytes: u64,
+    now: Time,
+    rng: SmallRng,
+}
+
+fn member(server: u32) -> Member {
+    Member { server: ServerId(server), incarnation: Incarnation(1) }
+}
+
+impl Shard {
+    fn new(rng: &mut SmallRng) -> Self {
+        let config = ReplicaConfig {
+            min_log_bytes: 128 * BLOCK_BYTES,
+            batch_bytes: BLOCK_BYTES as usize,
+            save_bytes_per_s: 16 * BLOCK_BYTES,
+            ..ReplicaConfig::default()
+        };
+        let replicas = [0, 1].map(|server| {
+            let sizes = DiskConfig { log_file_bytes: 32 * BLOCK_BYTES, reserve_bytes: RESERVE_BYTES / 4 };
+            let (disk, found) = Disk::open(SimFs::default(), sizes).unwrap();
+            let settings = ShardConfig::new(ShardId(0), 1, rng.random());
+            (Replica::new(settings, member(server), config.clone(), found, Time(0)), disk)
+        });
+        let (ours, speed) = (rng.random_range(0..2), [1.0, 0.5, 0.1][rng.random_range(0..3)]);
+        Self { replicas, ours, waiting: VecDeque::new(), speed, revision: 0, removals: 0, answer: None }
+    }
+
+    fn ours(&self) -> &Replica {
+        &self.replicas[self.ours].0
+    }
+
+    fn used_bytes(&mut self) -> u64 {
+        self.replicas[self.ours].1.fs_mut().used_bytes()
+    }
+
+    /// Runs both replicas until only the shared disk has work left.
+    fn settle(&mut self, now: Time) {
+        while self.turn(0, now) | self.turn(1, now) {}
+    }
+
+    fn turn(&mut self, at: usize, now: Time) -> bool {
+        self.replicas[at].0.advance(now, &mut |_, _| true);
+        let was_busy = self.replicas[at].0.has_output();
+        while let Some(output) = self.replicas[at].0.poll_output() {
+            match output {
+                Output::Reply(_, reply) => self.answer = Some(reply.body),
+                Output::Peer(_, it) => self.replicas[1 - at].0.handle_peer(now, ServerId(at as u32), it),
+                Output::Disk(command) if at == self.ours => self.waiting.push_back(command),
+                Output::Disk(command) => self.run_on_disk(at, command, now),
+                other => panic!("{other:?}"),
+            }
+        }
+        was_busy
+    }
+
+    /// Carries out the commands that wait, up to one that has to wait for room.
+    fn use_disk(&mut self, free_bytes: u64, now: Time) {
+        let capacity_bytes = self.used_bytes() + free_bytes;
+        self.replicas[self.ours].1.fs_mut().set_capacity(Some(capacity_bytes));
+        loop {
+            let free_bytes = capacity_bytes.saturating_sub(self.used_bytes());
+            let fits = |command: &mut Command| match command {
+                Command::Append { records, .. } => {
+                    records.iter().map(|it| it.payload.len() as u64 + 64).sum::<u64>() < free_bytes
+                }
+                Command::EndLogFile => free_bytes > 64,
+                _ => true,
+            };
+            let Some(command) = self.waiting.pop_front_if(fits) else { return };
+            self.run_on_disk(self.ours, command, now);
+        }
+    }
+
+    fn run_on_disk(&mut self, at: usize, command: Command, now: Time) {
+        let (replica, disk) = &mut self.replicas[at];
+        disk.run(command).unwrap().into_iter().for_each(|done| replica.handle_disk(now, done));
+    }
+}
+
+impl Server {
+    fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
+        for Member { server, incarnation } in [0, 1].map(member) {
+            let contact = Contact { machine: server.0.to_string(), ..Contact::default() };
+            let (state, spare) = (ServerState::Up, Vec::new());
+            let entry = ServerEntry { incarnation, contact, state, drained: false, forgotten: false, spare };
+            map.servers.insert(server, entry);
+        }
+        map.shards[0].form(member(0), Some(member(1)));
+        let mut server = Self {
+            shards: (0..rng.random_range(1..=8)).map(|_| Shard::new(&mut rng)).collect(),
+            saved: map.clone(),
+            map,
+            room: HeldRoom::new(RESERVE_BYTES, BLOCK_BYTES as usize),
+            held_bytes: 0,
+            has_room: true,
+            has_removal: false,
+            disk_bytes: LARGE_DISK_BYTES,
+            now: Time(0),
+            rng,
+        };
+        server.change_map(|_| {});
+        (0..200).for_each(|_| server.step());
+        server.change_map(|map| map.shards[0].activate());
+        server
+    }
+
+    fn free_bytes(&mut self) -> u64 {
+        let used_bytes: u64 = self.shards.iter_mut().map(Shard::used_bytes).sum();
+        self.disk_bytes.saturating_sub(used_bytes + self.held_bytes)
+    }
+
+    /// Lets 10 ms pass, in which some of the server's threads run.
+    fn step(&mut self) {
+        self.now = self.now + Duration::from_millis(10);
+        if self.rng.random_bool(0.2) {
+            self.look_at_disk();
+        }
+        if self.saved.catalog.revision < self.map.catalog.revision {
+            self.has_removal |= self.map.catalog.may_remove_rows_of(&self.saved.catalog);
+            if self.free_bytes() > 0 {
+                self.saved = self.map.clone();
+            }
+        }
+        for at in 0..self.shards.len() {
+            let (free_bytes, shard) = (self.free_bytes(), &mut self.shards[at]);
+            if shard.revision < self.saved.catalog.revision && self.rng.random_bool(shard.speed / 2.0) {
+                shard.revision = self.saved.catalog.revision;
+                shard.replicas.iter_mut().for_each(|(replica, _)| replica.handle_map(self.now, &self.saved));
+            }
+            if self.rng.random_bool(shard.speed) {
+                shard.use_disk(free_bytes, self.now);
+            }
+            shard.replicas[shard.ours].0.set_headroom(Headroom { memory: true, disk: self.has_room });
+            shard.settle(self.now);
+            let removals = shard.ours().stats().removals;
+            self.has_removal |= std::mem::replace(&mut shard.removals, removals) < removals;
+        }
+    }
+
+    fn look_at_disk(&mut self) {
+        let free_bytes = self.free_bytes() + self.held_bytes;
+        let sum = |of: fn(&Replica) -> u64| self.shards.iter().map(|shard| of(shard.ours())).sum();
+        let needs = DiskNeeds {
+            free_bytes,
+            rows_bytes: sum(Replica::memory_bytes),
+            unsaved_bytes: sum(Replica::unsaved_bytes),
+            compaction_bytes: sum(Replica::compaction_bytes),
+            has_removal: std::mem::take(&mut self.has_removal),
+        };
+        let (held_bytes, left_bytes) = self.room.adjust(self.held_bytes, needs);
+        (self.held_bytes, self.has_room) = (held_bytes, left_bytes > RESERVE_BYTES);
+    }
+
+    #[track_caller]
+    fn run_until(&mut self, what: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
+        for _ in 0..20_000 {
+            if is_done(self) {
+                return;
+            }
+            self.step();
+        }
+        let shards = self.shards.iter_mut().map(|it| (it.used_bytes(), it.ours().compaction_bytes()));
+        let shards = Vec::from_iter(shards);
+        panic!("waited in vain until {what}: {} free, {} held, {shards:?}", self.free_bytes(), self.held_bytes);
+    }
+
+    fn change_map(&mut self, change: impl FnOnce(&mut ClusterMap)) {
+        change(&mut self.map);
+        self.map.catalog.revision += 1;
+    }
+
+    fn await_catalog(&mut self) {
+        self.run_until("the tables have changed", |server| {
+            let revision = |shard: &Shard| shard.replicas[0].0.shard().unwrap().catalog().revision;
+            server.shards.iter().all(|shard| revision(shard) == server.map.catalog.revision)
+        });
+    }
+
+    fn add_table(&mut self) -> TableId {
+        let id = TableId(self.map.catalog.last_table.0 + 1);
+        let optimizer = [Optimizer::sgd(1.0), Optimizer::adam(1.0)][self.rng.random_range(0..2)];
+        let table = TableInfo {
+            id,
+            name: id.to_string(),
+            spec: TableSpec { dim: DIM as _, optimizer, init: Init::Zeros },
+            staleness: Default::default(),
+            revision: 1,
+            loading: false,
+            retention: Default::default(),
+            is_imported: false,
+        };
+        self.change_map(|map| {
+            map.catalog.last_table = id;
+            map.catalog.tables.push(table);
+        });
+        self.await_catalog();
+        id
+    }
+
+    /// Sends each shard a request, and returns the answers.
+    fn ask(&mut self, body: impl Fn(usize) -> RequestBody) -> Vec<ReplyBody> {
+        for (at, shard) in self.shards.iter_mut().enumerate() {
+            let (cluster, history) = (ClusterId(1), History(0));
+            let request = Request { seen: Default::default(), shard: ShardId(0), cluster, history, body: body(at) };
+            shard.replicas[0].0.handle_request(self.now, embank_replica::ConnectionId(0), request);
+        }
+        self.run_until("all have answered", |server| server.shards.iter().all(|it| it.answer.is_some()));
+        self.shards.iter_mut().filter_map(|shard| shard.answer.take()).collect()
+    }
+
+    /// Pushes to the first so many rows of each table in turn, round and round, until a push is refused.
+    fn train(&mut self, tables: &[(TableId, u64)], pushes: u64) {
+        let opened = self.ask(|_| RequestBody::Open(RequestId(0))).into_iter();
+        let writer = |it| if let ReplyBody::Opened { writer, .. } = it { Some(writer) } else { None };
+        let Some(writers) = opened.map(writer).collect::<Option<Vec<WriterId>>>() else { return };
+        for push in 0..pushes {
+            let tables = Vec::from_iter(tables.iter().map(|&(table, count)| {
+                let mut rows = PushedRowsBuilder::new(Format::F32, DIM as _, 1.0, ROWS_A_PUSH as _);
+                for id in (push * ROWS_A_PUSH..(push + 1) * ROWS_A_PUSH).map(|it| RowId(it % count)) {
+                    rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0; DIM], 0);
+                }
+                TablePush { table, rows: rows.finish() }
+            }));
+            let sequence = Sequence(push + 1);
+            let push = |at: usize| Push { writer: writers[at], sequence, tag: None, tables: tables.clone() };
+            let answers = self.ask(|at| RequestBody::Push(push(at)));
+            if !answers.iter().all(|it| matches!(it, ReplyBody::Acknowledged { .. })) {
+                return;
+            }
+        }
+    }
+
+    /// Has another program take all but so much, and whatever comes free in the next moments.
+    fn fill(&mut self, left_bytes: u64) {
+        for _ in 0..self.rng.random_range(1..50) {
+            self.disk_bytes -= self.free_bytes().saturating_sub(left_bytes);
+            self.step();
+        }
+    }
+
+    /// Whether the disk would take writes, if it had no more than the rows, a little garbage and the given `log_bytes` of each shard.
+    fn could_have_room(&self, log_bytes: u64) -> bool {
+        let rows = self.shards.iter().map(|it| it.ours().shard().unwrap().rows_bytes());
+        let least_bytes: u64 = rows.map(|bytes| bytes + bytes / 10 + 4 * BLOCK_BYTES + log_bytes).sum();
+        self.disk_bytes > least_bytes + RESERVE_BYTES + RESERVE_BYTES / 4 + BLOCK_BYTES
+    }
+}
+
+/// Returns in how many of its turns the removal freed enough for writes.
+fn fill_and_remove(seed: u64) -> u64 {
+    let (mut server, mut resumed) = (Server::new(seed), 0);
+    for _ in 0..3 {
+        let tables = [(); 2].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));
+        let pushes = 1 << server.rng.random_range(2..9);
+        // The disk fills by the server's own writes, or by another program's.
+        if server.rng.random_bool(0.3) {
+            let left_bytes = RESERVE_BYTES + server.rng.random_range(0..4 * RESERVE_BYTES);
+            server.fill(left_bytes);
+        }
+        server.train(&tables, pushes);
+        server.look_at_disk();
+        if server.has_room {
+            let left_bytes = [0, server.rng.random_range(0..RESERVE_BYTES)][server.rng.random_range(0..2)];
+            server.fill(left_bytes);
+        }
+        server.look_at_disk();
+        let (removed, is_dropped) = (tables[server.rng.random_range(0..2)].0, server.rng.random_bool(0.7));
+        server.change_map(|map| match is_dropped {
+            true => map.catalog.tables.retain(|it| it.id != removed),
+            false => map.catalog.tables.iter_mut().filter(|it| it.id == removed).for_each(|it| it.retention.max_rows = Some(10)),
+        });
+        server.await_catalog();
+        let is_done = |server: &mut Server| {
+            let is_done = |it: &Shard| {
+                let has_applied = it.ours().shard().unwrap().catalog().revision == server.map.catalog.revision;
+                has_applied && it.waiting.is_empty() && it.ours().compaction_bytes() == 0
+            };
+            server.shards.iter().all(is_done)
+        };
+        server.run_until("writes are taken, or all has been done", |it| it.has_room || is_done(it));
+        server.look_at_disk();
+        if !server.has_room && is_done(&mut server) {
+            // An eviction leaves the newest file of the log, and what is too little for a flush.
+            let log_bytes = if is_dropped { BLOCK_BYTES } else { 48 * BLOCK_BYTES };
+            assert!(!server.could_have_room(log_bytes), "the disk is full of what could have gone");
+        }
+        resumed += u64::from(server.has_room);
+        // The next turn begins at once, whatever is still under way.
+        server.disk_bytes = LARGE_DISK_BYTES;
+        server.run_until("there is room", |it| it.has_room);
+        server.step();
+    }
+    resumed
+}
+
+#[test]
+fn a_removal_leads_back_to_writes_however_the_disk_filled() {
+    let seeds = std::env::var("SEEDS").map_or(0..30, |it| 0..it.parse().unwrap());
+    let failed = Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| eprintln!("seed {seed} {}", fill_and_remove(seed))).is_err()));
+    assert_eq!(failed, []);
+}
