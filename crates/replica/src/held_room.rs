@@ -68,7 +68,9 @@ impl HeldRoom {
         let slack = (left_bytes.saturating_sub(reserve_bytes) / 8).min(wanted_bytes / 4);
         match left_bytes >= (MIN_LEFT_BLOCKS * self.block_bytes).max(reserve_bytes / 2) {
             _ if self.state == State::GivenUp => (0, lowest_bytes),
-            true if (wanted_bytes..=wanted_bytes + 2 * slack).contains(&held_bytes) => (held_bytes, left_bytes),
+            true if (wanted_bytes..=wanted_bytes + 2 * slack).contains(&held_bytes) => {
+                (held_bytes, left_bytes)
+            }
             true => (wanted_bytes + slack, left_bytes),
             false => (held_bytes.min(wanted_bytes), left_bytes),
         }

@@ -135,10 +135,8 @@ impl Pacer {
         if !self.is_disk_low {
             return queue.handle_no_room(now, None);
         }
-        // A manifest that is queued may be the one that gives room back.
-        let ends_soon = queue.sent.manifest.is_some() || queue.gathered.manifest.is_some();
-        let more_bytes = self.saver.make_room(shard, self.freed_by_flush);
-        queue.handle_no_room(now, if ends_soon { Some(0) } else { more_bytes });
+        queue
+            .handle_no_room(now, queue.bytes_ahead_of_room(self.saver.make_room(shard, self.freed_by_flush)));
     }
 
     /// Takes the steps that are due now that so many bytes are `logged`. Returns when the next may be.
@@ -206,7 +204,10 @@ impl Pacer {
                     self.saved_since_flush += block.len() as u64;
                     queue.add_block(extent, block);
                 }
-                SaveStep::Manifest(manifest) => queue.add_manifest(manifest),
+                SaveStep::Manifest(manifest) => {
+                    queue.add_manifest(manifest);
+                    queue.gathered_frees = self.saver.has_freed();
+                }
                 SaveStep::Nothing => {}
             }
         }
@@ -226,6 +227,9 @@ pub(crate) struct SaveQueue {
     /// If `sent` may use the disk's reserve next time: how many bytes must follow it before any room comes back.
     bytes_until_room: Option<u64>,
     gathered: Save,
+    /// Whether each of the two ends with a manifest that gives room back.
+    sent_frees: bool,
+    gathered_frees: bool,
 }
 
 impl SaveQueue {
@@ -258,6 +262,7 @@ impl SaveQueue {
     pub fn poll(&mut self, now: Time, log: &mut Log, out: &mut Outbox) -> Option<Command> {
         if parts_of(&self.sent) == 0 && parts_of(&self.gathered) > 0 {
             self.sent = std::mem::take(&mut self.gathered);
+            self.sent_frees = std::mem::take(&mut self.gathered_frees);
         } else {
             self.retry_at.take_if(|at| *at <= now)?;
         }
@@ -277,10 +282,18 @@ impl SaveQueue {
         manifest.map(|manifest| manifest.position)
     }
 
-    /// The command goes out again at once if it can make room after `more_bytes` than are queued, and else after a while.
-    fn handle_no_room(&mut self, now: Time, more_bytes: Option<u64>) {
+    /// How many bytes must follow `sent` before any room comes back, given how many the saver has yet to hand over until then.
+    fn bytes_ahead_of_room(&self, unqueued_bytes: Option<u64>) -> Option<u64> {
         let gathered_bytes: u64 = self.gathered.blocks.iter().map(|(_, block)| block.len() as u64).sum();
-        let more_bytes = more_bytes.map(|bytes| gathered_bytes + bytes);
+        match () {
+            () if self.sent_frees => Some(0),
+            () if self.gathered_frees => Some(gathered_bytes),
+            () => unqueued_bytes.map(|bytes| gathered_bytes + bytes),
+        }
+    }
+
+    /// The command goes out again at once if it can make room after `more_bytes`, and else after a while.
+    fn handle_no_room(&mut self, now: Time, more_bytes: Option<u64>) {
         // Each try of the reserve follows a plain one, so that it goes by a fresh estimate.
         self.bytes_until_room = more_bytes.filter(|_| self.bytes_until_room.is_none());
         let delay = if self.bytes_until_room.is_some() { Duration::ZERO } else { RETRY_DELAY };

@@ -3,13 +3,14 @@
 //! All sizes are those of a real server, divided by 512.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
-use embank_replica::{DiskNeeds, Headroom, HeldRoom, Output, Replica, ReplicaConfig};
+use embank_replica::{ConnectionId, DiskNeeds, Headroom, HeldRoom, Output, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::ShardConfig;
-use embank_store::{Command, Disk, DiskConfig, SimFs};
+use embank_store::{Command, Disk, DiskConfig, SharedReserve, SimFs};
 use embank_wire::{
     ClusterId, History, Push, PushedRow, PushedRowsBuilder, ReplyBody, Request, RequestBody, RequestId,
     Sequence, ServerId, TableInfo, TablePush, Time, WriterId,
@@ -56,20 +57,21 @@ fn member(server: u32) -> Member {
 }
 
 impl Shard {
-    fn new(rng: &mut SmallRng) -> Self {
+    fn new(reserve: &SharedReserve, rng: &mut SmallRng) -> Self {
         let config = ReplicaConfig {
             min_log_bytes: 128 * BLOCK_BYTES,
             batch_bytes: BLOCK_BYTES as usize,
             save_bytes_per_s: 16 * BLOCK_BYTES,
             ..ReplicaConfig::default()
         };
+        let (ours, speed) = (rng.random_range(0..2), [1.0, 0.5, 0.1][rng.random_range(0..3)]);
         let replicas = [0, 1].map(|server| {
             let sizes = DiskConfig { log_file_bytes: 32 * BLOCK_BYTES, reserve_bytes: RESERVE_BYTES / 4 };
             let (disk, found) = Disk::open(SimFs::default(), sizes).unwrap();
+            let disk = if server as usize == ours { disk.sharing(reserve) } else { disk };
             let settings = ShardConfig::new(ShardId(0), 1, rng.random());
             (Replica::new(settings, member(server), config.clone(), found, Time(0)), disk)
         });
-        let (ours, speed) = (rng.random_range(0..2), [1.0, 0.5, 0.1][rng.random_range(0..3)]);
         Self { replicas, ours, waiting: VecDeque::new(), speed, revision: 0, removals: 0, answer: None }
     }
 
@@ -126,7 +128,7 @@ impl Shard {
 }
 
 impl Server {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, shards: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
         for Member { server, incarnation } in [0, 1].map(member) {
@@ -136,8 +138,9 @@ impl Server {
             map.servers.insert(server, entry);
         }
         map.shards[0].form(member(0), Some(member(1)));
+        let reserve = SharedReserve::default();
         let mut server = Self {
-            shards: (0..rng.random_range(1..=8)).map(|_| Shard::new(&mut rng)).collect(),
+            shards: (0..shards).map(|_| Shard::new(&reserve, &mut rng)).collect(),
             saved: map.clone(),
             map,
             room: HeldRoom::new(RESERVE_BYTES, BLOCK_BYTES as usize),
@@ -171,8 +174,13 @@ impl Server {
                 self.saved = self.map.clone();
             }
         }
+        let mut free_bytes = 0;
         for at in 0..self.shards.len() {
-            let (free_bytes, shard) = (self.free_bytes(), &mut self.shards[at]);
+            // Two threads may both see the room that one of them is about to take.
+            if at % 2 == 0 || self.rng.random_bool(0.7) {
+                free_bytes = self.free_bytes();
+            }
+            let shard = &mut self.shards[at];
             if shard.revision < self.saved.catalog.revision && self.rng.random_bool(shard.speed / 2.0) {
                 shard.revision = self.saved.catalog.revision;
                 shard.replicas.iter_mut().for_each(|(replica, _)| replica.handle_map(self.now, &self.saved));
@@ -211,7 +219,11 @@ impl Server {
         }
         let shards = self.shards.iter_mut().map(|it| (it.used_bytes(), it.ours().compaction_bytes()));
         let shards = Vec::from_iter(shards);
-        panic!("waited in vain until {what}: {} free, {} held, {shards:?}", self.free_bytes(), self.held_bytes);
+        panic!(
+            "waited in vain until {what}: {} free, {} held, {shards:?}",
+            self.free_bytes(),
+            self.held_bytes
+        );
     }
 
     fn change_map(&mut self, change: impl FnOnce(&mut ClusterMap)) {
@@ -251,8 +263,9 @@ impl Server {
     fn ask(&mut self, body: impl Fn(usize) -> RequestBody) -> Vec<ReplyBody> {
         for (at, shard) in self.shards.iter_mut().enumerate() {
             let (cluster, history) = (ClusterId(1), History(0));
-            let request = Request { seen: Default::default(), shard: ShardId(0), cluster, history, body: body(at) };
-            shard.replicas[0].0.handle_request(self.now, embank_replica::ConnectionId(0), request);
+            let request =
+                Request { seen: Default::default(), shard: ShardId(0), cluster, history, body: body(at) };
+            shard.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         }
         self.run_until("all have answered", |server| server.shards.iter().all(|it| it.answer.is_some()));
         self.shards.iter_mut().filter_map(|shard| shard.answer.take()).collect()
@@ -288,64 +301,87 @@ impl Server {
         }
     }
 
-    /// Whether the disk would take writes, if it had no more than the rows, a little garbage and the given `log_bytes` of each shard.
+    /// Whether the disk would take writes, if each shard had only its rows, a little garbage and so much log.
     fn could_have_room(&self, log_bytes: u64) -> bool {
         let rows = self.shards.iter().map(|it| it.ours().shard().unwrap().rows_bytes());
         let least_bytes: u64 = rows.map(|bytes| bytes + bytes / 10 + 4 * BLOCK_BYTES + log_bytes).sum();
         self.disk_bytes > least_bytes + RESERVE_BYTES + RESERVE_BYTES / 4 + BLOCK_BYTES
     }
+
+    fn is_idle(&self) -> bool {
+        self.shards.iter().all(|it| {
+            let has_applied = it.ours().shard().unwrap().catalog().revision == self.map.catalog.revision;
+            has_applied && it.waiting.is_empty() && it.ours().compaction_bytes() == 0
+        })
+    }
+
+    /// Drops one of the `tables` or evicts nearly all of it. Writes must resume, unless that cannot free enough.
+    fn remove_one(&mut self, tables: [(TableId, u64); 2]) {
+        let (removed, is_dropped) = (tables[self.rng.random_range(0..2)].0, self.rng.random_bool(0.7));
+        self.look_at_disk();
+        self.change_map(|map| {
+            let at = map.catalog.tables.iter().position(|it| it.id == removed).unwrap();
+            match is_dropped {
+                true => drop(map.catalog.tables.remove(at)),
+                false => map.catalog.tables[at].retention.max_rows = Some(10),
+            }
+        });
+        self.await_catalog();
+        self.run_until("writes are taken, or all has been done", |it| it.has_room || it.is_idle());
+        self.look_at_disk();
+        // An eviction leaves the newest file of the log, and what is too little for a flush.
+        let log_bytes = if is_dropped { BLOCK_BYTES } else { 48 * BLOCK_BYTES };
+        let is_needless = !self.has_room && self.is_idle() && self.could_have_room(log_bytes);
+        assert!(!is_needless, "the disk is full of what could have gone");
+    }
 }
 
-/// Returns in how many of its turns the removal freed enough for writes.
-fn fill_and_remove(seed: u64) -> u64 {
-    let (mut server, mut resumed) = (Server::new(seed), 0);
-    for _ in 0..3 {
-        let tables = [(); 2].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));
-        let pushes = 1 << server.rng.random_range(2..9);
-        // The disk fills by the server's own writes, or by another program's.
-        if server.rng.random_bool(0.3) {
-            let left_bytes = RESERVE_BYTES + server.rng.random_range(0..4 * RESERVE_BYTES);
-            server.fill(left_bytes);
-        }
-        server.train(&tables, pushes);
-        server.look_at_disk();
-        if server.has_room {
-            let left_bytes = [0, server.rng.random_range(0..RESERVE_BYTES)][server.rng.random_range(0..2)];
-            server.fill(left_bytes);
-        }
-        server.look_at_disk();
-        let (removed, is_dropped) = (tables[server.rng.random_range(0..2)].0, server.rng.random_bool(0.7));
-        server.change_map(|map| match is_dropped {
-            true => map.catalog.tables.retain(|it| it.id != removed),
-            false => map.catalog.tables.iter_mut().filter(|it| it.id == removed).for_each(|it| it.retention.max_rows = Some(10)),
-        });
-        server.await_catalog();
-        let is_done = |server: &mut Server| {
-            let is_done = |it: &Shard| {
-                let has_applied = it.ours().shard().unwrap().catalog().revision == server.map.catalog.revision;
-                has_applied && it.waiting.is_empty() && it.ours().compaction_bytes() == 0
-            };
-            server.shards.iter().all(is_done)
-        };
-        server.run_until("writes are taken, or all has been done", |it| it.has_room || is_done(it));
-        server.look_at_disk();
-        if !server.has_room && is_done(&mut server) {
-            // An eviction leaves the newest file of the log, and what is too little for a flush.
-            let log_bytes = if is_dropped { BLOCK_BYTES } else { 48 * BLOCK_BYTES };
-            assert!(!server.could_have_room(log_bytes), "the disk is full of what could have gone");
-        }
-        resumed += u64::from(server.has_room);
-        // The next turn begins at once, whatever is still under way.
-        server.disk_bytes = LARGE_DISK_BYTES;
-        server.run_until("there is room", |it| it.has_room);
-        server.step();
+/// `SEEDS=0-5000` tries others.
+fn for_seeds(usual: Range<u64>, test: impl Fn(u64)) {
+    let parse = |seeds: String| {
+        let (first, end) = seeds.split_once('-').unwrap();
+        first.parse().unwrap()..end.parse().unwrap()
+    };
+    for seed in std::env::var("SEEDS").map_or(usual, parse) {
+        println!("seed {seed}");
+        test(seed);
     }
-    resumed
 }
 
 #[test]
-fn a_removal_leads_back_to_writes_however_the_disk_filled() {
-    let seeds = std::env::var("SEEDS").map_or(0..30, |it| 0..it.parse().unwrap());
-    let failed = Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| eprintln!("seed {seed} {}", fill_and_remove(seed))).is_err()));
-    assert_eq!(failed, []);
+fn a_removal_leads_back_to_writes_however_the_disk_filled_and_however_often() {
+    for_seeds(0..24, |seed| {
+        let mut server = Server::new(seed, 1 + seed % 8);
+        for _ in 0..3 {
+            let tables = [(); 2].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));
+            // The disk fills by the server's own writes, or by another program's.
+            if server.rng.random_bool(0.3) {
+                let left_bytes = RESERVE_BYTES + server.rng.random_range(0..4 * RESERVE_BYTES);
+                server.fill(left_bytes);
+            }
+            let pushes = 1 << server.rng.random_range(2..9);
+            server.train(&tables, pushes);
+            server.look_at_disk();
+            if server.has_room {
+                let left_bytes = server.rng.random_range(0..2 * RESERVE_BYTES).saturating_sub(RESERVE_BYTES);
+                server.fill(left_bytes);
+            }
+            server.remove_one(tables);
+            // The next turn begins at once, whatever is still under way.
+            server.disk_bytes = LARGE_DISK_BYTES;
+            server.run_until("there is room", |it| it.has_room);
+        }
+    });
+}
+
+#[test]
+fn many_shards_that_all_have_to_compact_do_not_each_stop_halfway() {
+    for_seeds(0..8, |seed| {
+        let mut server = Server::new(seed, 20);
+        let tables = [(); 2].map(|()| (server.add_table(), ROWS_A_PUSH * server.rng.random_range(10..60)));
+        let pushes = server.rng.random_range(60..200);
+        server.train(&tables, pushes);
+        server.fill(0);
+        server.remove_one(tables);
+    });
 }

@@ -53,6 +53,9 @@ pub struct Saver {
     /// seldom change, lie apart from those that have just changed.
     filling: Option<Contents>,
     is_manifest_due: bool,
+    /// Whether the next manifest lets an extent or some of the log go, and whether the latest did.
+    will_free: bool,
+    has_freed: bool,
     /// The live bytes, and whether the disk was low, when nothing was found to need compacting.
     found_compact: Option<(u64, bool)>,
     is_log_in_the_way: bool,
@@ -100,6 +103,8 @@ impl Saver {
             compaction: None,
             filling: None,
             is_manifest_due: false,
+            will_free: false,
+            has_freed: false,
             found_compact: None,
             is_log_in_the_way: false,
         }
@@ -147,6 +152,11 @@ impl Saver {
         unsaved_bytes.min(rows_bytes.saturating_sub(saved_bytes) + more_garbage_bytes)
     }
 
+    /// Whether the latest manifest gives room back. One that only ends an extent does not.
+    pub fn has_freed(&self) -> bool {
+        self.has_freed
+    }
+
     /// About how much a compaction writes at most, before its victims go.
     pub fn batch_bytes(&self, shard: &Shard, is_disk_low: bool) -> u64 {
         let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
@@ -158,18 +168,19 @@ impl Saver {
     ///
     /// The refused steps must still be carried out, even if their rows have gone: they count as saved.
     pub fn make_room(&mut self, shard: &Shard, log_bytes: u64) -> Option<u64> {
-        self.is_manifest_due |= self.extents.drop_unneeded(shard);
-        if !self.is_manifest_due && self.compaction.is_none() {
+        if self.drop_unneeded(shard) {
+            return Some(0);
+        }
+        if self.compaction.is_none() {
             // A compaction begins with an extent, and its victims may include the one that ends here.
             let victims = self.choose_victims(shard, true);
             if !victims.is_empty() {
                 self.found_compact = None;
-                self.is_manifest_due = self.filling.is_some();
+                self.is_manifest_due |= self.filling.is_some();
                 return Some(victims.into_iter().map(|it| shard.bytes_saved_in(it)).sum());
             }
         }
         match (&self.compaction, &self.flush) {
-            _ if self.is_manifest_due => Some(0),
             (Some(Compaction { victims, walk }), _) => {
                 Some(walk.bytes_left(shard, |rows| victims.iter().map(|&it| rows.count_saved_in(it)).sum()))
             }
@@ -244,7 +255,7 @@ impl Saver {
             Contents::ChangedRows => {
                 let block = self.flush.as_mut()?.walk.save_rows(shard, extent, max_bytes);
                 if let Some(flush) = self.flush.take_if(|_| block.is_none()) {
-                    (self.position, self.header) = (flush.position, flush.header);
+                    (self.position, self.header, self.will_free) = (flush.position, flush.header, true);
                 }
                 block
             }
@@ -261,8 +272,7 @@ impl Saver {
         if self.found_compact == Some((live_bytes, is_disk_low)) {
             return;
         }
-        if self.extents.drop_unneeded(shard) {
-            self.is_manifest_due = true;
+        if self.drop_unneeded(shard) {
             return;
         }
         let victims = self.choose_victims(shard, is_disk_low);
@@ -291,8 +301,16 @@ impl Saver {
         (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64
     }
 
+    /// Forgets the extents that nothing needs. Returns whether a manifest is due that gives room back.
+    fn drop_unneeded(&mut self, shard: &Shard) -> bool {
+        self.will_free |= self.extents.drop_unneeded(shard);
+        self.is_manifest_due |= self.will_free;
+        self.will_free
+    }
+
     fn manifest(&mut self, shard: &Shard) -> SaveStep {
-        self.extents.drop_unneeded(shard);
+        self.drop_unneeded(shard);
+        self.has_freed = std::mem::take(&mut self.will_free);
         (self.filling, self.is_manifest_due, self.found_compact) = (None, false, None);
         let consistent_at = shard.applied;
         planted!(Bug::ReplaysOverNewerRows, let consistent_at = self.position);

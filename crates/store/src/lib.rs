@@ -9,6 +9,7 @@ mod memory;
 
 pub use disk::{
     Command, Completion, Damaged, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifest, Record, Recovered, Save,
+    SharedReserve,
 };
 pub use fs::{Fs, RealFs, SimFs, close_to_others, create_folder, sync_folder_and_parents};
 pub use memory::{

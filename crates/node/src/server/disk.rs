@@ -41,7 +41,8 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
 fn open(server: &Server, shard: ShardId) -> io::Result<(Disk<RealFs>, Recovered)> {
     let fs = RealFs::open(server.data_dir.replica_path(shard))?;
     let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
-    Disk::open(fs, settings)
+    let (disk, found) = Disk::open(fs, settings)?;
+    Ok((disk.sharing(&server.disk_reserve), found))
 }
 
 fn run_disk(

@@ -65,7 +65,12 @@ impl HostedReplica {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
         let config = ReplicaConfig { mark_seed: embank_link::random(), ..server.config.clone() };
         let replica = Replica::new(settings, server.member, config, found, host::now());
-        let summary = Mutex::new(Summary { memory_bytes: 0, unsaved_bytes: 0, compaction_bytes: 0, ..Summary::of(&replica) });
+        let summary = Mutex::new(Summary {
+            memory_bytes: 0,
+            unsaved_bytes: 0,
+            compaction_bytes: 0,
+            ..Summary::of(&replica)
+        });
         let mut maps = server.map.subscribe();
         maps.mark_changed();
         let running = Running {

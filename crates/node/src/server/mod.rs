@@ -41,6 +41,7 @@ use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
+use embank_store::SharedReserve;
 use embank_wire::Role;
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
@@ -111,6 +112,7 @@ struct Server {
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
     /// Shared by the disk threads while they write, and taken by one that is about to end the process.
     disk_batches: RwLock<()>,
+    disk_reserve: SharedReserve,
     /// Notified when a replica has been opened.
     opened: Notify,
     /// Notified when a replica has something new to tell the coordinators.
@@ -201,6 +203,7 @@ pub async fn run(
         map: watch::Sender::new(None),
         replicas: RwLock::default(),
         disk_batches: RwLock::default(),
+        disk_reserve: SharedReserve::default(),
         opened: Notify::new(),
         report_due: Notify::new(),
         open_files: listeners.open_files,

@@ -9,6 +9,7 @@ mod extent_set;
 mod log;
 mod log_file;
 mod manifest;
+mod reserve;
 mod scrub;
 mod tip;
 mod unsynced;
@@ -23,6 +24,8 @@ use self::checked::is_damage;
 use self::extent_set::ExtentSet;
 use self::log::DiskLog;
 pub use self::manifest::Manifest;
+pub use self::reserve::SharedReserve;
+use self::reserve::Turn;
 pub use self::scrub::Damaged;
 use self::scrub::Scrub;
 use crate::{ExtentId, Fs};
@@ -77,7 +80,7 @@ pub enum Command {
     /// Writes rows. Completes with [`Completion::Saved`] or [`Completion::NoRoom`].
     Save(Save),
     /// As [`Self::Save`], on the way to a manifest that gives room back. It may use most of the reserve, but only if
-    /// all that has to be written until then fits. So replicas that share a disk do not each stop halfway.
+    /// all that has to be written until then fits, and no other replica is using it. See [`SharedReserve`].
     SaveToMakeRoom {
         /// What to write now.
         save: Save,
@@ -183,6 +186,10 @@ pub struct Disk<F> {
     log: Option<DiskLog>,
     extents: ExtentSet,
     scrub: Scrub,
+    reserve: SharedReserve,
+    /// From the first save that may use the reserve, until a manifest is saved or two saves in a row are refused.
+    turn: Option<Turn>,
+    was_refused: bool,
 }
 
 impl<F: Fs> Disk<F> {
@@ -192,8 +199,7 @@ impl<F: Fs> Disk<F> {
         let is_new = fs.list()?.iter().all(|name| name.ends_with(checked::DRAFT_SUFFIX));
         if is_new && fs.free_bytes()? < config.log_file_bytes {
             // Making a log might wait for room, and a server reports nothing until all its replicas are open.
-            let (extents, scrub) = Default::default();
-            return Ok((Self { fs, config, log: None, extents, scrub }, Recovered::default()));
+            return Ok((Self::new(fs, config, None, ExtentSet::default()), Recovered::default()));
         }
         let (log, extents, recovered) = match recover(&mut fs) {
             Ok((log, extents, recovered)) => (Some(log), extents, recovered),
@@ -204,7 +210,12 @@ impl<F: Fs> Disk<F> {
             ),
             Err(error) => return Err(error),
         };
-        Ok((Self { fs, config, log, extents, scrub: Scrub::default() }, recovered))
+        Ok((Self::new(fs, config, log, extents), recovered))
+    }
+
+    /// Has it take turns with the other replicas whose files are on the same disk.
+    pub fn sharing(self, reserve: &SharedReserve) -> Self {
+        Self { reserve: reserve.clone(), ..self }
     }
 
     /// Carries out one command.
@@ -234,10 +245,17 @@ impl<F: Fs> Disk<F> {
             Command::Reset { after } => self.reset(after)?,
             Command::Save(save) => return self.save(&save, config.reserve_bytes).map(Some),
             Command::SaveToMakeRoom { save, more_bytes } => {
-                let left_bytes = more_bytes.saturating_add(config.reserve_bytes / LOG_ONLY_PART);
+                // What the log takes of its part meanwhile must not stop work that has begun.
+                let log_bytes = if self.turn.is_some() { 0 } else { config.reserve_bytes / LOG_ONLY_PART };
+                self.turn = self.turn.take().or_else(|| self.reserve.take_turn());
+                let left_bytes =
+                    self.turn.as_ref().map_or(u64::MAX, |_| more_bytes.saturating_add(log_bytes));
                 return self.save(&save, left_bytes.min(config.reserve_bytes)).map(Some);
             }
-            Command::AbandonExtents => self.extents.abandon(&mut self.fs)?,
+            Command::AbandonExtents => {
+                self.turn = None;
+                self.extents.abandon(&mut self.fs)?;
+            }
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
                     log.trim(&mut self.fs, through)?;
@@ -307,6 +325,11 @@ impl<F: Fs> Disk<F> {
         self.fs
     }
 
+    fn new(fs: F, config: DiskConfig, log: Option<DiskLog>, extents: ExtentSet) -> Self {
+        let (scrub, reserve) = Default::default();
+        Self { fs, config, log, extents, scrub, reserve, turn: None, was_refused: false }
+    }
+
     fn usable_log(&mut self) -> io::Result<(&mut DiskLog, &mut F)> {
         if self.log.is_none() {
             self.reset(Default::default())?;
@@ -331,7 +354,12 @@ impl<F: Fs> Disk<F> {
             + manifest.as_ref().map_or(0, Manifest::file_bytes);
         // A manifest by itself only makes room.
         let reserve_bytes = if blocks.is_empty() { 0 } else { reserve_bytes };
-        if self.fs.free_bytes()? < reserve_bytes + bytes as u64 {
+        let is_refused = self.fs.free_bytes()? < reserve_bytes + bytes as u64;
+        // Each try of the reserve follows a plain one, so a single refusal says nothing.
+        if std::mem::replace(&mut self.was_refused, is_refused) && is_refused {
+            self.turn = None;
+        }
+        if is_refused {
             return Ok(Completion::NoRoom);
         }
         for (extent, block) in blocks {
@@ -342,6 +370,7 @@ impl<F: Fs> Disk<F> {
             assert!(log.covers(manifest), "the log must cover the manifest");
             log.sync(fs)?;
             self.extents.commit(&mut self.fs, manifest)?;
+            self.turn = None;
         }
         Ok(Completion::Saved)
     }
