@@ -23,12 +23,12 @@ The room is given up only for a map that drops a table or changes a retention, a
 A third cause turned up: a flush began only after 16 MiB of log, and the newest log file, of up to 32 MiB, never went. After a drop on a disk that has been low, the log now goes on in a new file and a flush begins at once.
 
 The room was first given up only at the moment of the drop, and only if less than half of the reserve was left. With a little more it was kept, and in one run in seven the disk was
-still full 4 s after the drop, beside 13 MB of held room. It is now given up from the drop until writes are taken again, so a server holds none while a drop has freed too little. The test is in `ballast.rs`.
+still full 4 s after the drop, beside 13 MB of held room. It is now given up from the drop until writes are taken again, so a server holds none while a drop has freed too little. The test is in `held_room.rs`.
 
 That was not enough, and `test_no_more_new_rows_are_taken_than_the_disk_can_save` still failed now and then. If a flush had saved a part of the dropped table, the drop of the rest gave room for a moment, and the server took its own again.
-The compaction of that part then filled the disk and was refused for good, beside 19 MB of held room, with the flush that would free the log behind it. A replica now asks for the room until the drop's flush and
-compactions are all on the disk. A new retention still asks only once. And a compaction on a low disk took along extents with next to no garbage, and needed room for them all: it now takes only those that rid it of the excess.
-The tests are `a_replica_asks_for_the_held_room_…` in `pair.rs` and `a_compaction_on_a_low_disk_needs_no_room_…` in `crates/shard/tests/shard/extents.rs`.
+The compaction of that part then filled the disk and was refused for good, beside 19 MB of held room, with the flush that would free the log behind it. A replica then asked for the room until the drop's flush and
+compactions were all on the disk, which [was a bug of its own](bug-second-drop-found-no-room.md). And a compaction on a low disk took along extents with next to no garbage, and needed room for them all: it now takes only those that rid it of the excess.
+The tests are `a_replica_counts_on_a_compaction_…` in `pair.rs` and `a_compaction_on_a_low_disk_needs_no_room_…` in `crates/shard/tests/shard/extents.rs`.
 
 That test also failed because a compaction always went ahead of the drop's flush, and could take the last room without finishing. It now waits if that flush has less to write.
 With this change alone, forty runs, twenty at a time on nine cores, all passed, where four had been stuck. Its test is `a_dropped_tables_log_goes_ahead_of_…` in `pair.rs`.

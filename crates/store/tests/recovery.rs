@@ -4,7 +4,8 @@ use std::io;
 
 use bytes::Bytes;
 use embank_store::{
-    Command, Completion, Disk, DiskConfig, ExtentId, Fs, Manifest, RealFs, Record, Recovered, Save, SimFs,
+    Command, Completion, Disk, DiskConfig, ExtentId, Fs, Manifest, RealFs, Record, Recovered, Save,
+    SharedReserve, SimFs,
 };
 use embank_wire::{Epoch, LogIndex};
 use rand::rngs::SmallRng;
@@ -203,6 +204,27 @@ fn rows_that_were_refused_are_taken_once_there_is_room() {
     }
     let (_, found) = reopen(disk.into_fs());
     assert_eq!(found.recovered.manifest.zip(found.blocks), Some(rows));
+}
+
+#[test]
+fn replicas_take_turns_with_the_reserve_and_the_log_does_not_stop_the_one_that_has_begun() {
+    let (reserve, config) = (SharedReserve::default(), DiskConfig { reserve_bytes: 80_000, ..SMALL });
+    let mut disks = [(); 2].map(|()| Disk::open(fill(SimFs::default()), config).unwrap().0.sharing(&reserve));
+    let saves = replace_rows(9, 10);
+    let mut is_saved = |at: usize, part: usize, free_bytes: u64| {
+        let (disk, Command::Save(save)) = (&mut disks[at], saves[part].clone()) else { unreachable!() };
+        let capacity_bytes = disk.fs_mut().used_bytes() + free_bytes;
+        disk.fs_mut().set_capacity(Some(capacity_bytes));
+        assert_eq!(disk.run(saves[part].clone()).unwrap(), Some(Completion::NoRoom));
+        disk.run(Command::SaveToMakeRoom { save, more_bytes: 5000 }).unwrap() == Some(Completion::Saved)
+    };
+    assert!(!is_saved(1, 0, 12_000), "an eighth is for the log");
+    assert!(is_saved(0, 0, 20_000));
+    assert!(!is_saved(1, 0, 20_000));
+    assert!(is_saved(0, 1, 12_000));
+    assert!(is_saved(1, 0, 20_000), "a manifest ends a turn");
+    assert!(!is_saved(1, 1, 0));
+    assert!(is_saved(0, 0, 20_000), "and so does a refusal");
 }
 
 #[test]

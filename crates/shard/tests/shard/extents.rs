@@ -209,6 +209,32 @@ fn a_compaction_on_a_low_disk_needs_no_room_for_an_extent_without_garbage() {
 }
 
 #[test]
+fn a_manifest_that_only_ends_an_extent_does_not_pass_for_room_that_comes_back() {
+    let mut saved = Saved::new(
+        Logged::new(config(), SGD, Staleness::default()),
+        SaveConfig { block_bytes: 4096, ..SaveConfig::default() },
+    );
+    let writer = saved.logged.open();
+    saved.update(writer, 1, 0..10_000);
+    saved.flush(false);
+    saved.update(writer, 2, 10_000..15_000);
+    let Saved { saver, logged, .. } = &mut saved;
+    saver.begin_flush(&logged.shard);
+    while !matches!(saver.step(&mut logged.shard, true), Some(SaveStep::Block(..))) {}
+    logged.apply(LogEntry::Remove {
+        table: TABLE,
+        ids: (0..9000).map(RowId).collect(),
+        cause: Default::default(),
+    });
+    let row_bytes = logged.shard.rows_bytes() / 6000;
+    assert_eq!([(); 2].map(|()| saver.make_room(&logged.shard, 0)), [Some(1000 * row_bytes); 2]);
+    for frees in [false, true] {
+        while !matches!(saver.step(&mut logged.shard, true), Some(SaveStep::Manifest(_))) {}
+        assert_eq!(saver.has_freed(), frees);
+    }
+}
+
+#[test]
 fn memory_and_disk_stay_flat_while_ids_drift() {
     let ((mut saved, writer), step) = (filled(), ROWS / 10);
     let mut early_memory_bytes = 0;
