@@ -80,7 +80,7 @@ def _job_of(call: Call) -> str:
 def _updates_leave_within_flush_interval(history: History, verdict: Verdict, writer: Updates) -> None:
     episodes = [call for call in history.of("episode") if _disturbs(call, writer.who)]
     allowed = history.settings[writer.who]["flush_interval"] + SLACK_S
-    deadline: Array = writer.accepted + allowed
+    deadline: Array = np.maximum(writer.accepted, _host_has_started(history, writer.who)) + allowed
     for episode in episodes:  # In order, so each can put off a deadline that the last put off.
         overlaps = (deadline - allowed < episode.latest) & (deadline > episode.earliest)
         deadline = np.where(overlaps, episode.latest + allowed, deadline)
@@ -90,6 +90,16 @@ def _updates_leave_within_flush_interval(history: History, verdict: Verdict, wri
     reads = history.reads
     due = writer.counts_by(deadline).before(reads.row, reads.earliest)
     holds_at_least(verdict, "5", "an update is sent within flush_interval", writer, reads, due)
+
+
+def _host_has_started(history: History, who: str) -> float:
+    """When the last trainer that shares a cache with `who` started. No step of theirs is whole before that.
+
+    A step waits for all of them. Later only an episode or embank holds one up, and embank has no excuse.
+    """
+    host = who.rpartition(".")[0]
+    starts = [it for it in history.of("start") if it.data.get("place") and is_part_of(it.who, host)]
+    return max((start.latest for start in starts), default=0.0)
 
 
 def _disturbs(episode: Call, who: str) -> bool:

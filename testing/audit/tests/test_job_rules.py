@@ -120,6 +120,37 @@ def leased_an_update_is_held_for_too_many_steps(story: Story, wrong: bool) -> st
     return "5"
 
 
+def _a_late_starter(story: Story, late: str, held_s: float) -> str:
+    """`late` starts 20 s after an update, which is missing `held_s` later. The rule allows 9 + 2.5 s."""
+    story.calls = [call for call in story.calls if call.who != late]
+    story.update()
+    story.now += 20
+    places = {story.bob: (0, 1), story.cat: (1, 0)}
+    story.start(late, story.attempt, places.get(late))
+    story.now += held_s
+    story.serve("operator", "read", 0, version=0)
+    return "5"
+
+
+def joint_a_step_is_held_too_long_after_the_last_trainer_started(story: Story, wrong: bool) -> str:
+    return _a_late_starter(story, story.bob, held_s=11.6 if wrong else 11.4)
+
+
+def free_a_step_waits_for_another_host_to_start(story: Story, wrong: bool) -> str:
+    return _a_late_starter(story, story.cat if wrong else story.bob, held_s=1)
+
+
+def joint_a_step_waits_for_an_onlooker_to_start(story: Story, wrong: bool) -> str:
+    return _a_late_starter(story, story.onlooker if wrong else story.bob, held_s=1)
+
+
+def joint_a_step_is_held_too_long_though_all_trainers_have_started(story: Story, wrong: bool) -> str:
+    story.update()
+    story.now += 11.6 if wrong else 11.4
+    story.serve(story.onlooker, "read", 0, version=0)
+    return "5"
+
+
 def leased_a_job_ends_without_cause(story: Story, wrong: bool) -> str:
     story.add("operator", "abandon", name=f"leased-{int(wrong)}")
     story.add(story.ann, "update", error="JobEnded")
