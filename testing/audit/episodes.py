@@ -176,6 +176,21 @@ class Episode:
         self._may_exit = self._server
         self._hold(self._faults.fill_disk(self._server))
 
+    def fill_disk_and_restart(self) -> None:
+        """The server must start on its full disk, while its partners may have taken its shards."""
+        self._may_exit = self._server
+        with self._faults.fill_disk(self._server):
+            self._wait()
+            self._hold(self._faults.kill(self._server), 1.0)
+            time.sleep(_LONG_S)
+
+    def fill_disk_in_failover(self) -> None:
+        """The full server may be the heir, or the place for a new copy."""
+        self._may_exit = self._server
+        with self._harmless_fault(self._second):
+            self._wait(2.0)
+            self._hold_long(self._faults.fill_disk(self._server))
+
     def fill_memory(self) -> None:
         """All servers are nearly full and one refuses writes, so a failed server's copies fit nowhere."""
         operator = self._cluster.operator
@@ -276,6 +291,40 @@ class Episode:
                 draining.result()
             operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
+
+    def lose_control_plane_amid_moves(self) -> None:
+        """No server is in trouble, so training must go on, whichever half of a move has been stored."""
+        cluster = self._cluster
+        drained = cluster.server_id(self._server)
+        for flag in ("--no-wait", "--undo"):
+            victims = self._draw.choice([self._control, cluster.coordinators, cluster.etcd])
+            with (
+                self._amid_moves(drained, flag),
+                self._faults.kill(*victims),
+                cluster.recorder.call("unwatched"),
+            ):
+                time.sleep(SLACK_S + 2)
+
+    def lose_map_amid_moves(self) -> None:
+        """The servers' newest map, which `rewrite-map` takes, may hold half of a move."""
+        operator, drained = self._cluster.operator, self._cluster.server_id(self._server)
+        with self._amid_moves(drained, "--no-wait"):
+            self._hold(self._faults.wipe(*self._cluster.etcd), 1.0)
+            time.sleep(_LONG_S)
+            operator.rewrite_map()
+        operator.command("drain", drained, "--undo")
+        self._hold_long(self._harmless_fault(self._second))
+
+    @contextmanager
+    def _amid_moves(self, server_id: object, flag: str) -> Iterator[None]:
+        """Begins or undoes a drain, and enters the block as soon as a few pairs have changed."""
+        operator = self._cluster.operator
+        with ThreadPoolExecutor(1) as background:
+            command = partial(background.submit, operator.command, "drain", server_id, flag)
+            asked = operator.await_epochs(self._draw.randint(1, 4), after=command)
+            yield
+            if isinstance(asked.exception(), CommandFailed):  # The fault may have taken its answer.
+                operator.command("drain", server_id, flag)
 
     def _old_map(self) -> AbstractContextManager[None]:
         """Backs the map up and lets a server fail. The fault that it returns restores that backup."""

@@ -155,7 +155,7 @@ class History:
 
     @cached_property
     def spells_without_room(self) -> list[Call]:
-        return [call for call in self.of("episode") if call.data["name"] in ("fill_disk", "fill_memory")]
+        return [call for call in self.of("episode") if call.data["name"].startswith("fill_")]
 
     def restored(self, checkpoint: Call) -> Served:
         """What reads found after `checkpoint` had been restored."""

@@ -5,13 +5,15 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 import embank
 from testing.audit import oracle, workers
 from testing.audit.record import Recorder
+
+T = TypeVar("T")
 
 EMBANK = [sys.executable, "-m", "embank"]
 
@@ -73,6 +75,21 @@ class Operator:
                 if copying := states & {"rebuilding", "moving"}:
                     return self.recorder.note("copying", name=min(copying))
                 time.sleep(0.02)
+
+    def await_epochs(self, count: int, after: Callable[[], T]) -> T:
+        """Returns what `after` does, as soon as the shards have since begun so many epochs, or in seconds."""
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+
+            def epochs() -> int:
+                return sum(shard["epoch"] for shard in client.status()["shards"])
+
+            goal, result, deadline = epochs() + count, after(), time.monotonic() + _PROBE_S
+            while time.monotonic() < deadline:
+                if epochs() >= goal:
+                    self.recorder.note("copying", name="a planned move")
+                    break
+                time.sleep(0.002)
+            return result
 
     def watch_for_alarms(self, seconds: float) -> None:
         """Records each server that is taken for dead meanwhile, and each shard that loses its backup."""

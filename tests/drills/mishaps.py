@@ -136,6 +136,16 @@ class Mishaps:
         self._start()
         self._insist("forget", server, unless="no server")
 
+    def blackout_that_ruins_the_map(self) -> None:
+        """It comes amid a failover, so the servers' maps differ. Another follows `rewrite-map` at once."""
+        self._cut(self._holders[0])
+        self._wait(1.0)
+        self._cut(*self._nodes)
+        self._wipe(self.cluster.coordinators[0])
+        self._start()
+        self._insist("rewrite-map")
+        self._cut(*self._draw.sample(self._nodes, self._draw.choice([1, 4])))
+
     def fail_syncs(self) -> None:
         node = self._draw.choice([self._holders[0], *self.cluster.coordinators])
         self._disks[node].fail_syncs_of(self._draw.choice(["*", "*/log-*", "*/map*", "*/data"]))
