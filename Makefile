@@ -84,7 +84,7 @@ planted: .venv/setup.installed ## Build a copy of the package with deliberate bu
 unplanted: .venv/setup.installed ## Delete every planted bug's line in a copy, and compile what is left
 	scripts/check-unplanted
 
-# For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 10". See testing/audit/README.md.
+# For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 4". See testing/audit/README.md.
 chaos: PROFILE = checked
 chaos: setup .tools/bin/etcd .tools/bin/nft ## Inject faults under load, and judge every promise
 	$(PY) -m testing.audit chaos target/chaos $(CHAOS)
