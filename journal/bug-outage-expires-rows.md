@@ -9,7 +9,10 @@ turns means that the process was stopped, and is left out too. An outage shows l
 
 With a long `--failure-timeout`, a stalled disk or a stop of a server that has no backup could still count for minutes. So at most 2 s of any wait for a commit, or of any gap between turns, count.
 
+A stop of a server that has no backup still counted in full if it was shorter than two failure timeouts, though the cluster takes a server for down after one, and a pair loses its lease by then.
+The simulator's seed 7200080 of `late-retention` showed it with a stop of 1.96 s, and twenty stops of 1.05 s emptied a table whose `ttl` was 10 s. A gap between turns is now left out once it is longer than one failure timeout.
+
 **The cost.** Each outage makes rows up to two failure timeouts younger. Up to about 2 s of it may still be counted, since so short a wait cannot be told from a busy machine.
 
-**The tests.** `no_kind_of_outage_ages_rows`, `an_outage_that_is_shorter_...` and `the_time_in_which_a_disk_saves_nothing_...` in `crates/replica/tests/rounds/retention.rs`.
-The simulator holds each shard's time to its true time in service, and catches the planted bug `outage-ages-rows`.
+**The tests.** `no_kind_of_outage_ages_rows`, `an_outage_that_is_shorter_...`, `stops_of_a_server_without_a_backup_...` and `the_time_in_which_a_disk_saves_nothing_...` in `crates/replica/tests/rounds/retention.rs`.
+The simulator holds each shard's time to its true time in service, and catches the planted bug `outage-ages-rows`. `testing/sim/tests/storage.rs` pins that seed.

@@ -49,8 +49,8 @@ impl ServiceTime {
         planted!(Bug::OutageAgesRows, let is_serving = true);
         core.wake_by(now + LONGEST_HITCH / 2);
         match std::mem::replace(&mut self.seen, is_serving.then_some(now)) {
-            // The process was stopped, since a replica runs ten times in a failure timeout.
-            Some(then) if now - then > patience => {}
+            // The process was stopped for long enough to count as down. A replica runs ten times in a failure timeout.
+            Some(then) if now - then > timeout => {}
             Some(_) if is_serving && stalled > LONGEST_HITCH => {}
             Some(then) if is_serving => self.unlogged += (now - then).min(LONGEST_HITCH),
             // An outage begins a while before it shows.

@@ -145,6 +145,12 @@ fn every_promise_holds_while_a_retention_is_set_changed_and_lifted_also_in_outag
     }
 }
 
+/// The only server is paused for two failure timeouts, and then told to stop.
+#[test]
+fn the_seed_in_which_a_pause_aged_rows_keeps_the_promises() {
+    assert_eq!(Mode::LateRetention.run(7_200_080).map(drop), Ok(()));
+}
+
 #[test]
 fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
     let run = |seed| Mode::Admission.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));

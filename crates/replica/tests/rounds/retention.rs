@@ -334,6 +334,25 @@ fn an_outage_that_is_shorter_than_the_failure_timeout_does_not_age_rows() {
 }
 
 #[test]
+fn stops_of_a_server_without_a_backup_do_not_age_rows_once_they_outlast_the_failure_timeout() {
+    for stop_ms in [1050, 1950] {
+        let mut cluster = Cluster::new();
+        cluster.map.shards[0].form(member(cluster.primary), None);
+        cluster.obey();
+        cluster.activate();
+        cluster.set_retention(Some(10.0), None);
+        cluster.update(0..100, 1);
+        for _ in 0..20 {
+            cluster.now = cluster.now + Duration::from_millis(stop_ms);
+            cluster.wait(SECOND / 5);
+        }
+        assert_eq!(cluster.rows(), 100, "stops of {stop_ms} ms");
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.rows(), 0, "stops of {stop_ms} ms");
+    }
+}
+
+#[test]
 fn the_time_in_which_a_disk_saves_nothing_does_not_age_rows() {
     let mut cluster = Cluster::new();
     cluster.set_retention(Some(10.0), None);
