@@ -16,3 +16,6 @@ The simulator's seed 7200080 of `late-retention` showed it with a stop of 1.96 s
 
 **The tests.** `no_kind_of_outage_ages_rows`, `an_outage_that_is_shorter_...`, `stops_of_a_server_without_a_backup_...` and `the_time_in_which_a_disk_saves_nothing_...` in `crates/replica/tests/rounds/retention.rs`.
 The simulator holds each shard's time to its true time in service, and catches the planted bug `outage-ages-rows`. `testing/sim/tests/storage.rs` pins that seed.
+
+That seed also showed a gap in the checker, which did not see the last turn of a server that stops cleanly, and so took a short pause before it for an outage (`a_short_pause_before_a_clean_stop_...`).
+It sees that turn now, and credits a break of up to 1.1 failure timeouts, where it used to credit 2.2.

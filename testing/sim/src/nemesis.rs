@@ -15,7 +15,7 @@ use crate::fault::{DiskFault, Fault, Stop};
 use crate::hosts::Host;
 use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
-use crate::retention::{self, RetentionWatch};
+use crate::retention;
 use crate::rival::Rival;
 use crate::world::World;
 
@@ -132,8 +132,7 @@ pub(crate) fn attack_with_late_retention(world: &mut World) {
 }
 
 fn watch_retention(world: &mut World) {
-    world.env.oracle.forgetful_tables.extend(world.map.catalog.tables.iter().map(|table| table.id));
-    world.env.retention = Some(RetentionWatch::default());
+    world.watch_retention();
     begin_removals(world, true);
 }
 

@@ -44,11 +44,11 @@ pub(crate) fn draw(rows: u64, rng: &mut SmallRng) -> Retention {
 }
 
 impl RetentionWatch {
-    /// Notes that a shard serves. A short break may go unnoticed.
+    /// Notes that a shard serves. A break of up to a failure timeout is no outage.
     pub fn note_service(&mut self, shard: ShardId, now: Time, plan: &Plan) {
         let (seen, in_service) = self.service.entry(shard).or_insert((now, Duration::ZERO));
         let gap = now - std::mem::replace(seen, now);
-        if gap <= plan.settings.failure_timeout.mul_f64(2.0 * FASTEST_CLOCK) {
+        if gap <= plan.settings.failure_timeout.mul_f64(FASTEST_CLOCK) {
             *in_service += gap;
         }
     }

@@ -129,6 +129,7 @@ impl Server {
                 hosted.add_counters(env);
                 if how == Stop::Clean {
                     hosted.replica.advance(process.clock.read(env), &mut |_, _| true);
+                    hosted.note_service(shard, env);
                     let outputs = std::iter::from_fn(|| hosted.replica.poll_output());
                     hosted
                         .queue
@@ -482,15 +483,20 @@ impl Hosted {
         true
     }
 
+    /// Follows every turn of the replica, since each may count the time since the last.
+    fn note_service(&self, shard: ShardId, env: &mut Env) {
+        if let Some(watch) = env.retention.as_mut().filter(|_| self.replica.is_serving()) {
+            watch.note_service(shard, env.now, &env.plan);
+        }
+    }
+
     fn check(&mut self, shard: ShardId, env: &mut Env) {
         assert_eq!(self.replica.stats().digests_mismatched, 0, "diverged: a backup's digest differs");
         assert!(
             env.oracle.expects_rot || self.replica.stats().files_damaged == 0,
             "a sound file was condemned"
         );
-        if let Some(watch) = env.retention.as_mut().filter(|_| self.replica.is_serving()) {
-            watch.note_service(shard, env.now, &env.plan);
-        }
+        self.note_service(shard, env);
         let Some(state) = self.replica.shard().filter(|state| state.is_consistent()) else { return };
         let applied = state.applied();
         if std::mem::replace(&mut self.checked, applied) != applied {

@@ -12,6 +12,7 @@ use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
 use crate::env::{Counters, Env, Event, Input};
 use crate::hosts::{Host, host_number};
 use crate::plan::Plan;
+use crate::retention::RetentionWatch;
 use crate::server::Server;
 use crate::worker::Worker;
 use crate::{Fault, coordinator};
@@ -50,6 +51,12 @@ impl World {
             world.inject(Fault::Start(host));
         }
         world
+    }
+
+    /// Holds rows' ages to the time in service, and checks their removal. Call it before any time has passed.
+    pub fn watch_retention(&mut self) {
+        self.env.oracle.forgetful_tables.extend(self.map.catalog.tables.iter().map(|table| table.id));
+        self.env.retention = Some(RetentionWatch::default());
     }
 
     /// Lets `span` pass.

@@ -152,6 +152,19 @@ fn the_seed_in_which_a_pause_aged_rows_keeps_the_promises() {
 }
 
 #[test]
+fn a_short_pause_before_a_clean_stop_is_judged_like_any_other() {
+    let mut world = World::new(Plan::calm(0, 1, 1));
+    world.watch_retention();
+    world.run_for(seconds(2.0));
+    world.inject(Fault::Pause(Server(0)));
+    world.run_for(seconds(0.8));
+    world.inject(Fault::Stop(0, Stop::Clean));
+    world.run_for(seconds(3.0));
+    world.inject(Fault::Start(Server(0)));
+    assert!(trains(&mut world, 5.0));
+}
+
+#[test]
 fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
     let run = |seed| Mode::Admission.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     assert!(
