@@ -80,6 +80,12 @@ struct Compaction {
     walk: Walk,
 }
 
+impl Compaction {
+    fn bytes_left(&self, shard: &Shard) -> u64 {
+        self.walk.bytes_left(shard, |rows| self.victims.iter().map(|&it| rows.count_saved_in(it)).sum())
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Contents {
     Tombstones,
@@ -171,6 +177,14 @@ impl Saver {
         if self.drop_unneeded(shard) {
             return Some(0);
         }
+        // One that would not begin now is given up. The rows that it has moved stay where they are.
+        let is_too_long = |it: &Compaction| {
+            let bytes = it.bytes_left(shard);
+            self.must_wait(shard, bytes) || (it.victims.len() > 1 && bytes > self.batch_bytes(shard, true))
+        };
+        if self.compaction.as_ref().is_some_and(is_too_long) {
+            self.compaction = None;
+        }
         if self.compaction.is_none() {
             // A compaction begins with an extent, and its victims may include the one that ends here.
             let victims = self.choose_victims(shard, true);
@@ -181,9 +195,7 @@ impl Saver {
             }
         }
         match (&self.compaction, &self.flush) {
-            (Some(Compaction { victims, walk }), _) => {
-                Some(walk.bytes_left(shard, |rows| victims.iter().map(|&it| rows.count_saved_in(it)).sum()))
-            }
+            (Some(compaction), _) => Some(compaction.bytes_left(shard)),
             (None, Some(flush)) => Some(flush.bytes_left(shard)).filter(|&it| it <= log_bytes),
             (None, None) => None,
         }
@@ -290,10 +302,13 @@ impl Saver {
         let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
         let batch_bytes = self.batch_bytes(shard, is_disk_low);
         let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes, is_disk_low);
-        let bytes = || victims.iter().map(|&it| shard.bytes_saved_in(it)).sum::<u64>();
-        let must_wait = self.is_log_in_the_way
-            && self.flush.as_ref().is_none_or(|flush| flush.bytes_left(shard) < bytes());
-        if must_wait { Vec::new() } else { victims }
+        let bytes = victims.iter().map(|&it| shard.bytes_saved_in(it)).sum();
+        if self.must_wait(shard, bytes) { Vec::new() } else { victims }
+    }
+
+    /// Whether a compaction that has so many `bytes` to write must let the flush go first.
+    fn must_wait(&self, shard: &Shard, bytes: u64) -> bool {
+        self.is_log_in_the_way && self.flush.as_ref().is_none_or(|flush| flush.bytes_left(shard) < bytes)
     }
 
     fn max_garbage_bytes(&self, live_bytes: u64, is_disk_low: bool) -> u64 {

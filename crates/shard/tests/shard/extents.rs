@@ -235,6 +235,35 @@ fn a_manifest_that_only_ends_an_extent_does_not_pass_for_room_that_comes_back() 
 }
 
 #[test]
+fn a_long_compaction_that_finds_no_room_gives_way_to_short_ones() {
+    const EXTENT_BYTES: u64 = 4096;
+    let mut saved = Saved::new(
+        Logged::new(config(), SGD, Staleness::default()),
+        SaveConfig { block_bytes: 512, min_extent_bytes: EXTENT_BYTES, ..SaveConfig::default() },
+    );
+    let writer = saved.logged.open();
+    saved.update(writer, 1, 0..20_000);
+    saved.flush(false);
+    let ids = (0..20_000).step_by(2).map(RowId).collect();
+    saved.logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default() });
+    let written_bytes = saved.bytes_written;
+    while saved.bytes_written == written_bytes {
+        saved.step(false).unwrap();
+    }
+    assert!(saved.saver.batch_bytes(&saved.logged.shard, false) > 2 * EXTENT_BYTES);
+
+    let more_bytes = saved.saver.make_room(&saved.logged.shard, 0).unwrap();
+    assert!(more_bytes <= EXTENT_BYTES, "{more_bytes}");
+    let disk_bytes = saved.extent_bytes();
+    saved.peak_bytes = 0;
+    while saved.step(true).unwrap() {}
+    assert!(
+        saved.peak_bytes < disk_bytes + EXTENT_BYTES * 3 / 2 && saved.extent_bytes() < disk_bytes * 2 / 3
+    );
+    assert!(saved.restart(0));
+}
+
+#[test]
 fn memory_and_disk_stay_flat_while_ids_drift() {
     let ((mut saved, writer), step) = (filled(), ROWS / 10);
     let mut early_memory_bytes = 0;
