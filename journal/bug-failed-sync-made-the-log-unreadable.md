@@ -17,6 +17,10 @@ At first the note was trusted after a power cut too. One that the kernel had wri
 It now counts only in the boot and the folder that wrote it. A disk that is torn away and mounted again leaves such a note without a reboot, so it also names the mounting.
 The kernel tells of that for ext4 and XFS. Elsewhere, and without `/sys`, the mount's own id stands in, if the kernel never reuses one. Failing that, the note excuses nothing.
 
+**Still open.** On such a system the restart takes those bytes for damage, and keeps the files, which can be read once the disk is mounted again. A restart there sees the same note and the same error in two cases:
+a failed write, and a bad sector under acknowledged records after the disk was torn away. Cutting the log would lose those in silence, so it errs to damage. A mount's ordinary id does not help, since the next mount usually gets the same.
+`and_so_it_is_on_a_system_that_does_not_tell_of_its_mounts` shows it.
+
 **What it cost.** A server whose disk has failed may take half a second longer to stop. Each commit takes two more writes of 40 bytes or less to the page cache, and no more syncs.
 
 **The test.** `a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read`, `a_log_is_sound_though_a_failed_syncs_pages_...`, `a_note_from_before_a_power_cut_...` and `a_bad_sector_under_...` in `crates/store/tests/recovery.rs`, and `a_disk_that_is_mounted_again_...` in `crates/store/src/fs/real.rs`.

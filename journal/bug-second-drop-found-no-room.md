@@ -23,6 +23,9 @@ A retention goes the same way as a drop, and so does a shard that comes to eithe
 - Any shard could use that quarter while its own work fitted, so together they went on until the last of them only just fitted. A few entries of the log, or two threads that saw the same free bytes, then stopped that one too.
   Now they take turns (`SharedReserve`), and work that has begun may use the log's part. Of 1,000 seeds with 8 to 24 shards, 30 were stuck before this and none after.
 
+A third came from writing down the argument below. A compaction that begins on a disk with room takes a 48th of the shard at once, and nothing goes before it ends. If the disk filled meanwhile, everything waited behind it.
+It is now given up when it is refused, for one of a single extent's size, or for a drop's flush that has less to write.
+
 **Why a drop leads back to writes,** as primary or backup and at any speed, if no other program takes room after it:
 
 1. The room is held in every state but the last. It covers the map, the log's next entries, all unsaved rows and a quarter of the reserve, unless the rows are smaller.
@@ -38,4 +41,4 @@ With less, shards that all have to compact can still wait for each other until s
 A shard that finds the last quarter in use tries again after a second. No format changed.
 
 **The tests.** `test_and_though_the_disk_fills_again_while_an_earlier_drop_is_being_cleared` in `tests/cluster/test_full.py`, `crates/replica/tests/shared_disk.rs`, the states in `held_room.rs`,
-`replicas_take_turns_with_the_reserve_…` in `crates/store/tests/recovery.rs`, and `a_manifest_that_only_ends_an_extent_…` in `crates/shard/tests/shard/extents.rs`.
+`replicas_take_turns_with_the_reserve_…` in `crates/store/tests/recovery.rs`, and `a_manifest_that_only_ends_an_extent_…` and `a_long_compaction_…` in `crates/shard/tests/shard/extents.rs`.

@@ -564,6 +564,32 @@ fn a_log_is_sound_though_a_failed_syncs_pages_were_neither_cut_off_nor_kept() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: A failed sync can pass for damage where the kernel does not tell one mounting of a disk from the next"
+)]
+fn and_so_it_is_on_a_system_that_does_not_tell_of_its_mounts() {
+    let mut fs = fill(SimFs::default());
+    fs.hide_boot_id();
+    let (mut disk, before) = reopen(fs);
+    disk.run(append(2, [12], 11)).unwrap();
+    disk.fs_mut().fail_after(0);
+    assert!(disk.run(SYNC).is_err());
+    let mut fs = disk.into_fs();
+    fs.fail_after(u64::MAX);
+    fs.evict_pages();
+    let (disk, found) = Disk::open(fs, SMALL).unwrap();
+
+    let mut mounted_again = disk.into_fs();
+    mounted_again.crash(0);
+    assert_eq!(reopen(mounted_again).1.records, before.records, "nothing is lost");
+    if found.damage.is_some() {
+        panic!(
+            "known issue: A failed sync can pass for damage where the kernel does not tell one mounting of a disk from the next"
+        );
+    }
+}
+
+#[test]
 fn a_bad_sector_under_the_last_synced_records_is_still_damage() {
     for (is_note_old, records) in [(false, 1), (false, 200), (true, 200)] {
         let (mut disk, _) = Disk::open(fill(SimFs::default()), DiskConfig::default()).unwrap();

@@ -20,6 +20,7 @@ pub struct SimFs {
     files: BTreeMap<u64, File>,
     files_made: u64,
     crashes: u64,
+    hides_boot_id: bool,
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
     changes_until_failure: Option<u64>,
@@ -74,6 +75,11 @@ impl SimFs {
     /// Empties the page cache. What a failed sync left there is then unreadable until the next crash, as on ext4.
     pub fn evict_pages(&mut self) {
         self.files.values_mut().for_each(|file| file.is_evicted = file.unwritten_from.is_some());
+    }
+
+    /// Has it give no [`Fs::boot_id`].
+    pub fn hide_boot_id(&mut self) {
+        self.hides_boot_id = true;
     }
 
     /// Makes the disk this large.
@@ -251,6 +257,6 @@ impl Fs for SimFs {
     }
 
     fn boot_id(&mut self) -> Option<u64> {
-        Some(embank_rows::mix(self.crashes))
+        (!self.hides_boot_id).then(|| embank_rows::mix(self.crashes))
     }
 }
