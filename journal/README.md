@@ -267,4 +267,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Python was never told that a checkpoint was damaged](bug-python-never-saw-checkpoint-warnings.md)
 - [A save rested for training while all ranks waited for it](bug-checkpoint-rests-for-an-idle-shard.md)
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
-- [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
+- [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)

@@ -70,4 +70,7 @@ pub(crate) struct PeerHello {
     /// Another process may have taken over the address that was dialled.
     pub to: Identity,
     pub shard: ShardId,
+    /// If there is one, the link is only for passing this on: a coordinator may have failed before it had told both.
+    #[serde(deserialize_with = "embank_wire::strict")]
+    pub map: Option<Arc<ClusterMap>>,
 }

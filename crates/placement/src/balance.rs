@@ -1,7 +1,7 @@
 //! What can wait: the first placement, drains, slow disks, and spreading copies and primaries evenly.
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
-//! whole copies, and stalls it only for the two map changes at its end.
+//! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -123,16 +123,15 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
     if !map.shards.iter().any(is_changing) {
         for (shard, pair) in next_handovers(map, monitor).unwrap_or_default() {
             let backup = pair.backup.expect("a handover is to a backup");
-            map.shards[shard.0 as usize].form(backup, Some(pair.primary));
+            map.shards[shard.0 as usize].switch(backup, Some(pair.primary));
         }
     }
 }
 
 fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
-    let (Some(pair), Some(Learner { member, replaces })) = (placement.active, placement.learner) else {
-        return;
-    };
+    let (Some(pair), Some(learner)) = (placement.active, placement.learner) else { return };
+    let Learner { member, replaces, is_awaited } = learner;
     let primary_report = monitor.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
     let stays = pair.members().find(|holder| holder.server != replaces);
     if !map.is_running(member)
@@ -140,11 +139,21 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
         || monitor.is_unfit(member)
         || monitor.is_link_broken(pair.primary, member)
     {
-        map.shards[shard.0 as usize].learner = None;
-    } else if primary_report.is_some_and(|report| report.learner == Some((member, FollowerStatus::CaughtUp)))
-        && let Some(stays) = stays.filter(|&stays| is_ready(monitor, stays, shard, pair))
-    {
-        map.shards[shard.0 as usize].form(stays, Some(member));
+        return map.shards[shard.0 as usize].drop_learner();
+    }
+    let placement = &mut map.shards[shard.0 as usize];
+    let needed = if is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp };
+    let is_due = placement.is_settled()
+        && primary_report.is_some_and(|report| report.learner == Some((member, needed)));
+    let Some(stays) = stays.filter(|&stays| is_due && is_ready(monitor, stays, shard, pair)) else { return };
+    if stays != pair.primary {
+        // A primary that is to leave hands over first, and is then relieved like any backup.
+        placement.switch(stays, Some(pair.primary));
+        placement.learner = Some(learner);
+    } else if is_awaited {
+        placement.switch(stays, Some(member));
+    } else {
+        placement.learner = Some(Learner { is_awaited: true, ..learner });
     }
 }
 
@@ -167,7 +176,7 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
             && !monitor.is_unfit(member)
             && !monitor.is_link_broken(pair.primary, member)
     });
-    map.shards[shard.0 as usize].learner = retiring.map(|member| Learner { member, replaces: backup.server });
+    map.shards[shard.0 as usize].learner = retiring.map(|member| Learner::new(member, backup.server));
 }
 
 /// The move that helps most: from a backup that has no room for the rows, off a drained server, off a slow disk,
@@ -191,7 +200,7 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
     let rescue = map.placements().find_map(|(shard, placement)| {
         let pair = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
         let backup = placement.log_only_backup().filter(|_| is_ready(monitor, pair.primary, shard, pair))?;
-        Some((shard, Learner { member: target_for(shard, backup, pair.primary)?, replaces: backup.server }))
+        Some((shard, Learner::new(target_for(shard, backup, pair.primary)?, backup.server)))
     });
     if rescue.is_some() {
         return rescue;
@@ -204,7 +213,7 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
             let is_slow = monitor.slow_disk(leaves) == Some(SlowDisk::Relieved);
             if is_drained(leaves) || ((is_slow || gain >= 2) && !monitor.is_avoided(member)) {
-                let learner = Learner { member, replaces: leaves.server };
+                let learner = Learner::new(member, leaves.server);
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
                 moves.push((

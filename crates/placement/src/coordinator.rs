@@ -296,9 +296,19 @@ impl Coordinator {
     /// the backup is gone: the primary would go on logging, and a later epoch would commit all of that.
     pub fn shard_with_old_retention(&self) -> Option<ShardId> {
         let change = Some(self.map.retention_change).filter(|change| change.is_pending)?;
+        // The same goes for one that is handing over, and has not heard of that.
+        let has_outgoing_primary = |&(shard, placement): &(ShardId, &Placement)| {
+            placement.active.is_some_and(|pair| {
+                pair.backup.filter(|it| Some(it.server) == placement.switched_from).is_some_and(|it| {
+                    self.monitor.replica(it, shard).is_none_or(|report| report.epoch < pair.epoch)
+                        && !self.monitor.has_left(&self.map, shard, pair, it)
+                })
+            })
+        };
         self.shard_behind(change.catalog, |shard, pair| {
             !self.monitor.has_left(&self.map, shard, pair, pair.primary)
         })
+        .or_else(|| self.map.placements().find(has_outgoing_primary).map(|(shard, _)| shard))
     }
 
     /// A shard that may be serving, or is about to, and whose active primary does not go by this `revision` of the

@@ -5,6 +5,7 @@
 //! copy. Each rule below stays true as time passes, so it does not matter how stale a candidate's report is.
 
 use embank_planted::planted;
+use embank_wire::Epoch;
 
 use crate::map::{Durability, Member, Placement, Position};
 
@@ -49,7 +50,9 @@ pub fn eligible(
         })
         .collect();
     let mut restarted = restarted.unwrap_or_default();
-    restarted.retain(|candidate| candidate.tip.epoch >= active.epoch);
+    // An epoch that came by a switch may have no entry yet. Its holders had all that the one before committed.
+    let least_epoch = Epoch(active.epoch.0 - u64::from(placement.switched_from.is_some()));
+    restarted.retain(|candidate| candidate.tip.epoch >= least_epoch);
     if durability == Durability::Memory && !restarted.iter().any(|candidate| candidate.clean_start) {
         restarted.clear();
     }

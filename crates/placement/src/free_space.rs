@@ -95,7 +95,8 @@ impl<'a> FreeSpace<'a> {
     pub fn review(&mut self, map: &mut ClusterMap) {
         for shard in (0..map.settings.shards).map(ShardId) {
             let i = shard.0 as usize;
-            if let Some(learner) = map.shards[i].learner.take_if(|it| self.is_short(shard, it.member)) {
+            if let Some(learner) = map.shards[i].learner.filter(|it| self.is_short(shard, it.member)) {
+                map.shards[i].drop_learner();
                 self.reserve(shard, learner.member, -1);
             }
             let Some(backup) = map.shards[i].newest().and_then(|pair| pair.backup) else { continue };

@@ -18,6 +18,7 @@ mod intents;
 mod lineage;
 mod lost_epochs;
 mod map;
+mod map_relay;
 mod monitor;
 mod reachability;
 mod repair;

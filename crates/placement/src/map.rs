@@ -192,6 +192,9 @@ pub struct Placement {
     pub lacks_room: bool,
     /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
     pub from_scratch: bool,
+    /// The primary of the epoch before, if the active one came by a [switch](Self::switch) and its holders are not yet
+    /// known to have its first entry. Until they hear of it, that epoch goes on.
+    pub switched_from: Option<ServerId>,
 }
 
 /// The members of one epoch.
@@ -205,13 +208,22 @@ pub struct Pair {
     pub backup: Option<Member>,
 }
 
-/// A copy that no commit waits for.
+/// A third copy. No commit waits for it until it has caught up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Learner {
     /// Where it is.
     pub member: Member,
     /// The holder that it is to relieve.
     pub replaces: ServerId,
+    /// From now until the epoch ends, commits and leases need it as they need the backup.
+    pub is_awaited: bool,
+}
+
+impl Learner {
+    /// One that has yet to catch up.
+    pub fn new(member: Member, replaces: ServerId) -> Self {
+        Self { member, replaces, is_awaited: false }
+    }
 }
 
 impl ClusterSettings {
@@ -306,20 +318,32 @@ impl ClusterMap {
         self.is_running(primary).then_some(primary.server)
     }
 
+    /// The server that is handing `shard` over to its [primary](Self::primary). It serves until it hears of that,
+    /// which may be never if the coordinators fail, so workers stay with it until it refuses them.
+    pub fn outgoing_primary(&self, shard: ShardId) -> Option<ServerId> {
+        let placement = self.placement(shard);
+        let pair = placement.active.filter(|_| placement.forming.is_none())?;
+        let outgoing = pair.backup.filter(|backup| Some(backup.server) == placement.switched_from)?;
+        pair.members().all(|member| self.is_running(member)).then_some(outgoing.server)
+    }
+
     /// What workers need of the map. All but its `revision` stays the same until a primary changes.
     pub fn routes(&self) -> Routes {
-        let primaries: Vec<_> = self.placements().map(|(shard, _)| self.primary(shard)).collect();
-        let servers: Vec<ServerId> =
-            BTreeSet::from_iter(primaries.iter().flatten().copied()).into_iter().collect();
+        let shards = || self.placements().map(|(shard, _)| shard);
+        let primaries = Vec::from_iter(shards().map(|it| self.outgoing_primary(it).or(self.primary(it))));
+        let successors = Vec::from_iter(
+            shards().filter_map(|it| Some((it, self.outgoing_primary(it).and(self.primary(it))?))),
+        );
+        let servers = primaries.iter().flatten().copied().chain(successors.iter().map(|&(_, id)| id));
+        let servers = Vec::from_iter(BTreeSet::from_iter(servers));
+        let place = |id: ServerId| servers.binary_search(&id).ok().map(|at| at as u32);
         Routes {
             cluster: self.cluster,
             revision: self.revision,
             history: self.catalog.history,
             addresses: servers.iter().map(|id| self.servers[id].contact.address.clone()).collect(),
-            primaries: primaries
-                .iter()
-                .map(|&id| servers.binary_search(&id?).ok().map(|at| at as u32))
-                .collect(),
+            primaries: primaries.iter().map(|&id| place(id?)).collect(),
+            successors: successors.iter().filter_map(|&(shard, id)| Some((shard, place(id)?))).collect(),
         }
     }
 
@@ -421,6 +445,10 @@ impl ClusterMap {
                 );
                 assert!(pair.backup.is_some() || self.settings.min_copies < 2, "shard {shard} has a backup");
             }
+            assert!(
+                placement.is_settled() || !fully_replicated && learner.is_none_or(|it| !it.is_awaited),
+                "shard {shard} changes its pair once at a time"
+            );
             match forming {
                 Some(forming) => {
                     assert!(
@@ -503,10 +531,36 @@ impl Placement {
         (self.fully_replicated, self.lacks_room, self.from_scratch) = (false, false, false);
     }
 
-    /// Lets the forming epoch commit. Its primary must have reported that its backup has caught up.
+    /// Notes that the newest epoch's primary has reported that its backup has caught up. A forming one may then commit.
     pub fn activate(&mut self) {
         self.active = self.forming.take().or(self.active);
-        self.from_scratch = false;
+        (self.from_scratch, self.switched_from) = (false, None);
+    }
+
+    /// Whether both members of the newest epoch are known to have its first entry.
+    pub fn is_settled(&self) -> bool {
+        self.forming.is_none() && self.switched_from.is_none()
+    }
+
+    /// Makes the next epoch active at once, so that a planned change needs no coordinator after this.
+    ///
+    /// The present epoch must be settled. Each of the two must have all that it has committed, and be needed for its
+    /// commits and leases: that holds for its members, and for a learner that is reported level. And one of them must be
+    /// its primary, whose lease could otherwise outlast the restarts of both.
+    pub fn switch(&mut self, primary: Member, backup: Option<Member>) {
+        let before = self.active.filter(|_| self.is_settled()).expect("only a settled epoch is switched");
+        let pair = Pair { epoch: before.epoch.next(), primary, backup };
+        assert!(pair.members().any(|member| member == before.primary), "a switch keeps the primary's copy");
+        (self.active, self.switched_from) = (Some(pair), Some(before.primary.server));
+        (self.learner, self.fully_replicated) = (None, false);
+        self.lacks_room &= backup == before.backup;
+    }
+
+    /// Gives up the learner. If commits wait for it, that takes a new epoch.
+    pub fn drop_learner(&mut self) {
+        if let (Some(Learner { is_awaited: true, .. }), Some(pair)) = (self.learner.take(), self.active) {
+            self.switch(pair.primary, pair.backup);
+        }
     }
 }
 

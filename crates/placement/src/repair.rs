@@ -22,7 +22,7 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
         if primary_report.is_some_and(|report| report.backup == Some(FollowerStatus::CaughtUp)) {
             map.shards[index].activate();
         }
-        if map.shards[index].forming.is_none()
+        if map.shards[index].is_settled()
             && let Some(rows) = least_rows(monitor, shard, pair)
         {
             // Once the backup has caught up, a moment's lag does not bring the retired copies back.

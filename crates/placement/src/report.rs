@@ -115,6 +115,8 @@ pub enum FollowerStatus {
     CaughtUp,
     /// It does not answer, or does not get anywhere.
     Stalled,
+    /// A learner that is caught up, has all that is committed, and is waited for until the epoch ends.
+    Level,
 }
 
 /// A coordinator's answer to a report.

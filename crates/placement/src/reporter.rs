@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_wire::Time;
+use embank_wire::{ServerId, Time};
 
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair};
+use crate::map_relay::MapRelay;
 use crate::reachability::Reachability;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, Space, summary};
 use crate::server_maps::ServerMaps;
@@ -20,6 +21,7 @@ const SHORTEST_HANG: Duration = Duration::from_secs(4);
 pub struct Reporter {
     last: Report,
     maps: ServerMaps,
+    relay: MapRelay,
     reachability: Reachability,
     settings: ClusterSettings,
     leader: Option<CoordinatorId>,
@@ -52,6 +54,7 @@ impl Reporter {
         Self {
             last,
             maps: ServerMaps::new(saved),
+            relay: MapRelay::default(),
             reachability: Reachability::default(),
             settings: ClusterSettings::new(0, 0),
             leader: None,
@@ -79,7 +82,7 @@ impl Reporter {
         self.reachability.handle_pong(at, from);
     }
 
-    /// Takes a coordinator's map. Call [`Self::poll_map_to_save`] and [`Self::poll_map_to_obey`] afterwards.
+    /// Takes a coordinator's map, or one that a peer passes on. Call [`Self::poll_map_to_save`] and [`Self::poll_map_to_obey`] afterwards.
     ///
     /// Replicas obey it if it is the newest so far and knows of this run. The second condition proves
     /// that it is no older than the process, which a revision read from disk could not.
@@ -105,6 +108,13 @@ impl Reporter {
     /// The newest map that this server has. Offer it to any coordinator that sends an older one.
     pub fn newest_map(&self) -> Option<&Arc<ClusterMap>> {
         self.maps.newest()
+    }
+
+    /// The peers to send [`Self::newest_map`] to, since they may have missed it. Call it after each report.
+    pub fn poll_peers_to_tell(&mut self, now: Time) -> Vec<ServerId> {
+        let Some(map) = self.maps.newest() else { return Vec::new() };
+        let servers = self.relay.poll(now, map, &self.last.replicas);
+        servers.into_iter().filter(|&server| server != self.last.member.server).collect()
     }
 
     /// A map to write to the disk, in place of the last. Call [`Self::handle_map_saved`] once it is synced.

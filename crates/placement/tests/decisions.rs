@@ -85,10 +85,9 @@ impl Cluster {
                 catalog: self.map().catalog.revision,
                 sync_wait: Duration::from_secs(self.slow.contains(&server).into()),
                 backup: leads.then_some(FollowerStatus::CaughtUp),
-                learner: placement
-                    .learner
-                    .filter(|_| leads)
-                    .map(|learner| (learner.member, FollowerStatus::CaughtUp)),
+                learner: placement.learner.filter(|_| leads).map(|it| {
+                    (it.member, if it.is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp })
+                }),
             }
         });
         let disk_bytes = self.disk_bytes.get(&server).copied().unwrap_or(u64::MAX);

@@ -2,10 +2,10 @@
 //!
 //! The choice of a primary and the changes to the map are the real code. The replicas are reduced to
 //! their logs and leases. Any eligible pair may be proposed at any time, so no failure detector is
-//! trusted; servers hear of maps late or never; and one report may be arbitrarily old.
+//! trusted; servers hear of maps late or never; and one report may be arbitrarily old. So may any planned switch.
 
 use embank_placement::eligibility::{Candidate, eligible};
-use embank_placement::{Durability, Incarnation, Member, Pair, Placement, Position};
+use embank_placement::{Durability, Incarnation, Learner, Member, Pair, Placement, Position};
 use embank_wire::{Epoch, LogIndex, ServerId};
 use stateright::{Checker, Model, Property};
 
@@ -17,10 +17,13 @@ struct Protocol {
     pushes: u8,
     restarts: u8,
     harmed_disks: u8,
+    has_planned_moves: bool,
     /// The safeguards, which the tests remove one at a time.
     fences: bool,
     waits_for_backup: bool,
     waits_out_leases: bool,
+    waits_for_learner: bool,
+    needs_learners_lease: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,6 +35,8 @@ struct State {
     is_forked: bool,
     /// A report that is still on its way.
     old_report: Option<Candidate>,
+    /// The primary has reported, however long ago, that its awaited learner is level.
+    is_learner_level: bool,
     pushes: u8,
     restarts: u8,
     harmed_disks: u8,
@@ -50,7 +55,11 @@ struct Server {
     acknowledged: usize,
     committed: usize,
     has_lease: bool,
-    /// As a backup: whom it last gave a lease, and in which epoch.
+    /// The learner that it knows to be awaited, and as a primary how much that has saved, and whether it has its lease.
+    learner: Option<Member>,
+    learner_acknowledged: usize,
+    has_learners_lease: bool,
+    /// As a follower: whom it last gave a lease, and in which epoch.
     grant: Option<(usize, Epoch)>,
 }
 
@@ -61,6 +70,13 @@ enum Action {
         backup: Member,
     },
     Activate,
+    AwaitLearner,
+    ReportLevel,
+    DropLearner,
+    HandOver,
+    ReplaceBackup,
+    ReplicateToLearner(usize),
+    LearnersLeaseEnds(usize),
     HearMap(usize),
     /// Log the epoch's first entry, or after that a push.
     Log(usize),
@@ -103,10 +119,14 @@ impl State {
         if let Some(old) = &mut self.old_report {
             old.has_seen_map &= !map_changed;
         }
+        self.is_learner_level &= !map_changed && !is_last_epoch;
         for at in 0..SERVERS {
             // A grant outlasts the lease that it gave, which is all that is assumed of clocks.
             let is_held = |&(holder, epoch): &(usize, Epoch)| {
-                self.servers[holder].has_lease && self.led_by(holder).is_some_and(|pair| pair.epoch == epoch)
+                let Server { has_lease, has_learners_lease, learner, .. } = self.servers[holder];
+                let is_learner = learner.is_some_and(|it| it.server.0 as usize == at);
+                (if is_learner { has_learners_lease } else { has_lease })
+                    && self.led_by(holder).is_some_and(|pair| pair.epoch == epoch)
             };
             self.servers[at].grant = self.servers[at].grant.filter(is_held);
             self.servers[at].has_seen_map &=
@@ -125,8 +145,11 @@ impl State {
         self.led_by(server).is_some_and(|pair| last == Some(&(pair.epoch.0 as u8)))
     }
 
-    fn serves_reads(&self, server: usize) -> bool {
-        self.servers[server].has_lease && self.reaches_epoch(server, self.servers[server].committed)
+    fn serves_reads(&self, server: usize, needs_learners_lease: bool) -> bool {
+        let Server { has_lease, has_learners_lease, learner, committed, .. } = self.servers[server];
+        has_lease
+            && (has_learners_lease || learner.is_none() || !needs_learners_lease)
+            && self.reaches_epoch(server, committed)
     }
 }
 
@@ -153,9 +176,16 @@ impl Model for Protocol {
             }
         }
         actions.push(Action::Activate);
+        if self.has_planned_moves && state.placement.epoch().0 < self.epochs && state.placement.is_settled() {
+            use Action::{AwaitLearner, DropLearner, HandOver, ReplaceBackup, ReportLevel};
+            actions.extend([AwaitLearner, ReportLevel, DropLearner, HandOver, ReplaceBackup]);
+        }
         for server in 0..SERVERS {
             let steps = [Action::HearMap, Action::Log, Action::Replicate, Action::Commit, Action::LeaseEnds];
             actions.extend(steps.map(|step| step(server)));
+            if state.servers[server].learner.is_some() {
+                actions.extend([Action::ReplicateToLearner(server), Action::LearnersLeaseEnds(server)]);
+            }
             if state.restarts < self.restarts && state.placement.epoch().0 < self.epochs {
                 let length = state.servers[server].log.len();
                 let least = if state.harmed_disks < self.harmed_disks { 0 } else { length };
@@ -170,17 +200,52 @@ impl Model for Protocol {
         match action {
             Action::Form { primary, backup } => next.placement.form(primary, Some(backup)),
             Action::Activate => {
-                let pair = state.placement.forming?;
+                let pair = state.placement.newest()?;
                 let primary = pair.primary.server.0 as usize;
                 let is_level = state.reaches_epoch(primary, state.servers[primary].acknowledged);
                 (state.led_by(primary) == Some(pair) && is_level).then(|| next.placement.activate())?;
             }
+            Action::AwaitLearner => {
+                let pair = state.placement.active.filter(|_| state.placement.learner.is_none())?;
+                let third = (0..SERVERS).find(|&at| pair.members().all(|it| it.server.0 as usize != at))?;
+                let learner = Learner::new(state.member(third), pair.backup?.server);
+                next.placement.learner = Some(Learner { is_awaited: true, ..learner });
+            }
+            Action::ReportLevel => {
+                let pair = state.placement.active?;
+                let at = pair.primary.server.0 as usize;
+                let Server { learner_acknowledged, committed, .. } = state.servers[at];
+                next.is_learner_level |= state.led_by(at) == Some(pair)
+                    && state.reaches_epoch(at, learner_acknowledged)
+                    && learner_acknowledged >= committed;
+            }
+            Action::DropLearner => next.placement.drop_learner(),
+            Action::HandOver => {
+                let pair = state.placement.active?;
+                next.placement.switch(pair.backup?, Some(pair.primary));
+            }
+            Action::ReplaceBackup => {
+                let learner = state.placement.learner.filter(|_| state.is_learner_level)?;
+                next.placement.switch(state.placement.active?.primary, Some(learner.member));
+            }
+            Action::ReplicateToLearner(at) => {
+                let (pair, learner) = (state.led_by(at)?, state.servers[at].learner?);
+                let follower = &mut next.servers[learner.server.0 as usize];
+                (follower.pair == Some(pair) && follower.learner == Some(learner)).then_some(())?;
+                follower.log.clone_from(&state.servers[at].log);
+                follower.grant = Some((at, pair.epoch));
+                (next.servers[at].learner_acknowledged, next.servers[at].has_learners_lease) =
+                    (state.servers[at].log.len(), true);
+            }
+            Action::LearnersLeaseEnds(at) => next.servers[at].has_learners_lease = false,
             Action::HearMap(at) => {
-                let server = &mut next.servers[at];
-                let pair =
-                    state.placement.newest().filter(|pair| pair.members().any(|m| m == state.member(at)));
+                let (server, me) = (&mut next.servers[at], state.member(at));
+                let pair = state.placement.newest().filter(|_| state.placement.members().any(|it| it == me));
+                let learner = state.placement.learner.map(|it| it.member);
+                server.learner = learner.filter(|_| pair.is_some_and(|pair| pair.backup != Some(me)));
                 if std::mem::replace(&mut server.pair, pair) != pair {
                     (server.acknowledged, server.committed, server.has_lease) = (0, 0, false);
+                    (server.learner_acknowledged, server.has_learners_lease) = (0, false);
                 }
                 server.is_active =
                     state.placement.forming.is_none() && pair.is_some_and(|p| p.primary == state.member(at));
@@ -215,6 +280,9 @@ impl Model for Protocol {
                 (server.is_active && state.reaches_epoch(at, server.acknowledged)).then_some(())?;
                 let log =
                     if self.waits_for_backup { &server.log[..server.acknowledged] } else { &server.log };
+                let is_awaited = server.learner.is_some() && self.waits_for_learner;
+                let log = if is_awaited { &log[..log.len().min(server.learner_acknowledged)] } else { log };
+                (log.len() > server.committed).then_some(())?;
                 next.servers[at].committed = log.len();
                 next.is_forked |= log.iter().zip(&state.committed).any(|(new, old)| new != old);
                 if log.len() > state.committed.len() {
@@ -244,13 +312,17 @@ impl Model for Protocol {
                 };
                 !state.is_forked && (0..SERVERS).all(|server| !is_current(server) || has_all(server))
             }),
-            Property::always(FRESH, |_, state: &State| {
-                (0..SERVERS)
-                    .all(|at| !state.serves_reads(at) || state.servers[at].committed >= state.committed.len())
+            Property::always(FRESH, |protocol: &Self, state: &State| {
+                (0..SERVERS).all(|at| {
+                    !state.serves_reads(at, protocol.needs_learners_lease)
+                        || state.servers[at].committed >= state.committed.len()
+                })
             }),
             // Without this the two above could hold because nothing ever happens.
-            Property::sometimes(RECOVERS, |_, state: &State| {
-                let restarted = |server: usize| state.servers[server].incarnation > 0;
+            Property::sometimes(RECOVERS, |protocol: &Self, state: &State| {
+                let restarted = |server: usize| {
+                    state.servers[server].incarnation > 0 || server >= protocol.restarts.into()
+                };
                 let has_moved_on = state.committed.starts_with(&[1, 1]) && state.committed.last() > Some(&1);
                 restarted(0) && restarted(1) && state.harmed_disks > 0 && has_moved_on
             }),
@@ -267,9 +339,12 @@ const SOUND: Protocol = Protocol {
     pushes: 1,
     restarts: 2,
     harmed_disks: 1,
+    has_planned_moves: false,
     fences: true,
     waits_for_backup: true,
     waits_out_leases: true,
+    waits_for_learner: true,
+    needs_learners_lease: true,
 };
 
 fn check(protocol: Protocol) {
@@ -290,9 +365,17 @@ fn no_interleaving_loses_a_commit_or_serves_a_stale_read() {
 }
 
 #[test]
+fn nor_does_any_with_planned_moves() {
+    check(Protocol { restarts: 1, has_planned_moves: true, ..SOUND });
+    check(Protocol { epochs: 2, has_planned_moves: true, ..SOUND });
+}
+
+#[test]
 #[ignore = "takes minutes: make model"]
 fn nor_does_any_within_wider_bounds() {
     check(Protocol { epochs: 4, ..SOUND });
+    check(Protocol { has_planned_moves: true, ..SOUND });
+    check(Protocol { epochs: 4, restarts: 1, has_planned_moves: true, ..SOUND });
 }
 
 #[test]
@@ -301,6 +384,9 @@ fn each_safeguard_is_needed() {
     assert_breaks(Protocol { fences: false, ..calm }, SAVED);
     assert_breaks(Protocol { waits_for_backup: false, ..calm }, SAVED);
     assert_breaks(Protocol { waits_out_leases: false, ..calm }, FRESH);
+    let moving = Protocol { has_planned_moves: true, ..calm };
+    assert_breaks(Protocol { waits_for_learner: false, ..moving }, SAVED);
+    assert_breaks(Protocol { needs_learners_lease: false, ..moving }, FRESH);
 }
 
 #[test]

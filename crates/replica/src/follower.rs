@@ -13,7 +13,8 @@ const HEAD_START_BYTES: u64 = 64 << 10;
 pub(crate) struct Follower {
     pub epoch: Epoch,
     pub primary: ServerId,
-    pub is_backup: bool,
+    /// Whether commits wait for it, as they always do for a backup.
+    pub is_awaited: bool,
     /// What the log had been given by the last turn, and whether that turn left its applying to the next.
     appended_bytes: u64,
     has_yielded: bool,
@@ -29,11 +30,11 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(epoch: Epoch, primary: ServerId, is_backup: bool) -> Self {
+    pub fn new(epoch: Epoch, primary: ServerId, is_awaited: bool) -> Self {
         Self {
             epoch,
             primary,
-            is_backup,
+            is_awaited,
             appended_bytes: 0,
             has_yielded: false,
             session: 0,
@@ -78,6 +79,7 @@ impl Follower {
             copy: self.copy,
             chunks: core.state.copy_backlog(&core.config).map(|backlog| self.chunks.saturating_sub(backlog)),
             is_flush_overdue: core.state.is_flush_overdue(),
+            is_awaited: self.is_awaited,
         };
         // News of entries received is of no use until they are saved, and would double the messages.
         let is_news = |last: &Ack| {
@@ -129,16 +131,15 @@ impl Follower {
         if append.session > self.session || append.after > core.log.tip() {
             return core.out.send(self.primary, self.epoch, Message::Lost(append.session));
         }
-        if !self.is_backup && !core.headroom.disk {
+        if !self.is_awaited && !core.headroom.disk {
             // Nobody slows down for a learner, so it must protect its disk by falling silent.
             return;
         }
-        if self.is_backup {
-            // A shorter lease does not take back a longer one, of whichever epoch.
-            let until =
-                core.granted_lease.map_or(core.now, |(_, until)| until).max(core.now + append.stamp.lease);
-            core.granted_lease = Some((self.epoch, until));
-        }
+        // A learner grants one too, since its primary may be the first to hear that it is awaited.
+        // A shorter lease does not take back a longer one, of whichever epoch.
+        let until =
+            core.granted_lease.map_or(core.now, |(_, until)| until).max(core.now + append.stamp.lease);
+        core.granted_lease = Some((self.epoch, until));
         if append.records.is_empty() {
             self.last_ack = None;
         }

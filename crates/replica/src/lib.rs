@@ -165,7 +165,9 @@ impl Replica {
         core.note_given_up(map.given_up.get(&core.out.shard).copied());
 
         let (is_primary, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
-        let follows = is_backup || placement.learner.is_some_and(|learner| learner.member == core.me);
+        let learner = placement.learner.filter(|learner| learner.member == core.me);
+        let (follows, is_awaited) =
+            (is_backup || learner.is_some(), is_backup || learner.is_some_and(|it| it.is_awaited));
         let mut service = None;
         match std::mem::replace(&mut self.role, Role::Idle) {
             Role::Primary(primary, kept) if primary.epoch == pair.epoch => {
@@ -201,9 +203,10 @@ impl Replica {
                 service.handle_map(map, &mut core.out);
             }
             Role::Idle if follows => {
-                self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_backup))
+                self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_awaited))
             }
-            Role::Idle | Role::Follower(_) => {}
+            Role::Follower(follower) => follower.is_awaited = is_awaited,
+            Role::Idle => {}
         }
         if placement.log_only_backup() == Some(core.me) {
             core.state.abandon_copy(&mut core.out);

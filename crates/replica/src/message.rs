@@ -127,6 +127,8 @@ pub(crate) struct Ack {
     pub chunks: Option<u64>,
     /// It does not save its rows as fast as the log grows.
     pub is_flush_overdue: bool,
+    /// It knows that commits wait for it, so no older map can yet make it delete its copy.
+    pub is_awaited: bool,
 }
 
 /// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.

@@ -3,6 +3,7 @@
 //! An epoch opens in three steps. The primary waits out any lease that it granted as a backup, and
 //! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
 //! makes the epoch active. Only then is anything committed, or any worker answered.
+//! A planned change is active from the start, and needs only the first two steps.
 
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub(crate) struct Primary {
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
     learner: Option<Progress>,
+    /// Commits and leases need the learner too. That lasts until the epoch ends.
+    awaits_learner: bool,
 }
 
 impl Primary {
@@ -64,6 +67,7 @@ impl Primary {
             backup,
             is_backup_log_only: false,
             learner: None,
+            awaits_learner: false,
         }
     }
 
@@ -72,14 +76,16 @@ impl Primary {
         (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
         let learner = placement.learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
-            self.learner = learner.map(|learner| Progress::new(learner, self.epoch, core));
+            (self.learner, self.awaits_learner) =
+                (learner.map(|it| Progress::new(it, self.epoch, core)), false);
         }
+        self.awaits_learner |= placement.learner.is_some_and(|learner| learner.is_awaited);
     }
 
-    /// Ends the epoch, and tells the backup that it need not wait out the lease.
+    /// Ends the epoch, and tells the followers that they need not wait out the lease.
     pub fn resign(self, core: &mut Core) {
-        if let Some(backup) = self.backup {
-            core.out.send(backup.member.server, self.epoch, Message::Release);
+        for follower in self.backup.iter().chain(&self.learner) {
+            core.out.send(follower.member.server, self.epoch, Message::Release);
         }
     }
 
@@ -91,6 +97,13 @@ impl Primary {
 
     pub fn followers(&mut self) -> impl Iterator<Item = &mut Progress> {
         self.backup.iter_mut().chain(&mut self.learner)
+    }
+
+    /// The followers that commits and leases need.
+    fn awaited(&self) -> impl Iterator<Item = &Progress> {
+        let awaits_learner = self.awaits_learner;
+        planted!(Bug::NoWaitForLearner, let awaits_learner = false);
+        self.backup.iter().chain(self.learner.iter().filter(move |_| awaits_learner))
     }
 
     /// Opens the epoch if it is time, and commits what both holders have saved.
@@ -115,9 +128,9 @@ impl Primary {
             }
         }
         if self.is_active && self.is_caught_up(core) {
-            let backup = self.backup.as_ref();
-            planted!(Bug::NoWaitForBackup, let backup = None);
-            core.log.commit(backup.map_or(core.log.saved, |backup| backup.saved.min(core.log.saved)));
+            let saved = self.awaited().map(|follower| follower.saved).fold(core.log.saved, LogIndex::min);
+            planted!(Bug::NoWaitForBackup, let saved = core.log.saved);
+            core.log.commit(saved);
             // A backup that is to get no rows has this log too. Ours is not worth the writes of all shards on the disk.
             let needs_room = self.is_backup_log_only && !core.headroom.disk;
             if needs_room || self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
@@ -134,14 +147,18 @@ impl Primary {
 
     /// Sends the followers what is due. `reads_waiting` is the last read that needs confirming.
     pub fn replicate(&mut self, reads_waiting: u64, core: &mut Core) {
+        // So that nobody is told that it serves once its lease has run out.
+        self.awaited()
+            .filter_map(lease_end)
+            .filter(|&end| core.now < end)
+            .min()
+            .inspect(|&end| core.wake_by(end));
         if let Some(backup) = &mut self.backup {
-            // So that nobody is told that it serves once its lease has run out.
-            lease_end(backup).filter(|&end| core.now < end).inspect(|&end| core.wake_by(end));
             let needs_copy = !self.is_backup_log_only && core.now >= self.copy_after;
             backup.advance(self.is_active && needs_copy, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
-            learner.advance(self.is_active, 0, core);
+            learner.advance(self.is_active, if self.awaits_learner { reads_waiting } else { 0 }, core);
         }
     }
 
@@ -153,13 +170,13 @@ impl Primary {
 
     /// Whether no other primary can have committed anything yet, going by the clock.
     pub fn has_lease(&self, core: &Core) -> bool {
-        self.backup.as_ref().is_none_or(|backup| lease_end(backup).is_some_and(|end| core.now < end))
+        self.awaited().all(|follower| lease_end(follower).is_some_and(|end| core.now < end))
     }
 
     /// Whether no other primary had committed anything when read number `read` arrived, by the
     /// backup's word.
     pub fn has_confirmed(&self, read: u64) -> bool {
-        self.backup.as_ref().is_none_or(|backup| backup.stamp.is_some_and(|stamp| stamp.reads >= read))
+        self.awaited().all(|follower| follower.stamp.is_some_and(|stamp| stamp.reads >= read))
     }
 
     /// Whether writes must wait for a follower to catch up, or for a holder to save its rows.
@@ -180,7 +197,11 @@ impl Primary {
             let memory = backup.headroom.memory || self.is_backup_log_only;
             (backup.member.server, Headroom { memory, ..backup.headroom })
         });
-        for (server, Headroom { memory, disk }) in backup.chain([(core.me.server, core.headroom)]) {
+        let learner =
+            self.learner.iter().filter(|_| self.awaits_learner).map(|it| (it.member.server, it.headroom));
+        for (server, Headroom { memory, disk }) in
+            backup.chain(learner).chain([(core.me.server, core.headroom)])
+        {
             if !memory {
                 return Err(Refusal::Full(Full::Memory(server)));
             }
@@ -228,7 +249,15 @@ impl Primary {
         };
         let is_stalled =
             self.backup.as_ref().is_some_and(|backup| backup.is_silent(core) || backup.is_stuck(core));
-        let learner = self.learner.as_ref().map(|it| (it.member, status(it.is_stuck(core), it.keeps_up())));
+        let learner = self.learner.as_ref().map(|it| {
+            let is_level = self.awaits_learner
+                && it.knows_it_is_awaited
+                && self.start.is_some_and(|start| it.saved >= start.max(core.log.committed));
+            match status(it.is_stuck(core) || (self.awaits_learner && it.is_silent(core)), it.keeps_up()) {
+                FollowerStatus::CaughtUp if is_level => (it.member, FollowerStatus::Level),
+                status => (it.member, status),
+            }
+        });
         (status(is_stalled, self.is_caught_up(core)), learner)
     }
 

@@ -35,6 +35,7 @@ pub(crate) struct Progress {
     pub rows: RowsHeld,
     pub headroom: Headroom,
     pub is_flush_overdue: bool,
+    pub knows_it_is_awaited: bool,
     pub spare_bytes: u64,
     pub reached: LogIndex,
     /// Since when it has owed us any answer, and since when a higher `saved`.
@@ -73,6 +74,7 @@ impl Progress {
             rows: RowsHeld::Missing,
             headroom: Headroom::AMPLE,
             is_flush_overdue: false,
+            knows_it_is_awaited: false,
             spare_bytes: u64::MAX,
             reached: LogIndex(0),
             silent_since: None,
@@ -123,7 +125,7 @@ impl Progress {
         }
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
-        self.is_flush_overdue = ack.is_flush_overdue;
+        (self.is_flush_overdue, self.knows_it_is_awaited) = (ack.is_flush_overdue, ack.is_awaited);
         self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);
     }

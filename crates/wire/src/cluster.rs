@@ -123,6 +123,8 @@ pub struct Routes {
     pub addresses: Vec<String>,
     /// For each shard, its primary's place in `addresses`, unless it has none.
     pub primaries: Vec<Option<u32>>,
+    /// The shards whose primaries are handing over, each with the place of the server to ask once its primary refuses.
+    pub successors: Vec<(ShardId, u32)>,
 }
 
 impl Routes {
@@ -130,5 +132,12 @@ impl Routes {
     pub fn address(&self, shard: ShardId) -> Option<&str> {
         let place = (*self.primaries.get(shard.0 as usize)?)?;
         self.addresses.get(place as usize).map(String::as_str)
+    }
+
+    /// Notes that the primary of `shard` has refused a request. Returns whether it had a successor, which takes its place.
+    pub fn pass_to_successor(&mut self, shard: ShardId) -> bool {
+        let Some(at) = self.successors.iter().position(|&(its, _)| its == shard) else { return false };
+        let (_, place) = self.successors.swap_remove(at);
+        self.primaries.get_mut(shard.0 as usize).map(|primary| *primary = Some(place)).is_some()
     }
 }

@@ -6,7 +6,7 @@
 use embank_rows::{Format, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, History, JobId, LogIndex};
+use crate::cluster::{ClusterId, History, JobId, LogIndex, Routes};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
 use crate::forecast::{Forecast, InForecast, Marks};
@@ -233,6 +233,9 @@ pub enum ReplyBody {
     /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
     /// for these `hosts`.
     Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32> },
+    /// For the connection itself, with a [`Refusal::NotPrimary`]: the routes as the server knows them. No coordinator
+    /// may be left to tell the worker.
+    Routes(Box<Routes>),
 }
 
 /// Rows, all read at one position of the log.
@@ -332,6 +335,11 @@ impl Reply {
     /// A reply that names no entry.
     pub fn new(shard: ShardId, body: ReplyBody) -> Self {
         Self { shard, body, at: Landmark::default() }
+    }
+
+    /// Whether it sends the worker elsewhere.
+    pub fn is_not_primary(&self) -> bool {
+        matches!(self.body, ReplyBody::Refused { refusal: Refusal::NotPrimary, .. })
     }
 }
 

@@ -94,6 +94,8 @@ bugs! {
     NoLeaseWait = "no-lease-wait",
     /// A primary commits what only it has saved.
     NoWaitForBackup = "no-wait-for-backup",
+    /// A primary commits without the learner that is about to become its backup.
+    NoWaitForLearner = "no-wait-for-learner",
     /// A server lets its replicas log a table that is not in its saved map.
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
     /// A solo cache applies a gradient twice to its copy of a row that has a push in flight.

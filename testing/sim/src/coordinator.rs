@@ -194,6 +194,8 @@ fn describe(old: &ClusterMap, new: &ClusterMap, env: &mut Env) {
     {
         let before = old.placement(shard);
         env.count("epochs formed", (placement.epoch() > before.epoch()).into());
+        let has_switched = placement.forming.is_none() && placement.epoch() > before.epoch();
+        env.count("planned switches", has_switched.into());
         env.count("copies without room", (placement.lacks_room && !before.lacks_room).into());
         env.count("learners added", (placement.learner.is_some() && before.learner.is_none()).into());
         env.trace(format_args!("map {}: {}", new.revision, summary(shard, placement)));
@@ -204,7 +206,8 @@ pub(crate) fn summary(shard: ShardId, placement: &Placement) -> String {
     let pair = |pair: Option<embank_placement::Pair>| {
         pair.map(|pair| (pair.epoch.0, pair.members().map(|member| member.server.0).collect::<Vec<_>>()))
     };
-    let learner = placement.learner.map(|learner| (learner.member.server.0, learner.replaces.0));
+    let learner =
+        placement.learner.map(|learner| (learner.member.server.0, learner.replaces.0, learner.is_awaited));
     let (active, forming, fully_replicated) =
         (pair(placement.active), pair(placement.forming), placement.fully_replicated);
     format!(

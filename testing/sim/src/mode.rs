@@ -58,6 +58,8 @@ pub enum Mode {
     Fences,
     /// As `repeatable`, `restarts` or `free-running`, beside another job, on shards with room for one open round.
     Rivals,
+    /// Servers are drained and put back all the time, and faults strike at the last steps of the moves.
+    Moves,
 }
 
 impl Mode {
@@ -84,6 +86,7 @@ impl Mode {
             | Self::OldMap
             | Self::LostEpochs
             | Self::LittleMemory
+            | Self::Moves
             | Self::Operator => Plan::draw(seed),
             Self::OneHostJobs => Plan { training: OneHostJobs, ..Plan::draw(seed) },
             Self::Compact => Plan::draw_compact(seed),
@@ -141,6 +144,7 @@ impl Mode {
             Self::Fences => nemesis::attack_with_fences(&mut world),
             Self::Operator => operator::attack(&mut world),
             Self::Rivals => nemesis::attack_with_rival(&mut world),
+            Self::Moves => nemesis::attack_moves(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

@@ -12,7 +12,7 @@ use rand::Rng;
 
 use crate::env::Event;
 use crate::fault::{DiskFault, Fault, Stop};
-use crate::hosts::Host;
+use crate::hosts::{Host, host_number};
 use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
 use crate::retention::{self, RetentionWatch};
@@ -91,6 +91,65 @@ fn attack_with(world: &mut World, extra: &[Attack]) {
         }
         world.env.count("faults", 1);
         pick(&mut world.env.rng, &attacks)(world, victim);
+    }
+}
+
+/// Keeps shards moving, and strikes as a learner is first waited for or as a pair is switched. Often only some hear of that.
+pub(crate) fn attack_moves(world: &mut World) {
+    let attacks: [Attack; 10] = [
+        crash,
+        crash,
+        crash_in_plain_sight,
+        cut_all_power,
+        damage_disk,
+        pause,
+        strand,
+        isolate,
+        cut_links,
+        raise_firewall,
+    ];
+    (0..world.servers.len()).for_each(|server| world.inject(Fault::Start(Host::Server(server))));
+    let end = world.now() + ATTACK_DURATION * 2;
+    while world.now() < end {
+        let drained = world.map.servers.iter().find(|(_, entry)| entry.drained).map(|(&server, _)| server);
+        let victim = choose_victim(world);
+        let server = drained.unwrap_or(world.id(victim));
+        world.inject(Fault::Change(Change::Drain { server, drained: drained.is_none() }));
+        let (before, counts_waits) = (world.map.clone(), world.env.chance(0.3));
+        let moving = |world: &World| {
+            (0..).zip(&before.shards).zip(&world.map.shards).find_map(|((shard, old), new)| {
+                let is_switched = new.epoch() > old.epoch() && new.forming.is_none() && !new.is_settled();
+                let is_awaited = new.learner.is_some_and(|it| it.is_awaited) && new.learner != old.learner;
+                (if counts_waits { is_awaited } else { is_switched }).then_some(shard)
+            })
+        };
+        world.run_until(Duration::from_secs(3), |world| moving(world).is_some());
+        let Some(shard) = moving(world) else { continue };
+        world.env.count("moves attacked", 1);
+        let mut links = Vec::new();
+        for host in Vec::from_iter(world.hosts().filter(|it| matches!(it, Host::Server(_) | Host::Worker(_))))
+        {
+            let coordinators = if world.env.chance(0.4) { world.coordinators.len() } else { 0 };
+            links.extend((0..coordinators).map(|number| (Host::Coordinator(number), host)));
+        }
+        for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+        for _ in 0..world.env.rng.random_range(1..4) {
+            let latencies = pick(&mut world.env.rng, &[0, 3, 10, 100]);
+            let moment = world.env.up_to(world.env.plan.latency * latencies);
+            world.run_for(moment);
+            world.has_harmed_disk &= !world.is_fully_replicated();
+            let former = before.shards[shard as usize].members().map(|it| host_number(it.server));
+            let involved = Vec::from_iter(world.holders(shard).into_iter().chain(former));
+            let victim = pick(&mut world.env.rng, &involved);
+            world.env.count("faults", 1);
+            if world.env.chance(0.3) {
+                world.inject(Fault::CopyDisk(victim));
+            }
+            match world.env.chance(0.2) {
+                true => hit_control_plane(world, victim),
+                false => pick(&mut world.env.rng, &attacks)(world, victim),
+            }
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_shard::LogEntry;
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
-use embank_wire::{LogIndex, Refusal, ReplyBody, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, Reply, ReplyBody, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
@@ -308,7 +308,9 @@ impl Process {
                 }
                 match self.mark_ready(request.shard) {
                     Some(replica) => replica.handle_request(now, via, request),
-                    None => env.send(host, from, Message::Reply(via, request.refuse(Refusal::NotPrimary))),
+                    None => {
+                        send_reply(host, via, request.refuse(Refusal::NotPrimary), self.map.as_ref(), env)
+                    }
                 }
             }
             (_, Message::Peer { from, to, message }) if to == self.member.server => {
@@ -336,6 +338,7 @@ impl Process {
         let host = host_of(self.member.server);
         if let Some(ours) =
             self.reporter.newest_map().filter(|ours| ours.relation_to(&map) == Relation::Newer)
+            && !matches!(from, Host::Server(_))
         {
             env.send(host, from, Message::Map(ours.clone()));
         }
@@ -404,13 +407,18 @@ impl Process {
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);
             }
-            hosted.act(self.member.server, shard, disk_delay, env)
+            hosted.act(self.member.server, shard, self.map.as_ref(), disk_delay, env)
         });
         let replicas: Vec<ReplicaReport> = self.replicas.values().map(|hosted| hosted.report).collect();
         self.reporter.set_free_space(free);
         if let Some(report) = self.reporter.poll_report(now, replicas) {
             for coordinator in 0..env.plan.coordinators {
                 env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone().into()));
+            }
+            for to in self.reporter.poll_peers_to_tell(now) {
+                let map = self.reporter.newest_map().expect("only a map gives a reason to");
+                env.count("maps passed to peers", 1);
+                env.send(host, host_of(to), Message::Map(map.clone()));
             }
             let followers = self.reporter.followers().map(|follower| host_of(follower.server));
             for to in followers.chain((0..env.plan.coordinators).map(Host::Coordinator)) {
@@ -423,6 +431,14 @@ impl Process {
     }
 }
 
+/// A worker that is sent elsewhere is told the routes too.
+fn send_reply(from: Host, via: ConnectionId, reply: Reply, map: Option<&Arc<ClusterMap>>, env: &mut Env) {
+    if let Some(map) = map.filter(|_| reply.is_not_primary()) {
+        env.send(from, worker_of(via), Message::Map(map.clone()));
+    }
+    env.send(from, worker_of(via), Message::Reply(via, reply));
+}
+
 fn check_machines(map: &ClusterMap, shard: ShardId) {
     let holders = map.placement(shard).active.into_iter().flat_map(|pair| pair.members());
     let mut machines = holders.map(|member| &map.servers[&member.server].contact.machine);
@@ -431,7 +447,14 @@ fn check_machines(map: &ClusterMap, shard: ShardId) {
 
 impl Hosted {
     /// Does what the replica asks. Returns whether it is to be kept.
-    fn act(&mut self, me: ServerId, shard: ShardId, disk_delay: Duration, env: &mut Env) -> bool {
+    fn act(
+        &mut self,
+        me: ServerId,
+        shard: ShardId,
+        map: Option<&Arc<ClusterMap>>,
+        disk_delay: Duration,
+        env: &mut Env,
+    ) -> bool {
         let host = host_of(me);
         while let Some(output) = self.replica.poll_output() {
             match output {
@@ -446,7 +469,7 @@ impl Hosted {
                         env.count("pushes stopped by a fence", 1);
                     }
                     env.oracle.reply(env.now, &reply, self.replica.shard());
-                    env.send(host, worker_of(via), Message::Reply(via, reply));
+                    send_reply(host, via, reply, map, env);
                 }
                 Output::Peer(to, message) => {
                     env.send(host, host_of(to), Message::Peer { from: me, to, message })

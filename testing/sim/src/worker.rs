@@ -1,6 +1,6 @@
 //! A worker's machine: a cache with its trainers, its connections, and the checks on what crosses them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ const MAX_TURNS: u32 = 100_000;
 pub(crate) struct Worker {
     clock: Clock,
     map: Arc<ClusterMap>,
+    /// The shards whose outgoing primaries in that map have refused a request.
+    handed_over: BTreeSet<ShardId>,
     pub attempt: Attempt,
     trainers: Vec<Trainer>,
     /// All of the attempt's trainers have gone, and the one that is left closes the cache.
@@ -51,6 +53,7 @@ impl Worker {
         let mut worker = Self {
             clock: Clock::new(env),
             map,
+            handed_over: BTreeSet::new(),
             attempt: Attempt::new(number, 0, env),
             trainers: Vec::new(),
             is_closing: false,
@@ -115,20 +118,22 @@ impl Worker {
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         match input {
             _ if self.is_done => return,
-            Input::Message(_, Message::Reply(via, reply)) if via.0 > self.last_dead_connection => {
+            Input::Message(from, Message::Reply(via, reply)) if via.0 > self.last_dead_connection => {
                 env.trace_at(Trace::Messages, format_args!("{:?} hears {reply:?}", self.host()));
                 self.check_reply(&reply, env);
+                let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
+                let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
                 self.attempt.cache.handle_reply(reply, env);
+                if let Some(shard) = refused {
+                    self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
+                }
             }
             Input::Message(_, Message::Map(map))
                 if map.cluster == self.map.cluster && map.revision > self.map.revision =>
             {
-                let old = std::mem::replace(&mut self.map, map);
-                self.attempt.cache.group.handle_history(self.map.catalog.history);
+                self.attempt.cache.group.handle_history(map.catalog.history);
                 self.attempt.cache.pass_on(env);
-                self.relink(env, |map, shard| map.primary(shard) != old.primary(shard));
-                let primaries = Vec::from_iter(self.map.placements().filter_map(|it| self.map.primary(it.0)));
-                self.hang_up(env, |server| !primaries.iter().any(|&it| host_of(it) == server));
+                self.reroute(env, |worker| (worker.map, worker.handed_over) = (map, BTreeSet::new()));
             }
             Input::Disconnected(server) => self.reconnect(env, |it| it == Host::Server(server)),
             Input::Wake => {}
@@ -140,7 +145,7 @@ impl Worker {
     /// Treats the connections to some servers as broken and made anew.
     pub fn reconnect(&mut self, env: &mut Env, is_broken: impl Fn(Host) -> bool) {
         self.hang_up(env, &is_broken);
-        self.relink(env, |map, shard| map.primary(shard).map(host_of).is_some_and(&is_broken));
+        self.relink(env, |_, route| route.is_some_and(&is_broken));
     }
 
     fn host(&self) -> Host {
@@ -226,9 +231,29 @@ impl Worker {
         }
     }
 
-    fn relink(&mut self, env: &mut Env, is_changed: impl Fn(&ClusterMap, ShardId) -> bool) {
-        for (shard, _) in self.map.placements().filter(|(shard, _)| is_changed(&self.map, *shard)) {
-            self.attempt.cache.handle_link(shard, self.map.primary(shard).is_some(), env);
+    /// Where requests for `shard` go.
+    fn route(&self, shard: ShardId) -> Option<Host> {
+        let outgoing = self.map.outgoing_primary(shard).filter(|_| !self.handed_over.contains(&shard));
+        outgoing.or(self.map.primary(shard)).map(host_of)
+    }
+
+    fn routes(&self) -> Vec<Option<Host>> {
+        self.map.placements().map(|(shard, _)| self.route(shard)).collect()
+    }
+
+    fn reroute(&mut self, env: &mut Env, change: impl FnOnce(&mut Self)) {
+        let old = self.routes();
+        change(self);
+        self.relink(env, |shard, route| route != old[shard.0 as usize]);
+        let routes = self.routes();
+        self.hang_up(env, |server| !routes.contains(&Some(server)));
+    }
+
+    fn relink(&mut self, env: &mut Env, is_changed: impl Fn(ShardId, Option<Host>) -> bool) {
+        for (shard, route) in
+            (0..).map(ShardId).zip(self.routes()).filter(|&(shard, it)| is_changed(shard, it))
+        {
+            self.attempt.cache.handle_link(shard, route.is_some(), env);
         }
     }
 
@@ -251,7 +276,7 @@ impl Worker {
             }
             RequestBody::Open(_) | RequestBody::Close(_) => {}
         }
-        if let Some(server) = self.map.primary(request.shard).map(host_of) {
+        if let Some(server) = self.route(request.shard) {
             let via = *self.connections.entry(server).or_insert_with(|| {
                 self.last_connection += CONNECTION_STRIDE;
                 ConnectionId(self.last_connection)

@@ -40,6 +40,11 @@ fn a_commit_that_does_not_wait_for_the_backup_is_caught() {
 }
 
 #[test]
+fn a_commit_that_does_not_wait_for_the_next_backup_is_caught() {
+    assert_caught_in(Mode::Moves, Bug::NoWaitForLearner, &["lost:", "forked:"]);
+}
+
+#[test]
 fn a_push_that_is_half_applied_is_caught() {
     assert_caught(Bug::HalfAppliedPush, &["half-applied:", "lost:"]);
 }

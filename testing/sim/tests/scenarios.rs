@@ -364,23 +364,53 @@ fn training_goes_on_while_etcd_is_down_and_only_failover_waits() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A shard stops if the coordinators or etcd fail in the middle of its planned move"
-)]
 fn training_goes_on_if_etcd_fails_in_the_middle_of_a_planned_move() {
     stage(3, as_is, |world, primary, _| {
+        let epoch = world.map().shards[0].epoch();
         world.inject(Fault::Change(Change::Drain { server: world.id(primary), drained: true }));
-        wait(world, |world| world.map().shards[0].forming.is_some());
+        wait(world, |world| world.map().shards[0].epoch() > epoch);
         world.inject(Fault::Pause(Etcd));
         world.run_for(seconds(1.0));
         let has_trained = trains(world, 5.0);
         world.inject(Fault::Resume(Etcd));
         assert!(trains(world, 3.0));
-        assert!(
-            has_trained,
-            "known issue: A shard stops if the coordinators or etcd fail in the middle of its planned move"
-        );
+        assert!(has_trained);
     });
+}
+
+#[test]
+fn training_goes_on_whoever_is_told_of_a_step_of_a_planned_move_before_the_coordinator_dies() {
+    for seed in 0..3 {
+        // A drain of a primary takes it through every kind of step.
+        for (steps, told) in (1..=6).flat_map(|steps| (0..5).map(move |told| (steps, told))) {
+            let mut world = World::new(Plan::calm(seed, 3, 1));
+            world.run_for(seconds(3.0));
+            world.inject(Fault::Change(Change::Drain {
+                server: world.id(world.holders(0)[0]),
+                drained: true,
+            }));
+            for _ in 0..steps {
+                let before = world.map().shards.clone();
+                wait(&mut world, |world| world.map().shards != before);
+            }
+            let told = [Server(0), Server(1), Server(2), Worker(0), Etcd][told];
+            let mut links = world.links_around(&[Coordinator(0)]);
+            links.retain(|&(from, to)| from == Coordinator(0) && to != told);
+            world.inject(Fault::Cut(links.clone()));
+            world.run_for(seconds(0.05));
+            world.inject(Fault::Kill(Coordinator(0)));
+            world.run_for(seconds(0.5));
+            assert!(trains(&mut world, 2.0), "seed {seed}, step {steps}, {told:?}\n{}", world.describe());
+            world.inject(Fault::Mend(links));
+            world.finish();
+        }
+    }
+}
+
+#[test]
+fn no_fault_in_the_middle_of_a_planned_move_breaks_a_promise() {
+    let counters = all_seeds(Mode::Moves, 60);
+    assert!(counters["moves attacked"] > 100 && counters["maps passed to peers"] > 20);
 }
 
 #[test]

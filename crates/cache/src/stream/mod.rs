@@ -74,7 +74,7 @@ impl Stream {
                 }
                 return Some(News::Waiting(hosts));
             }
-            ReplyBody::Waiting { .. } | ReplyBody::Remembers { .. } => {}
+            ReplyBody::Waiting { .. } | ReplyBody::Remembers { .. } | ReplyBody::Routes(_) => {}
             ReplyBody::Refused { subject: Subject::Read(id), refusal } => {
                 self.reads.handle_refusal(now, id, &refusal, &mut self.pushes)?;
                 return match refusal {

@@ -1,5 +1,6 @@
 //! One connection to one server, from dialling to its first failure. The router then makes another.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, SendProgress, Sender};
-use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
+use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role, Routes};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -161,11 +162,20 @@ impl Task {
                 Ok(replies) => {
                     *self.reply_due.lock() = None;
                     self.connector.shared.traffic.lock().frames_received += 1;
-                    let replies = self.take_own(replies?);
+                    let (replies, routes) = self.take_own(replies?);
+                    let refused = BTreeSet::from_iter(
+                        replies.iter().filter(|it| it.is_not_primary()).map(|it| it.shard),
+                    );
                     replies.iter().for_each(|reply| self.doubt.handle_reply(&reply.body));
                     self.connector.shared.partitions.deliver(self.id, replies);
                     if !std::mem::replace(&mut has_answered, true) {
                         self.report(Event::Answered(self.id)).await;
+                    }
+                    if let Some(routes) = routes.filter(|it| it.cluster == self.connector.shared.cluster) {
+                        self.report(Event::Routes(routes)).await;
+                    }
+                    if !refused.is_empty() {
+                        self.report(Event::NotPrimary(self.id, refused)).await;
                     }
                 }
                 // However slow the link is, starting again would only lose what has crossed it.
@@ -186,14 +196,20 @@ impl Task {
     }
 
     /// Takes out the replies that are for the connection itself.
-    fn take_own(&self, mut replies: Vec<Reply>) -> Vec<Reply> {
-        replies.retain(|reply| {
-            let ReplyBody::Remembers { ids } = reply.body else { return true };
-            let share = self.connector.shared.config.cache.named_ids() / self.servers.max(1);
-            self.ring_size.get_or_init(|| RingSize::at_most(share.min(ids as usize)));
+    fn take_own(&self, mut replies: Vec<Reply>) -> (Vec<Reply>, Option<Routes>) {
+        let mut routes = None;
+        replies.retain_mut(|reply| {
+            match &mut reply.body {
+                ReplyBody::Remembers { ids } => {
+                    let share = self.connector.shared.config.cache.named_ids() / self.servers.max(1);
+                    self.ring_size.get_or_init(|| RingSize::at_most(share.min(*ids as usize)));
+                }
+                ReplyBody::Routes(told) => routes = Some(std::mem::take(&mut **told)),
+                _ => return true,
+            }
             false
         });
-        replies
+        (replies, routes)
     }
 
     fn count_sent(&self, requests: usize, bytes: usize) {

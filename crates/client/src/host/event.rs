@@ -1,5 +1,8 @@
 //! What the router's tasks tell it.
 
+use std::collections::BTreeSet;
+
+use embank_rows::ShardId;
 use embank_wire::Routes;
 
 /// News of the coordinators, or of one connection to a server.
@@ -10,6 +13,8 @@ pub(crate) enum Event {
     Connected(ConnectionId),
     /// The first reply has come.
     Answered(ConnectionId),
+    /// The server says that it is not the primary of these shards.
+    NotPrimary(ConnectionId, BTreeSet<ShardId>),
     Disconnected(ConnectionId, String),
 }
 

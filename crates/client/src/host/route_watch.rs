@@ -1,6 +1,6 @@
 //! Follows the routes through whichever coordinator is alive, and reports to it in return.
 //!
-//! Nothing else depends on this: while no coordinator answers, the last routes stay in use.
+//! Nothing else depends on this: while no coordinator answers, the last routes stay in use, or a server's newer ones.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -64,6 +64,17 @@ impl Router {
             Event::Routes(_) => {}
             Event::Connected(id) => _ = self.servers.entry(id).and_modify(|server| server.trouble = None),
             Event::Answered(id) => _ = self.servers.entry(id).and_modify(|server| server.failures = 0),
+            Event::NotPrimary(id, shards) if !self.routes.successors.is_empty() => {
+                let (mut routes, mut has_changed) = (self.routes.clone(), false);
+                for shard in shards.into_iter().filter(|it| self.links.get(it.0 as usize) == Some(&Some(id)))
+                {
+                    has_changed |= routes.pass_to_successor(shard);
+                }
+                if has_changed {
+                    self.follow(routes);
+                }
+            }
+            Event::NotPrimary(..) => {}
             Event::Disconnected(id, why) => {
                 let Some(server) = self.servers.remove(&id) else { return };
                 tracing::debug!(why, "lost a server");

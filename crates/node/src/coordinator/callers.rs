@@ -128,7 +128,7 @@ async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<(
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let mut routes = coordinator.routes.subscribe();
     routes.mark_changed();
-    let reporting = coordinator.workers.join(link.peer);
+    let (reporting, mut told_revision) = (coordinator.workers.join(link.peer), 0);
     loop {
         let changed = tokio::select! {
             changed = tokio::time::timeout(KEEPALIVE_INTERVAL, routes.changed()) => changed,
@@ -138,10 +138,15 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
             }
         };
         let answer = match changed {
-            Ok(_) => Answer::Routes(Routes::clone(&routes.borrow_and_update())),
-            Err(_) if coordinator.is_current() => Answer::Alive,
             // Silence sends the worker on to a coordinator that may know better.
-            Err(_) => continue,
+            Err(_) if !coordinator.is_current() => continue,
+            Err(_) if routes.borrow().revision == told_revision => Answer::Alive,
+            // Even if they seem the same: a server may have told it of a map in between, which we never saw.
+            _ => {
+                let routes = Routes::clone(&routes.borrow_and_update());
+                told_revision = routes.revision;
+                Answer::Routes(routes)
+            }
         };
         link.sender.queue(&answer)?;
         drop(answer);

@@ -11,7 +11,7 @@ use anyhow::Result;
 use embank_placement::{Change, ClusterMap, Decision};
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Cause, Error, ServerId, Time};
+use embank_wire::{Cause, Error, Routes, ServerId, Time};
 use tokio::sync::oneshot;
 
 use super::Coordinator;
@@ -244,8 +244,7 @@ impl MapSync {
         self.coordinator.map.send_replace(map.clone());
         let routes = map.routes();
         self.coordinator.routes.send_if_modified(|old| {
-            let is_news = (old.cluster, old.history, &old.addresses, &old.primaries)
-                != (routes.cluster, routes.history, &routes.addresses, &routes.primaries);
+            let is_news = Routes { revision: routes.revision, ..Routes::clone(old) } != routes;
             *old = Arc::new(routes);
             is_news
         });

@@ -164,6 +164,7 @@ fn shard_status(
         (true, true) => ShardCondition::Moving,
         _ if coordinator.is_lost(id) => ShardCondition::Lost,
         (true, false) if placement.lacks_room && placement.learner.is_none() => ShardCondition::Degraded,
+        (true, false) if !placement.is_settled() => ShardCondition::Moving,
         (true, false) => ShardCondition::Rebuilding,
         (false, _) => ShardCondition::Waiting,
     };
@@ -241,7 +242,7 @@ pub(super) fn log_changes(before: &ClusterMap, map: &ClusterMap) {
             primary = pair.primary.server.0,
             backup = pair.backup.map(|backup| backup.server.0),
             learner = new.learner.map(|learner| learner.member.server.0),
-            active = new.forming.is_none(),
+            active = new.is_settled(),
             fully_replicated = new.fully_replicated,
             "a shard changed"
         );

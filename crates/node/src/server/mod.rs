@@ -44,7 +44,7 @@ use embank_rows::ShardId;
 use embank_wire::Role;
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use self::buffers::Buffers;
 use self::capacity::Capacity;
@@ -53,7 +53,7 @@ use self::hosted::HostedReplica;
 use self::metrics::ServerMetrics;
 use self::replies::ReplyQueues;
 use crate::listeners::{Addresses, Listeners};
-use crate::messages::{Identity, Join, Joined};
+use crate::messages::{CoordinatorMessage, Identity, Join, Joined};
 use crate::open_files::OpenFiles;
 use crate::pings::Pinger;
 use crate::seats::{Seats, Use};
@@ -107,6 +107,8 @@ struct Server {
     data_threads: Handle,
     /// The newest map that replicas may obey: none until one names this run of the server.
     map: watch::Sender<Option<Arc<ClusterMap>>>,
+    /// What the coordinators say, on their own links or by way of a peer.
+    from_coordinators: mpsc::Sender<CoordinatorMessage>,
     /// `None` for a replica whose disk is being opened.
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
     /// Shared by the disk threads while they write, and taken by one that is about to end the process.
@@ -185,6 +187,7 @@ pub async fn run(
     tracing::info!(server = identity.server.0, address, machine, metrics, memory_budget, threads, "serving");
 
     let buffers = Arc::new(Buffers::new(settings.memory_budget_bytes));
+    let (from_coordinators, told) = mpsc::channel(16);
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
@@ -199,6 +202,7 @@ pub async fn run(
         security: settings.security,
         data_threads: runtime.handle().clone(),
         map: watch::Sender::new(None),
+        from_coordinators,
         replicas: RwLock::default(),
         disk_batches: RwLock::default(),
         opened: Notify::new(),
@@ -220,7 +224,7 @@ pub async fn run(
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, pinger, &run_state).await
+        reports::run(&server, &settings.coordinators, &mut reporter, pinger, told, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::mailbox::Mailbox;
-use crate::messages::{Identity, PeerHello};
+use crate::messages::{CoordinatorMessage, Identity, PeerHello};
 
 /// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -62,7 +62,7 @@ impl Peer {
     fn start(server: &Arc<Server>, to: ServerId, shard: ShardId) -> Option<Peer> {
         let entry = server.map()?.servers.get(&to)?.clone();
         let to = Identity { server: to, ..server.identity };
-        let hello = PeerHello { from: server.identity.server, to, shard };
+        let hello = PeerHello { from: server.identity.server, to, shard, map: None };
         let messages = Arc::new(Mailbox::new());
         let send_loop = send_loop(server.clone(), entry.contact.address, hello, messages.clone());
         Some(Peer {
@@ -122,6 +122,20 @@ async fn send_until_broken(
     }
 }
 
+/// Tries once to pass `map` on to another server.
+pub(super) async fn pass_map(server: Arc<Server>, to: ServerId, map: Arc<ClusterMap>) {
+    let Some(address) = map.servers.get(&to).map(|entry| entry.contact.address.clone()) else { return };
+    let to = Identity { server: to, ..server.identity };
+    let hello = PeerHello { from: server.identity.server, to, shard: ShardId(0), map: Some(map) };
+    let pass = async {
+        let mut link = dial(&address, &server.security).await?;
+        link.sender.send(&hello).await?;
+        // It hangs up once it has read the map.
+        link.receiver.receive::<()>().await
+    };
+    let _ = timeout(DIAL_TIMEOUT * 2, pass).await;
+}
+
 /// Connects to another node. It gives up early, since a new attempt gets through a healed network sooner.
 pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Result<Link, Error> {
     timeout(DIAL_TIMEOUT, embank_link::connect(address, security, Role::Node))
@@ -131,9 +145,12 @@ pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Res
 
 /// Takes the messages of one peer's replica.
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
-    let PeerHello { from, to, shard } = link.receiver.receive().await?;
+    let PeerHello { from, to, shard, map } = link.receiver.receive().await?;
     if to != server.identity {
         return Err(Error::Denied("the peer meant another server".into()));
+    }
+    if let Some(map) = map {
+        return server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed);
     }
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
     let mut expander = PeerExpander::default();

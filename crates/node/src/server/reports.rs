@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
 use super::map_file::MapFile;
-use super::peers::dial;
+use super::peers::{dial, pass_map};
 use crate::messages::{CoordinatorMessage, Join, Joined, ServerMessage};
 use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
@@ -109,12 +109,12 @@ pub(super) async fn run(
     coordinators: &[String],
     reporter: &mut Reporter,
     mut pinger: Pinger,
+    mut told: mpsc::Receiver<CoordinatorMessage>,
     run_state: &RunStateReceiver,
 ) -> Result<()> {
     let mut map_file = MapFile::start(server.clone(), reporter.newest_map().cloned())?;
     // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
     let heartbeats = watch::Sender::new(None);
-    let (tell, mut told) = mpsc::channel(16);
     let mut links = JoinSet::new();
     for address in coordinators {
         links.spawn(keep_link(
@@ -122,7 +122,7 @@ pub(super) async fn run(
             address.clone(),
             heartbeats.subscribe(),
             map_file.newest(),
-            tell.clone(),
+            server.from_coordinators.clone(),
         ));
     }
 
@@ -140,6 +140,10 @@ pub(super) async fn run(
                 usage,
                 Some(server.metrics.round_times()),
             ))));
+            for to in reporter.poll_peers_to_tell(host::now()) {
+                let map = reporter.newest_map().expect("only a map gives a reason to").clone();
+                server.data_threads.spawn(pass_map(server.clone(), to, map));
+            }
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return Ok(());

@@ -29,7 +29,8 @@ pub(super) async fn serve_connection(
         server.metrics.count_refused_connection(server.open_files);
         return Err(Error::Closed);
     };
-    let connection = Connection { server, id, sender, replies, sending_bytes: 0, expander: None };
+    let connection =
+        Connection { server, id, sender, replies, sending_bytes: 0, expander: None, told_revision: 0 };
     let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
     let is_silent = ended.as_ref().is_err_and(Error::is_silence);
@@ -49,6 +50,8 @@ struct Connection<'a> {
     sending_bytes: usize,
     /// Made at the first compact request.
     expander: Option<IdExpander>,
+    /// Of the last routes that the worker was sent.
+    told_revision: u64,
 }
 
 impl<'a> Connection<'a> {
@@ -110,10 +113,17 @@ impl<'a> Connection<'a> {
 
     /// If it is cancelled, the next call carries on where it stopped.
     async fn send_replies(&mut self, mut in_hand: Option<&mut Frame<'a>>) -> Result<(), Error> {
-        let Self { server, sender, replies, sending_bytes, .. } = self;
+        let Self { server, sender, replies, sending_bytes, told_revision, .. } = self;
         loop {
             if *sending_bytes == 0 {
-                let Some((frame, bytes)) = replies.mailbox.take_frame() else { return Ok(()) };
+                let Some((mut frame, bytes)) = replies.mailbox.take_frame() else { return Ok(()) };
+                if let Some(shard) =
+                    frame.iter().find(|reply| reply.is_not_primary()).map(|reply| reply.shard)
+                    && let Some(map) = server.map().filter(|map| map.revision > *told_revision)
+                {
+                    *told_revision = map.revision;
+                    frame.push(Reply::new(shard, ReplyBody::Routes(map.routes().into())));
+                }
                 sender.queue(&frame)?;
                 *sending_bytes = bytes;
                 server.metrics.workers.count_sent(sender.queued_bytes());
