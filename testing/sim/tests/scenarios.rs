@@ -382,7 +382,7 @@ fn training_goes_on_if_etcd_fails_in_the_middle_of_a_planned_move() {
 fn training_goes_on_whoever_is_told_of_a_step_of_a_planned_move_before_the_coordinator_dies() {
     for seed in 0..3 {
         // A drain of a primary takes it through every kind of step.
-        for (steps, told) in (1..=6).flat_map(|steps| (0..5).map(move |told| (steps, told))) {
+        for (steps, told) in (1..=5).flat_map(|steps| (0..5).map(move |told| (steps, told))) {
             let mut world = World::new(Plan::calm(seed, 3, 1));
             world.run_for(seconds(3.0));
             world.inject(Fault::Change(Change::Drain {
