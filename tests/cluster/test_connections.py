@@ -128,8 +128,7 @@ def test_a_crowded_coordinator_stores_a_failover_and_tells_late_workers(
 
 
 def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(tmp_path: Path) -> None:
-    """It would have enough for its own 26 copies, and stop once it got those of a dead server."""
-    cluster = Cluster(tmp_path, servers=3, shards=39, coordinator_flags=STEADY)
+    cluster = Cluster(tmp_path, servers=3, shards=81, coordinator_flags=STEADY)
     (coordinator,), (short, *others) = cluster.coordinators, cluster.servers
     limit_open_files(short)
     with coordinator, others[0], others[1], short:
@@ -140,6 +139,35 @@ def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(t
         limit_open_files(short, int(advised))
         short.start()
         cluster.wait_until_redundant()
+
+
+@pytest.mark.parametrize(("servers", "shards"), [(3, 39), (1, 64)])
+def test_a_server_keeps_fewer_files_open_if_its_shards_need_that(tmp_path: Path, servers: int, shards: int) -> None:
+    cluster = Cluster(tmp_path, servers=servers, shards=shards, coordinator_flags=STEADY)
+    short, *others = cluster.servers
+    limit_open_files(short)
+    with cluster, embank.connect(cluster.address, timeout=PATIENCE_S, cache=NO_CACHE) as client:
+        table = client.table("ads", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+        for stopped in others[:1]:
+            stopped.stop()
+        for _ in range(2):
+            table.update(IDS, np.ones((len(IDS), 1), np.float32))
+            table.flush()
+            cluster.wait_until_redundant()
+            assert len(list(short.data.glob("shard-*"))) == shards
+            held = [os.path.dirname(os.path.realpath(it)) for it in Path(f"/proc/{short.pid}/fd").iterdir()]
+            assert sum("/shard-" in folder for folder in held) <= 3 * shards
+            assert "open files" not in short.log.read_text()
+            short.stop()
+            short.start()
+        assert (table.read(IDS)[0] == -2).all()
+
+
+def test_a_server_that_could_not_take_a_dead_ones_share_starts_and_warns(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=3, shards=60, coordinator_flags=STEADY)
+    limit_open_files(cluster.servers[0])
+    with cluster:
+        assert "if another server dies, some shards may wait" in cluster.servers[0].log.read_text()
 
 
 def test_and_declines_more_than_it_has_files_for_after_several_deaths(tmp_path: Path) -> None:

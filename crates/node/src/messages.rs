@@ -43,6 +43,8 @@ pub(crate) struct Joined {
     pub copies: u32,
     /// Whether there are others, to whom each copy has links.
     pub has_peers: bool,
+    /// How many copies it gets without being asked, since the shards have yet to be placed.
+    pub first_copies: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

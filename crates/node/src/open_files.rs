@@ -1,12 +1,12 @@
 //! How a node divides the files that it may have open, sockets included, so that no caller can take those it needs itself.
 
 use anyhow::{Result, ensure};
+use embank_store::RealFs;
 use rustix::process::{Resource, getrlimit};
 
 /// For its standard streams, listeners, runtimes and small files, and its links to coordinators or to etcd.
 const BASIC_FILES: usize = 48;
-/// A replica that has run for a while has so many files open, and so many links to its partner.
-const REPLICA_FILES: usize = 4;
+/// Besides its files, a replica has links to and from its partner.
 const REPLICA_LINKS: usize = 2;
 /// Beyond this, other bounds come first.
 const AMPLE_FILES: u64 = 1 << 24;
@@ -22,22 +22,27 @@ impl OpenFiles {
         Self(getrlimit(Resource::Nofile).current.map_or(AMPLE_FILES, |it| it.min(AMPLE_FILES)) as usize)
     }
 
-    /// Fails if so many `copies` of shards would use them up. That may take hours of training, and stops the server.
-    pub fn check_room_for(self, copies: usize, has_peers: bool) -> Result<()> {
-        let needed = BASIC_FILES + copies * (REPLICA_FILES + if has_peers { REPLICA_LINKS } else { 0 });
+    /// How many files each replica may keep open, on a server that may come to have so many `copies`.
+    pub fn for_each_replica(self, copies: usize) -> usize {
+        let is_ample = copies <= self.max_copies(RealFs::USUAL_OPEN_FILES, true);
+        if is_ample { RealFs::USUAL_OPEN_FILES } else { RealFs::FEWEST_OPEN_FILES }
+    }
+
+    /// The most copies that a server has room for, if each keeps so many `files` open.
+    pub fn max_copies(self, files: usize, has_peers: bool) -> usize {
+        self.0.saturating_sub(BASIC_FILES) / (files + if has_peers { REPLICA_LINKS } else { 0 })
+    }
+
+    /// Fails if so many `copies` would use them up. That may take hours of training, and stops the server.
+    pub fn check_room_for(self, copies: usize, files: usize, has_peers: bool) -> Result<()> {
         ensure!(
-            needed <= self.0,
-            "this server may have to hold {copies} copies of shards, and {} open files are too few for that: raise the \
-             hard limit on open files to {} or more (`ulimit -Hn`, or systemd's LimitNOFILE)",
+            copies <= self.max_copies(files, has_peers),
+            "{} open files are too few for {copies} copies of shards: raise the hard limit on open files to {} or \
+             more (`ulimit -Hn`, or systemd's LimitNOFILE)",
             self.0,
             1000 + 14 * copies
         );
         Ok(())
-    }
-
-    /// The most copies that a server with peers has room for.
-    pub fn max_copies(self) -> u32 {
-        (self.0.saturating_sub(BASIC_FILES) / (REPLICA_FILES + REPLICA_LINKS)) as u32
     }
 
     /// For connections that have proved nothing yet.

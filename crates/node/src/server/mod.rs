@@ -63,8 +63,8 @@ const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each thread may keep this fraction of the memory budget in freed buffers.
 const KEPT_BUFFERS_SHARE: u64 = 128;
 
-/// A replica has up to four files open and a folder, and links to and from its partner and one that is catching up.
-const FILES_A_REPLICA: usize = 9;
+/// Besides its files, a replica may have a folder open, and links to and from its partner and one that is catching up.
+const MORE_FILES_A_REPLICA: usize = 5;
 
 /// How to run a server.
 pub struct ServerConfig {
@@ -119,6 +119,8 @@ struct Server {
     report_due: Notify,
     buffers: Arc<Buffers>,
     open_files: OpenFiles,
+    /// How many files each replica keeps open.
+    replica_files: usize,
     seats: Seats,
     workers: ReplyQueues,
     transfers: Arc<TransferService>,
@@ -167,11 +169,18 @@ pub async fn run(
         opening: Vec::new(),
         is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
     };
-    let Joined { identity, shards, copies, has_peers } = tokio::select! {
+    let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
-    listeners.open_files.check_room_for(data_dir.shards()?.len().max(copies as usize), has_peers)?;
+    let (open_files, held) = (listeners.open_files, data_dir.shards()?.len().max(first_copies as usize));
+    let replica_files = open_files.for_each_replica(held.max(copies as usize));
+    open_files.check_room_for(held, replica_files, has_peers)?;
+    if let Err(error) = open_files.check_room_for(copies as usize, replica_files, has_peers) {
+        tracing::warn!(
+            "if another server dies, some shards may wait, since this one declines its share: {error}"
+        );
+    }
     let saved_map = saved_map.filter(|map| map.cluster == identity.cluster);
     let clean_start = data_dir.begin_run(identity)?;
     let contact = Contact {
@@ -207,7 +216,8 @@ pub async fn run(
         disk_batches: RwLock::default(),
         opened: Notify::new(),
         report_due: Notify::new(),
-        open_files: listeners.open_files,
+        open_files,
+        replica_files,
         seats: Seats::new(0),
         workers: ReplyQueues::new(buffers.clone()),
         buffers,
@@ -319,7 +329,8 @@ impl Server {
             place.insert(None);
             self.leave_files_for(replicas.len());
             let has_peers = self.map().is_some_and(|map| map.servers.len() > 1);
-            if let Err(error) = self.open_files.check_room_for(replicas.len(), has_peers) {
+            if let Err(error) = self.open_files.check_room_for(replicas.len(), self.replica_files, has_peers)
+            {
                 tracing::error!("{error}");
             }
             disk::start(self.clone(), shard);
@@ -328,7 +339,7 @@ impl Server {
 
     /// Gives callers the open files that so many `replicas` do not need, as far as memory allows.
     fn leave_files_for(&self, replicas: usize) {
-        let files = self.open_files.for_callers(replicas * FILES_A_REPLICA);
+        let files = self.open_files.for_callers(replicas * (self.replica_files + MORE_FILES_A_REPLICA));
         // Connections for calls take little memory.
         self.seats.set_room(files.min(2 * self.buffers.max_connections));
     }

@@ -131,7 +131,8 @@ pub(super) async fn run(
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
         let replicas = summaries.iter().map(|it| it.report).collect();
         pinger.answers().into_iter().for_each(|(from, at)| reporter.handle_pong(at, from));
-        reporter.set_free_space(server.capacity.free_space(server.open_files.max_copies()));
+        let max_copies = server.open_files.max_copies(server.replica_files, true);
+        reporter.set_free_space(server.capacity.free_space(max_copies as u32));
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
             let mut usage = server.capacity.usage();
             usage.retention = summaries.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));

@@ -1,20 +1,22 @@
 //! A folder on a real disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use super::{Fs, close_to_others, create_folder, found_room, is_full};
-
-/// A replica has a log file and an extent open for writing, and reads a few more at most.
-const MAX_OPEN_FILES: usize = 4;
 
 /// Freeing a file of this size takes long enough to delay the log's next sync noticeably.
 const SLOW_TO_FREE_BYTES: u64 = 16 << 20;
 
-const FULL_DISK_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// How long to wait if the process has no open file to spare. Many replicas may each want one more for a moment.
+const NO_HANDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const NO_HANDLE_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// A folder on a real disk. A write that finds the disk full waits for room.
 #[derive(Debug)]
@@ -22,27 +24,60 @@ pub struct RealFs {
     folder: PathBuf,
     boot_id: Option<u64>,
     open: BTreeMap<String, File>,
+    max_open: usize,
+    /// The open files whose writes have yet to be synced. The error of such a write could go with its handle.
+    unsynced: BTreeSet<String>,
 }
 
 impl RealFs {
+    /// A replica has a log file and an extent open for writing, and reads a few more at most.
+    pub const USUAL_OPEN_FILES: usize = 4;
+    /// With these it opens and closes files more often, but never closes the log file that it is writing.
+    pub const FEWEST_OPEN_FILES: usize = 2;
+
     /// Opens `folder`, making it if need be.
     pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
         create_folder(&folder)?;
         // The data folder around it may be a volume of another user's, and open to all.
         close_to_others(&folder);
-        Ok(Self { boot_id: boot_id(&folder, Path::new("/sys")), folder, open: BTreeMap::new() })
+        let (boot_id, open, unsynced) =
+            (boot_id(&folder, Path::new("/sys")), BTreeMap::new(), BTreeSet::new());
+        Ok(Self { boot_id, folder, open, max_open: Self::USUAL_OPEN_FILES, unsynced })
+    }
+
+    /// The same, but it keeps only so many `files` open.
+    pub fn keeping_open(self, files: usize) -> Self {
+        Self { max_open: files.max(Self::FEWEST_OPEN_FILES), ..self }
     }
 
     fn file(&mut self, name: &str) -> io::Result<&File> {
         if !self.open.contains_key(name) {
-            if self.open.len() == MAX_OPEN_FILES {
-                self.open.pop_first();
+            if self.open.len() >= self.max_open {
+                self.close_one()?;
             }
-            let file = File::options().read(true).write(true).open(self.folder.join(name))?;
+            let file = with_handle(|| File::options().read(true).write(true).open(self.folder.join(name)))?;
             self.open.insert(name.to_owned(), file);
         }
         Ok(&self.open[name])
+    }
+
+    fn file_to_change(&mut self, name: &str) -> io::Result<&File> {
+        self.file(name)?;
+        if !self.unsynced.contains(name) {
+            self.unsynced.insert(name.to_owned());
+        }
+        Ok(&self.open[name])
+    }
+
+    /// Closes a file that needs no sync if there is one. Extents come first by their names.
+    fn close_one(&mut self) -> io::Result<()> {
+        let name =
+            self.open.keys().min_by_key(|&name| self.unsynced.contains(name)).cloned().unwrap_or_default();
+        match self.open.remove(&name) {
+            Some(file) if self.unsynced.remove(&name) => file.sync_data(),
+            _ => Ok(()),
+        }
     }
 
     /// Runs `unlink`, which takes the name `name` away from its file, and frees that file's blocks on
@@ -50,6 +85,7 @@ impl RealFs {
     fn unlinking(&mut self, name: &str, unlink: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
         let path = self.folder.join(name);
         let handle = self.open.remove(name).or_else(|| File::open(&path).ok());
+        self.unsynced.remove(name);
         unlink(&path)?;
         if let Some(file) = handle
             && file.metadata()?.len() >= SLOW_TO_FREE_BYTES
@@ -64,7 +100,7 @@ impl RealFs {
 impl Fs for RealFs {
     fn list(&mut self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.folder)? {
+        for entry in with_handle(|| fs::read_dir(&self.folder))? {
             names.extend(entry?.file_name().into_string().ok());
         }
         names.sort();
@@ -73,7 +109,7 @@ impl Fs for RealFs {
 
     fn create(&mut self, name: &str) -> io::Result<()> {
         self.remove(name)?;
-        File::create_new(self.folder.join(name)).map(drop)
+        with_handle(|| File::create_new(self.folder.join(name))).map(drop)
     }
 
     fn size(&mut self, name: &str) -> io::Result<u64> {
@@ -94,7 +130,7 @@ impl Fs for RealFs {
     }
 
     fn write(&mut self, name: &str, mut offset: u64, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
-        let file = self.file(name)?;
+        let file = self.file_to_change(name)?;
         IoSlice::advance_slices(&mut parts, 0);
         while !parts.is_empty() {
             match rustix::io::pwritev(file, parts, offset).map_err(io::Error::from) {
@@ -117,11 +153,13 @@ impl Fs for RealFs {
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
-        self.file(name)?.set_len(length)
+        self.file_to_change(name)?.set_len(length)
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        self.file(name)?.sync_data()
+        self.file(name)?.sync_data()?;
+        self.unsynced.remove(name);
+        Ok(())
     }
 
     fn write_behind(&mut self, name: &str) -> io::Result<()> {
@@ -130,6 +168,7 @@ impl Fs for RealFs {
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.open.remove(from);
+        self.unsynced.remove(from);
         let from = self.folder.join(from);
         self.unlinking(to, |to| fs::rename(from, to))
     }
@@ -142,7 +181,7 @@ impl Fs for RealFs {
     }
 
     fn sync_names(&mut self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()
+        with_handle(|| File::open(&self.folder))?.sync_all()
     }
 
     fn free_bytes(&mut self) -> io::Result<u64> {
@@ -152,6 +191,22 @@ impl Fs for RealFs {
 
     fn boot_id(&mut self) -> Option<u64> {
         self.boot_id
+    }
+}
+
+/// Repeats `open` for a while if the process has no open file to spare. That says nothing about the disk.
+fn with_handle<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let mut began = None;
+    loop {
+        match open() {
+            Err(error)
+                if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::MFILE)
+                    && began.get_or_insert_with(Instant::now).elapsed() < NO_HANDLE_TIMEOUT =>
+            {
+                std::thread::sleep(NO_HANDLE_RETRY_DELAY)
+            }
+            outcome => return outcome,
+        }
     }
 }
 
@@ -195,6 +250,22 @@ fn drop_pages(_file: &File) {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn with_the_fewest_handles_a_log_file_stays_open_until_it_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut fs = RealFs::open(folder.path()).unwrap().keeping_open(0);
+        for name in ["log-1", "extent-1", "manifest", "unsynced", "extent-2"] {
+            fs.create(name).unwrap();
+            fs.write(name, 0, &mut [IoSlice::new(name.as_bytes())]).unwrap();
+            if !name.starts_with(['l', 'e']) {
+                fs.sync(name).unwrap();
+            }
+            assert!(fs.open.len() <= RealFs::FEWEST_OPEN_FILES && fs.open.contains_key("log-1"));
+            assert!(fs.unsynced.iter().all(|name| fs.open.contains_key(name)));
+        }
+        assert_eq!(fs.read("extent-1", 0, 100).unwrap(), b"extent-1");
+    }
 
     #[test]
     fn a_disk_that_is_mounted_again_counts_as_another_boot() {
