@@ -22,13 +22,17 @@ the old state removes the intent, and writes only if there is one. A late first 
 
 An intent that nobody took up stayed for good, so in an outage of the store days later no trainer could open that table. The leader now drops it after 30 s.
 
-One from the last 30 s before the store goes still blocks the calls that would remove it. That is a known issue, and ignoring the intent would be worse. A coordinator without the store
-cannot tell it from one whose second write another coordinator has made, or that etcd will still apply. It would confirm that a table keeps its rows for ever, and they would expire once etcd is back.
+One from the last 30 s before the store went still blocked the calls that would remove it, so trainers could not declare that table. Ignoring it would have been worse: any coordinator
+might have made the second write. An intent now names the coordinator that noted it, and only that run takes it up. So that one knows whether it has tried, and if not it withdraws
+the intent in its memory and confirms the old state. A late second message then only notes a new intent. The same works while etcd is full.
+
+Two cases remain, and nothing can be done about them: the second write was sent and not answered, or the coordinator that may have sent it is gone. The survivors then see just what they
+would if the change were stored. They would confirm that a table keeps its rows for ever, and those would expire once etcd is back.
 
 ## What it cost
 
 A new field in the map. Of two changes at the same moment, one takes a second attempt. Those changes take two writes and two round trips.
-A call that confirms the old state waits up to 0.25 s for a change that is under way, and needs the store if one was left unfinished in the 30 s before the store went.
+A call that confirms the old state waits up to 0.25 s for a change that is under way, and needs the store or the coordinator of one that was left unfinished in the 30 s before the store went.
 
 ## The test
 
@@ -38,4 +42,5 @@ mode.
 `test_a_late_change_does_not_outlive_a_call_that_takes_it_back`, and
 `a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state` in `crates/placement/tests/decisions.rs`.
 `a_drop_that_was_given_up_does_not_make_later_opens_need_the_store`, in the same file.
-`test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up` is expected to fail.
+So is `without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_stored_or_yet_be`.
+`test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up` shows that on real processes.

@@ -825,7 +825,6 @@ def test_accept_loss_asks_for_all_that_it_was_given_and_more(tmp_path: Path) -> 
         assert "EMPTY" in cluster.run("accept-loss", 0, "--without", f"{one},{other}")
 
 
-@known_issue("A change that was given up just before etcd fails keeps trainers from declaring that table")
 def test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up(tmp_path: Path) -> None:
     with (
         Etcd(tmp_path / "etcd") as etcd,
@@ -847,10 +846,7 @@ def test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up(tmp_path:
         assert total(cluster.address) == len(IDS)
         add_one(cluster.address)
         with patiently(lambda: embank.connect(cluster.address, timeout=3)) as client:
-            try:
-                open_table(client, retention=FOREVER)
-            except embank.Unavailable as error:
-                expect(False, error)
+            open_table(client, retention=FOREVER)
 
 
 def test_a_drop_in_an_outage_is_stored_and_names_the_server_that_it_waits_for(tmp_path: Path) -> None:

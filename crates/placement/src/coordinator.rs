@@ -69,7 +69,7 @@ pub struct Coordinator {
 impl Coordinator {
     /// A coordinator that has just loaded `map`.
     pub fn new(id: CoordinatorId, map: Arc<ClusterMap>, now: Time) -> Self {
-        let mut intents = KnownIntents::default();
+        let mut intents = KnownIntents::new(id);
         intents.handle_map(now, &map);
         Self {
             id,
@@ -178,7 +178,7 @@ impl Coordinator {
         }
         let mut next = ClusterMap::clone(&self.map);
         next.leader = Some(self.id);
-        next.intents.retain(|&(intent, _)| !self.intents.is_abandoned(now, intent));
+        next.intents.retain(|noted| !self.intents.is_abandoned(now, noted));
         self.monitor.update_servers(&mut next);
         balance::place_initial_shards(&mut next, &self.monitor);
         // Workers follow only rising revisions, and may have outlived maps that neither the store nor a server has.
@@ -210,7 +210,7 @@ impl Coordinator {
         if next != *self.map && !is_creation {
             next.amended = self.map.revision + 1;
         }
-        next.intents.retain(|(intent, _)| !intent.is_settled_by(change, &self.map));
+        next.intents.retain(|noted| !noted.intent.is_settled_by(change, &self.map));
         if next.changes_shards_or_tables_of(&self.map) {
             // A loss is accepted exactly when the servers that could confirm the map are gone.
             let is_forced = matches!(change, Change::AcceptLoss { .. });
@@ -230,24 +230,37 @@ impl Coordinator {
     pub fn change_asked_at(&mut self, now: Time, asked: Time, change: &Change) -> Result<Decision, Error> {
         let Some(next) = self.change(now, change)? else { return Ok(Decision { next: None, is_made: true }) };
         if next.amended == self.map.amended && next.catalog == self.map.catalog {
-            let mut settled = self.map.intents.iter().filter(|(it, _)| it.is_settled_by(change, &self.map));
-            if settled.any(|&(intent, _)| self.intents.is_fresh(now, intent)) {
+            let mut settled = self.map.intents.iter().filter(|it| it.intent.is_settled_by(change, &self.map));
+            if settled.any(|noted| self.intents.is_fresh(now, noted)) {
                 return Err(Error::unavailable("someone else is about to change that"));
             }
             return Ok(Decision { next: Some(next), is_made: true });
         }
-        match Intent::of(change, &self.map).map(|intent| (intent, self.intents.since(intent))) {
+        let intent = Intent::of(change, &self.map);
+        match intent.map(|intent| (intent, self.intents.open_since(intent))) {
             Some((intent, None)) => {
                 let mut next = ClusterMap::clone(&self.map);
-                intent.note(&mut next);
+                self.intents.note(intent, &mut next);
                 Ok(Decision { next: self.propose(next), is_made: false })
             }
             Some((_, Some(noted))) if asked < noted => Ok(Decision { next: None, is_made: false }),
             _ if asked < self.amended_at => {
                 Err(Error::unavailable("someone else changed the cluster while this call was on its way"))
             }
-            _ => Ok(Decision { next: Some(next), is_made: true }),
+            _ => {
+                intent.inspect(|&intent| self.intents.take_up(intent, &self.map));
+                Ok(Decision { next: Some(next), is_made: true })
+            }
         }
+    }
+
+    /// Whether `change` holds already, and can be confirmed with no write to the store. If so, no call that was made before
+    /// this one will undo it through this coordinator or any whose intent we know.
+    pub fn confirm_unchanged(&mut self, now: Time, change: &Change) -> bool {
+        let is_unchanged = self.change(now, change).is_ok_and(|next| {
+            next.is_none_or(|next| next.amended == self.map.amended && next.catalog == self.map.catalog)
+        });
+        is_unchanged && self.intents.withdraw(change, &self.map)
     }
 
     /// As [`Self::change_asked_at`], for an accepted loss. The map keeps the answer under the call's `token`.

@@ -30,7 +30,7 @@ mod spare_copies;
 
 pub use change::Change;
 pub use coordinator::{Coordinator, Decision};
-pub use intents::Intent;
+pub use intents::{Intent, NotedIntent};
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,

@@ -9,7 +9,7 @@ use embank_wire::control::AcceptedLoss;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::intents::Intent;
+use crate::intents::NotedIntent;
 use crate::lineage::{Lineage, MapVersion, Relation};
 use crate::report::{ReplicaReport, RowsHeld};
 
@@ -50,8 +50,8 @@ pub struct ClusterMap {
     pub rewritten_by: u64,
     /// The shards whose loss has ever been accepted.
     pub given_up: BTreeMap<ShardId, GivenUp>,
-    /// What callers are about to change, newest first, each with the revision that noted it.
-    pub intents: Vec<(Intent, u64)>,
+    /// What callers are about to change, newest first.
+    pub intents: Vec<NotedIntent>,
 }
 
 /// The part of a shard's log that accepted losses went on without. A server that was away may turn up with it.

@@ -687,6 +687,50 @@ fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
 }
 
 #[test]
+fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_stored_or_yet_be() {
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = |retention| Change::OpenTable { name: "ads".into(), spec, staleness: None, retention };
+    let ttl = Retention { ttl: Some(60.0), ..Retention::default() };
+    let old = open(Some(Retention::default()));
+    for late in [open(Some(ttl)), Change::DropTable { name: "ads".into() }] {
+        let mut cluster = Cluster::new(1, 3, 1);
+        cluster.change(open(None)).unwrap();
+        let note = |cluster: &mut Cluster| {
+            let decision = cluster.coordinator.change_asked_at(cluster.now, cluster.now, &late).unwrap();
+            assert!(!decision.is_made);
+            cluster.coordinator.handle_stored(cluster.now, Arc::new(decision.next.unwrap()));
+        };
+        note(&mut cluster);
+        let now = cluster.now;
+        // Another coordinator, or a later run of this one, cannot tell what became of it. Nor may it take it up.
+        for id in [1, 2] {
+            let mut other = Coordinator::new(CoordinatorId(id), cluster.coordinator.map().clone(), now);
+            (0..3).for_each(|server| other.handle_report(now, cluster.report(server)));
+            assert!(!other.confirm_unchanged(now, &old));
+            assert!(!other.change_asked_at(now, now, &late).unwrap().is_made);
+        }
+        assert!(!cluster.coordinator.confirm_unchanged(now, &late));
+        assert!(
+            cluster.coordinator.confirm_unchanged(now, &old)
+                && cluster.coordinator.confirm_unchanged(now, &old)
+        );
+
+        // The store is back, and the second message arrives late, twice.
+        cluster.run(1);
+        note(&mut cluster);
+        assert!(!cluster.coordinator.change_asked_at(cluster.now, now, &late).unwrap().is_made);
+
+        // A caller that is still there gets its change tried, and the store fails with that in flight.
+        assert!(cluster.coordinator.change_asked_at(cluster.now, cluster.now, &late).unwrap().is_made);
+        assert!(!cluster.coordinator.confirm_unchanged(cluster.now, &old));
+        cluster
+            .change(Change::OpenTable { name: "other".into(), spec, staleness: None, retention: None })
+            .unwrap();
+        assert!(cluster.coordinator.confirm_unchanged(cluster.now, &old), "it has lost to another change");
+    }
+}
+
+#[test]
 fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted() {
     let mut cluster = Cluster::new(1, 2, 1);
     let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };

@@ -342,7 +342,7 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<Clu
     let mut placement = coordinator.placement.lock();
     let map = placement.map().clone();
     let change = planner(call.clone())(&map).filter(|_| has_trouble && !placement.is_behind())?;
-    matches!(placement.change(host::now(), &change), Ok(None)).then_some(map)
+    placement.confirm_unchanged(host::now(), &change).then_some(map)
 }
 
 /// Finds the change that `call` amounts to on a given map.

@@ -162,7 +162,12 @@ impl MapSync {
         asked: Time,
         plan: &impl Fn(&ClusterMap) -> Option<Change>,
     ) -> Result<Option<Option<Arc<ClusterMap>>>, Error> {
-        let Decision { next, is_made } = match plan(self.store.map()) {
+        // A store that is full can be read, but no intent can be removed from it.
+        let is_full = self.coordinator.write_trouble.lock().is_some();
+        let holds = |change: &Change| {
+            is_full && self.coordinator.placement.lock().confirm_unchanged(host::now(), change)
+        };
+        let Decision { next, is_made } = match plan(self.store.map()).filter(|change| !holds(change)) {
             Some(change) => self.coordinator.placement.lock().change_asked_at(host::now(), asked, &change)?,
             None => Decision { next: None, is_made: true },
         };
