@@ -4,13 +4,14 @@
 use std::collections::BTreeSet;
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo, frame};
+use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
 use crate::map::{
-    ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState,
+    ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
 };
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
+use crate::twins::{Twin, stored};
 
 /// One that is being loaded and the one that it will replace count once.
 const MAX_TABLES: usize = 4096;
@@ -74,15 +75,19 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
 
 /// Fails if the catalog has grown from `before` into the room that the rest of the map may need.
 fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
-    fn stored_bytes(value: &impl serde::Serialize) -> usize {
-        let mut bytes = Vec::new();
-        frame::serialize(value, &mut bytes);
-        bytes.len()
-    }
-    let tables = stored_bytes(&map.catalog);
-    let rest = stored_bytes(&(&map.servers,)) + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
-    let spare = if map.catalog.last_table > before.last_table { SETTINGS_BYTES } else { 0 };
-    match tables + rest + spare > MAX_MAP_BYTES && tables > stored_bytes(before) {
+    // How many tables are stored in full, what those take, and what all take.
+    let measure = |catalog: &Catalog| {
+        let mut catalog = catalog.clone();
+        let twins = Twin::take_from(&mut catalog);
+        let full = stored(&(&catalog.tables,)).len();
+        (catalog.tables.len(), full, full + stored(&(twins,)).len())
+    };
+    let ((count_before, full_before, all_before), (count, full, all)) =
+        (measure(before), measure(&map.catalog));
+    let rest = stored(&(&map.servers,)).len() + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
+    let spare = if count > count_before { SETTINGS_BYTES } else { 0 };
+    let takes_twins_room = full > full_before && full + rest + spare > MAX_MAP_BYTES - TWINS_BYTES;
+    match all > all_before && (takes_twins_room || all + rest > MAX_MAP_BYTES) {
         true => Err(Full::Tables.into()),
         false => Ok(()),
     }

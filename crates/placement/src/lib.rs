@@ -27,6 +27,7 @@ mod reporter;
 mod server_maps;
 mod slow_disks;
 mod spare_copies;
+mod twins;
 
 pub use change::Change;
 pub use coordinator::{Coordinator, Decision};
@@ -39,3 +40,4 @@ pub use map::{
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;
 pub use slow_disks::SlowDisk;
+pub use twins::Twin;

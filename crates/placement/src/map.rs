@@ -14,7 +14,9 @@ use crate::lineage::{Lineage, MapVersion, Relation};
 use crate::report::{ReplicaReport, RowsHeld};
 
 /// The most that a map may take when it is stored. etcd refuses requests of over 1.5 MiB unless told otherwise.
-pub const MAX_MAP_BYTES: usize = 1 << 20;
+pub const MAX_MAP_BYTES: usize = (1 << 20) + TWINS_BYTES;
+/// The part of that which only [twins](crate::Twin) may take: 96 bytes for each table that there can be.
+pub(crate) const TWINS_BYTES: usize = 384 << 10;
 
 /// Everything that the cluster agrees on. It changes only by compare-and-swap on `revision`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

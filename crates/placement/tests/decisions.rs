@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use embank_placement::{
     Change, ClusterMap, ClusterSettings, Contact, Coordinator, CoordinatorId, FollowerStatus, Incarnation,
-    Member, Pair, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, SlowDisk, Space,
+    MAX_MAP_BYTES, Member, Pair, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, SlowDisk,
+    Space, Twin,
 };
-use embank_rows::{Init, Optimizer, ShardId, TableSpec};
-use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, Time, frame};
+use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
+use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
 
 const SHARD_BYTES: u64 = 1000;
 
@@ -367,9 +368,6 @@ fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: Thousands of tables with long names cannot be restored over themselves at once"
-)]
 fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
     let mut cluster = Cluster::new(1, 2, 1);
     let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
@@ -387,9 +385,62 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
         let name = format!("{} (loading {:016x})", table.name, 0);
         next.tables.push(embank_wire::TableInfo { id: next.last_table, name, loading: true, ..table });
     }
-    if let Err(why) = cluster.change(Change::ReplaceCatalog(next)) {
-        assert!(why.contains("restore a few at a time"), "{why}");
-        panic!("known issue: Thousands of tables with long names cannot be restored over themselves at once");
+    assert_eq!(cluster.change(Change::ReplaceCatalog(next)), Ok(true));
+}
+
+#[test]
+fn a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_failover() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let spec = TableSpec {
+        dim: 1,
+        optimizer: Optimizer::sgd(1.0),
+        init: Init::Normal { mean: 0.1, std: 0.1, seed: !0 },
+    };
+    let retention = Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() };
+    let table = |id: TableId| TableInfo {
+        id,
+        name: format!("{:x>128}", id.0),
+        spec,
+        staleness: Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true },
+        revision: 1,
+        loading: false,
+        retention,
+        is_imported: false,
+    };
+    let edit = |cluster: &mut Cluster, edit: &dyn Fn(&mut Vec<TableInfo>, TableId)| {
+        let mut next = cluster.map().catalog.clone();
+        edit(&mut next.tables, next.last_table);
+        (next.revision, next.last_table) = (next.revision + 1, next.tables.last().unwrap().id);
+        cluster.change(Change::ReplaceCatalog(next)).is_ok()
+    };
+    for batch in (0..12).rev().map(|power| 1 << power) {
+        edit(&mut cluster, &|tables, last| tables.extend((1..=batch).map(|at| table(TableId(last.0 + at)))));
+    }
+    assert!((3000..4095).contains(&cluster.map().catalog.tables.len()), "the map is what limits them");
+    for _ in 0..5 {
+        assert!(edit(&mut cluster, &|tables, last| {
+            for (id, table) in (last.0 + 1..).map(TableId).zip(tables.clone()) {
+                let name = format!("{} (loading {:016x})", table.name, 0);
+                tables.push(TableInfo {
+                    id,
+                    name,
+                    loading: true,
+                    is_imported: true,
+                    revision: 1 << 20,
+                    ..table
+                });
+            }
+        }));
+        let (mut map, mut stored) = (cluster.map().clone(), Vec::new());
+        let twins = Twin::take_from(&mut map.catalog);
+        frame::serialize(&(map, twins), &mut stored);
+        assert!(stored.len() + (96 << 10) < MAX_MAP_BYTES && stored.len() < 1_400_000, "etcd takes 1.5 MiB");
+        assert!(edit(&mut cluster, &|tables, _| {
+            tables.retain(|table| table.loading);
+            tables
+                .iter_mut()
+                .for_each(|table| (table.name, table.loading) = (table.name[..128].into(), false));
+        }));
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use embank_placement::{ClusterMap, ClusterSettings, MAX_MAP_BYTES, Relation};
+use embank_placement::{ClusterMap, ClusterSettings, MAX_MAP_BYTES, Relation, Twin};
 use embank_wire::{ClusterId, ServerId, frame};
 use serde::{Deserialize, Serialize};
 
@@ -24,11 +24,19 @@ const SHARDS_PER_SERVER: u32 = 4;
 const MAX_DEFAULT_SHARDS: u32 = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-#[derive(Serialize, Deserialize)]
 struct Stored {
     map: Arc<ClusterMap>,
     /// The last id given to a new data folder. None is given twice.
     last_server: ServerId,
+}
+
+/// The same, as it is written.
+#[derive(Serialize, Deserialize)]
+struct Body {
+    /// Its catalog lacks the `twins`.
+    map: ClusterMap,
+    last_server: ServerId,
+    twins: Vec<Twin>,
 }
 
 /// The register, and the last value seen in it.
@@ -192,8 +200,9 @@ impl NewClusterConfig {
 }
 
 fn encode(stored: &Stored) -> Result<Vec<u8>> {
-    let mut body = Vec::new();
-    frame::serialize(stored, &mut body);
+    let (mut map, mut body) = (ClusterMap::clone(&stored.map), Vec::new());
+    let twins = Twin::take_from(&mut map.catalog);
+    frame::serialize(&Body { map, last_server: stored.last_server, twins }, &mut body);
     ensure!(
         body.len() <= MAX_MAP_BYTES,
         "the map would take {} bytes, over the limit of {MAX_MAP_BYTES}",
@@ -206,7 +215,11 @@ fn decode(bytes: &[u8]) -> Result<Stored> {
     let (checksum, body) = (bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
         .context("what is stored is not a map that this release of embank can read")?;
     ensure!(frame::checksum(body) == u32::from_le_bytes(*checksum), "the stored map fails its checksum");
-    frame::deserialize(body).context("the stored map cannot be read")
+    let Body { mut map, last_server, twins } =
+        frame::deserialize(body).context("the stored map cannot be read")?;
+    Twin::put_back(twins, &mut map.catalog)
+        .context("the stored map has a hidden copy of a table that it lacks")?;
+    Ok(Stored { map: map.into(), last_server })
 }
 
 #[cfg(test)]
@@ -290,6 +303,38 @@ mod tests {
         let refusal =
             MapStore::open(Box::new(register), NewClusterConfig { shards: Some(5), ..NEW_CLUSTER }).err();
         assert!(refusal.unwrap().to_string().contains("--shards 8"));
+    }
+
+    #[test]
+    fn hidden_copies_of_tables_take_little_room_and_come_back_as_they_were() {
+        use embank_rows::{Init, Optimizer, TableId, TableSpec};
+        use embank_wire::{Retention, Staleness, TableInfo};
+
+        let register = Memory::default();
+        let mut store = open(&register);
+        let mut map = successor(&store);
+        let table = |id: u32, name: String| TableInfo {
+            id: TableId(id),
+            loading: name.contains(' '),
+            name,
+            spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+            staleness: Staleness::default(),
+            revision: id.into(),
+            retention: Retention::default(),
+            is_imported: id.is_multiple_of(2),
+        };
+        let tables = &mut map.catalog.tables;
+        tables.extend((1..=4096).map(|id| table(id, format!("{id:x>128}"))));
+        tables
+            .extend((2..=4097).map(|id| table(id + 5000, format!("{id:x>128} (loading 0123456789abcdef)"))));
+        tables.push(table(10_000, "later".into()));
+        tables[5000].spec.dim = 2;
+        tables[5001].staleness.read_bound += 1;
+        tables[5002].retention.ttl = Some(60.0);
+        tables[5003 - 4095].retention.ttl = Some(60.0);
+        assert!(store.replace(map.clone()).unwrap());
+        assert!(register.0.lock().last().unwrap().len() < 1 << 20);
+        assert!(**open(&register).map() == map);
     }
 
     #[test]

@@ -1,0 +1,84 @@
+//! How the store holds a hidden table that is to replace a live one: as what differs between the two.
+//!
+//! A restore lists every table twice for a while, and the store has no room for two catalogs of the largest size.
+
+use std::collections::BTreeMap;
+
+use embank_rows::{TableId, TableSpec};
+use embank_wire::{Catalog, Retention, Staleness, TableInfo};
+use serde::{Deserialize, Serialize};
+
+/// A hidden table, by way of the live one whose name it begins with. Settings that are absent are that one's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Twin {
+    id: TableId,
+    of: TableId,
+    rest_of_name: String,
+    revision: u64,
+    is_imported: bool,
+    spec: Option<TableSpec>,
+    staleness: Option<Staleness>,
+    retention: Option<Retention>,
+}
+
+impl Twin {
+    /// Takes the twins out of `catalog`.
+    pub fn take_from(catalog: &mut Catalog) -> Vec<Twin> {
+        if !catalog.tables.iter().any(|table| table.loading) {
+            return Vec::new();
+        }
+        let live = catalog.tables.iter().filter(|table| !table.loading);
+        let live = BTreeMap::from_iter(live.map(|table| (table.name.as_str(), table)));
+        let twin = |table: &TableInfo| {
+            let TableInfo { id, ref name, spec, staleness, revision, loading, retention, is_imported } =
+                *table;
+            let (stem, rest) = name.split_at(name.find(' ').filter(|_| loading)?);
+            let of = live.get(stem)?;
+            Some(Twin {
+                id,
+                of: of.id,
+                rest_of_name: rest.to_owned(),
+                revision,
+                is_imported,
+                spec: unless_same(spec, of.spec),
+                staleness: unless_same(staleness, of.staleness),
+                retention: unless_same(retention, of.retention),
+            })
+        };
+        let twins = Vec::from_iter(catalog.tables.iter().filter_map(twin));
+        catalog.tables.retain(|table| twins.binary_search_by_key(&table.id, |twin| twin.id).is_err());
+        twins
+    }
+
+    /// Undoes [`Self::take_from`]. Returns `None` if the two do not belong together.
+    pub fn put_back(twins: Vec<Twin>, catalog: &mut Catalog) -> Option<()> {
+        let table = |twin: Twin| {
+            let of = catalog.table(twin.of).filter(|_| catalog.table(twin.id).is_none())?;
+            Some(TableInfo {
+                id: twin.id,
+                name: of.name.clone() + &twin.rest_of_name,
+                spec: twin.spec.unwrap_or(of.spec),
+                staleness: twin.staleness.unwrap_or(of.staleness),
+                revision: twin.revision,
+                loading: true,
+                retention: twin.retention.unwrap_or(of.retention),
+                is_imported: twin.is_imported,
+            })
+        };
+        let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;
+        catalog.tables.extend(tables);
+        catalog.tables.sort_by_key(|table| table.id);
+        Some(())
+    }
+}
+
+/// Compares bytes, since floats that are equal may differ in them.
+fn unless_same<T: Serialize>(value: T, other: T) -> Option<T> {
+    (stored(&value) != stored(&other)).then_some(value)
+}
+
+pub(crate) fn stored(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    embank_wire::frame::serialize(value, &mut bytes);
+    bytes
+}
