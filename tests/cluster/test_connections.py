@@ -142,7 +142,9 @@ def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(t
 
 
 @pytest.mark.parametrize(("servers", "shards"), [(3, 39), (1, 64)])
-def test_a_server_keeps_fewer_files_open_if_its_shards_need_that(tmp_path: Path, servers: int, shards: int) -> None:
+def test_a_server_keeps_fewer_files_open_if_its_shards_need_that(
+    tmp_path: Path, servers: int, shards: int
+) -> None:
     cluster = Cluster(tmp_path, servers=servers, shards=shards, coordinator_flags=STEADY)
     short, *others = cluster.servers
     limit_open_files(short)

@@ -18,7 +18,7 @@ from harness.certificates import Authority
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
 from harness.wire_tap import WireTap
-from known_issues import expect, known_issue, patiently, tried_thrice
+from known_issues import patiently, tried_thrice
 
 IDS = np.arange(100)
 FOREVER, AN_HOUR = embank.Retention(), embank.Retention(ttl=3600)

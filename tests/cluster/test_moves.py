@@ -15,7 +15,7 @@ IDS = np.arange(100)
 
 
 def test_training_goes_on_if_the_coordinator_dies_in_the_middle_of_a_drain(tmp_path: Path) -> None:
-    """It has told neither the next primary nor the trainer, which have to learn of the handover from the other servers."""
+    """It has told neither the next primary nor the trainer, which have to learn it from the servers."""
     cluster = Cluster(tmp_path, servers=3, shards=1, coordinator_flags=("--failure-timeout", 3))
     (coordinator,) = cluster.coordinators
     last_epoch: dict[Path, int] = {}

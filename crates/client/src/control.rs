@@ -328,10 +328,26 @@ impl ControlClient {
         so_far: &Attempts,
     ) -> Result<ServerAnswer> {
         let known = self.known_routes.lock().clone();
-        let routes = match known {
+        let mut routes = match known {
             Some(routes) => routes,
             None => self.try_routes(so_far).await?,
         };
+        match self.try_route(&routes, shard, call, so_far).await {
+            // The routes stay like this for as long as the map's store is down.
+            Err(Error::Unavailable(_)) if routes.pass_to_successor(shard) => {
+                self.try_route(&routes, shard, call, so_far).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn try_route(
+        &self,
+        routes: &Routes,
+        shard: ShardId,
+        call: &ServerCall,
+        so_far: &Attempts,
+    ) -> Result<ServerAnswer> {
         let address = routes
             .address(shard)
             .ok_or_else(|| Error::unavailable(format!("shard {shard} has no primary")))?;
@@ -340,7 +356,7 @@ impl ControlClient {
         tokio::select! {
             biased;
             answer = self.call_server(address, shard, call) => answer,
-            () = self.replaced(shard, &routes) => {
+            () = self.replaced(shard, routes) => {
                 Err(Error::unavailable(format!("{address} did not answer, and is no longer the primary of shard {shard}")))
             }
         }

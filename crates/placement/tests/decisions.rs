@@ -390,7 +390,7 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
 
 #[test]
 fn a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_failover() {
-    let mut cluster = Cluster::new(1, 2, 1);
+    let mut cluster = Cluster::new(512, 2, 1);
     let spec = TableSpec {
         dim: 1,
         optimizer: Optimizer::sgd(1.0),
