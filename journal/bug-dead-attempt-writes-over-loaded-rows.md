@@ -44,6 +44,14 @@ a live worker after someone's load. The workers' token may log a fence, as it ma
 The tests are `test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover` and the three after it, of which the
 last two are for what must not be shut out.
 
+## A part that was already waiting in its round
+
+A part was checked against the fence only when it came. One survivor's could then wait in an open round, through the fence and the load, and land when the next survivor closed that round.
+The load did not wait for it either if, as after a failover, the primary had seen that host only drain. A free-running part did the same while it waited for its timer.
+
+A round is now checked again just before it is logged. If a fence would stop any of its parts, its hosts are asked to send theirs again. That costs a lookup for each table in a part.
+The tests are in `crates/replica/tests/rounds/fences.rs`.
+
 ## A host that was paused, and a step that a survivor takes alone
 
 Both still landed on the loaded rows. A process that was stopped during the load, and closed when it woke, had met no outage. One with

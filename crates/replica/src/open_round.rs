@@ -172,6 +172,11 @@ impl OpenRound {
         self.members.get(&tag_of(push).host).is_some_and(|member| member.writer != push.writer)
     }
 
+    /// Whether a fence that came after one of its parts would have stopped that part.
+    pub fn is_fenced(&self, shard: &Shard) -> bool {
+        self.parts.iter().any(|part| shard.fences_off(&part.push))
+    }
+
     pub fn has_room_for(&self, push: &Push) -> bool {
         self.bytes + push.max_bytes() <= MAX_ROUND_ENTRY_BYTES
     }

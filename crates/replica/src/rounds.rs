@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use embank_shard::Shard;
 use embank_wire::{
     JobId, LogIndex, Part, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time, WriterId,
 };
@@ -211,6 +212,11 @@ impl Rounds {
         let deadline = round.deadline();
         deadline.filter(|&deadline| core.now < deadline).inspect(|&deadline| core.wake_by(deadline));
         round.is_complete() || deadline.is_some_and(|deadline| core.now >= deadline)
+    }
+
+    /// See [`OpenRound::is_fenced`].
+    pub fn is_fenced(&self, job: JobId, shard: &Shard) -> bool {
+        self.open[&job].is_fenced(shard)
     }
 
     /// Takes a job's open round away.

@@ -64,10 +64,10 @@ impl Shard {
 
     /// Says whether `push` may be applied, or with a tag, be part of a round.
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
-        for TablePush { table, rows } in &push.tables {
+        for block @ TablePush { table, rows } in &push.tables {
             let stored = self.table(*table)?.1;
-            let fence = stored.push_stats.fenced_at;
-            if (1..fence.0).contains(&rows.heard.0) {
+            if is_fenced(stored, block) {
+                let fence = stored.push_stats.fenced_at;
                 return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
             }
             rows.check(&stored.spec).map_err(invalid)?;
@@ -87,6 +87,11 @@ impl Shard {
             return Err(invalid("only a last part has a forecast"));
         }
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
+    }
+
+    /// Whether a fence stops any of a push's rows. One may have come since the push passed its checks.
+    pub fn fences_off(&self, push: &Push) -> bool {
+        push.tables.iter().any(|block| self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block)))
     }
 
     pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
@@ -143,6 +148,10 @@ impl Shard {
             None => Ok(()),
         }
     }
+}
+
+fn is_fenced(table: &ShardTable, block: &TablePush) -> bool {
+    (1..table.push_stats.fenced_at.0).contains(&block.rows.heard.0)
 }
 
 pub(crate) fn invalid(why: impl ToString) -> Refusal {

@@ -1,6 +1,7 @@
 //! Rounds on a primary and its backup, with hosts that are played by hand.
 
 mod faults;
+mod fences;
 mod free;
 mod retention;
 mod sizes;
