@@ -36,10 +36,13 @@ The next review found a success without files. A writer woke *during* a prune th
 checkpoint could then not be restored. A writer that has lost its lock and finds a prune's `.late` note now fails if one of its files is over half a day old, and leaves the manifest with its notes, so that it counts only while it is whole.
 The prune writes that note before it lists the manifests, and the writer looks for it after its manifest, so one of them sees the other. The prune judges the files' age before it lists the manifests.
 
+That left such a manifest counting while the prune itself stalled. The next checkpoint built on its files and was returned, or another prune removed all others for its sake. The first prune then woke and took
+those files, which left a checkpoint that could not be restored, or none at all. So a manifest that has both notes is never built on, and a prune keeps it without counting it.
+
 ## What it cost
 
 Two more small requests for each checkpoint, and two listings for each prune. A writer that dies before its manifest leaves the empty note for good, since it may only have stalled. A writer
-during whose work a late manifest appears does that work again.
+during whose work a late manifest appears does that work again. The checkpoint after one that was late and never confirmed is a full one.
 
 ## The test
 

@@ -279,6 +279,35 @@ def test_a_writer_that_wakes_while_a_prune_takes_its_files_does_not_report_succe
     assert client.checkpoint(url).id == 3
 
 
+@pytest.mark.parametrize("meanwhile", ["a checkpoint", "a prune"])
+def test_nothing_rests_on_a_late_manifest_whose_files_a_stalled_prune_will_take(
+    client: embank.Client, tmp_path: Path, meanwhile: str
+) -> None:
+    url, library = tmp_path / "saved", tmp_path / "removal.so"
+    compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
+    subprocess.run(compiler, input=STALL_REMOVAL, text=True, check=True)
+    sound = client.checkpoint(url)
+    with ExitStack() as stack:
+        with stalled_checkpoint(client, url, after=False):
+            for path in url.glob("rows/*"):
+                os.utime(path, (0, 0))
+            command = [sys.executable, "-c", f"import embank; embank.prune_checkpoints({str(url)!r}, keep=1)"]
+            prune = subprocess.Popen(command, env=os.environ | {"LD_PRELOAD": str(library)})
+            stack.enter_context(prune)
+            stack.callback(prune.kill)
+            os.waitid(os.P_PID, prune.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert prune.poll() is None
+        for lock in url.glob("lock-*"):
+            os.utime(lock, (0, 0))
+        if meanwhile == "a checkpoint":
+            sound = client.checkpoint(url)
+        else:
+            embank.prune_checkpoints(url, keep=1)
+        prune.send_signal(signal.SIGCONT)
+        prune.wait()
+    assert client.restore(url, overwrite=True) == sound
+
+
 def test_the_number_of_a_late_manifest_is_not_used_again(client: embank.Client, tmp_path: Path) -> None:
     """S3 may act on a removal of that name much later, or twice."""
     url = tmp_path / "saved"

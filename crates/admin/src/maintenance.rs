@@ -111,7 +111,12 @@ fn remove_old(
     let void = Vec::from_iter(taken.into_iter().filter(is_void));
     // An older checkpoint must not go for the sake of one that could not be restored.
     let refuse = |error: Error| error.reword_file_error(|why| format!("nothing was pruned, because {why}"));
-    let kept = old.split_off(old.len().saturating_sub(keep)).into_iter();
+    let (mut first_kept, mut counted) = (old.len(), 0);
+    while first_kept > 0 && counted < keep {
+        first_kept -= 1;
+        counted += usize::from(!manifest::is_late(location, old[first_kept].0, &notes).map_err(refuse)?);
+    }
+    let kept = old.split_off(first_kept).into_iter();
     let kept = kept.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
     let kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
     let mut read = BTreeSet::new();

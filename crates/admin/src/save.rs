@@ -152,6 +152,9 @@ impl Transfers {
 
     /// Checkpoint `id`, if it has its files and is of this cluster. Each shard checks that it is of its own log.
     fn read_base(&self, location: &Location, id: u64, catalog: &Catalog) -> Option<Checkpoint> {
+        if manifest::is_late(location, id, &manifest::unconfirmed(location).ok()?).ok()? {
+            return None;
+        }
         Checkpoint::read(location, id).ok().filter(|base| {
             (base.cluster, base.shards.len()) == (self.id, self.shards as usize)
                 && can_add_to(base, catalog)

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
 use embank_wire::{
@@ -319,16 +320,26 @@ pub fn ids(location: &Location) -> Result<Vec<u64>> {
 ///
 /// No call has returned that checkpoint, and it does not count as one. Its number stays taken.
 pub fn is_void(location: &Location, id: u64, notes: &[String]) -> Result<bool> {
+    match late_text(location, id, notes)?.map(|text| Checkpoint::parse(&text)) {
+        Some(Ok(checkpoint)) => Ok(!checkpoint.has_its_files(location)?),
+        _ => Ok(false),
+    }
+}
+
+/// Whether manifest `id` came after a prune had begun, and was never confirmed. That prune may have stalled, and may
+/// take its files at any time. So no checkpoint builds on it, and none is removed for its sake.
+pub fn is_late(location: &Location, id: u64, notes: &[String]) -> Result<bool> {
+    late_text(location, id, notes).map(|text| text.is_some())
+}
+
+fn late_text(location: &Location, id: u64, notes: &[String]) -> Result<Option<Bytes>> {
     if !notes.iter().any(|note| is_note_of(note, id)) {
-        return Ok(false);
+        return Ok(None);
     }
     let text = location.read_small(&name(id))?;
     // The writer's note alone proves nothing: S3 may take a repeat of it after its removal.
     let is_late = ["", LATE].iter().all(|ending| notes.contains(&(note(id, &text) + ending)));
-    match Checkpoint::parse(&text) {
-        Ok(checkpoint) if is_late => Ok(!checkpoint.has_its_files(location)?),
-        _ => Ok(false),
-    }
+    Ok(is_late.then_some(text))
 }
 
 /// Notes which manifests are yet to come, for a prune that holds the lock and has not listed the checkpoints yet.
