@@ -10,3 +10,18 @@ A degraded shard's backup gets no rows, so that point never moved.
 **What it cost.** After such a trim, a holder that comes back needs a whole copy, and a new backup gets only the later log.
 
 **The test.** `a_degraded_shards_primary_trims_its_log_...` in `crates/replica/tests/pair.rs`.
+
+## The trim could lose the shard
+
+**How it showed.** A holder died, the shard was degraded, and the primary's disk was full for a moment. The holder came back with its disk, and the primary then died. The shard was `lost`,
+although the runbook says that it survives if that holder is back.
+
+**The cause.** The holder's rows and the backup's log made up the shard. But the primary could no longer send the log, so the holder put its rows aside, or on a full disk deleted them, and began a copy.
+A backup that was replaced after a trim broke the chain in the same way.
+
+**The fix.** The coordinator says in the map, as `keeps_log`, whether another server reports rows that the backup's log carries on from, or is silent and not forgotten. The primary trims only if not.
+
+**What it cost.** Until the dead holder is back or forgotten, or a copy fits somewhere, the log can fill the primary's disk, as it does the backup's. Writes are then refused and nothing is lost.
+
+**The test.** `test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back` in `tests/cluster/test_no_room.py`, `a_degraded_shards_log_is_kept_until_...` in
+`crates/placement/tests/decisions.rs`, and `a_degraded_shards_primary_keeps_its_log_...` in `pair.rs`.

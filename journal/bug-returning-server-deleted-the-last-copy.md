@@ -27,6 +27,9 @@ for good if the loss is accepted first (`node/src/server/former_copy.rs`). They 
 A server that restarted in mid-copy no longer knew where those rows' log ended, and took any loss that the shard had ever had for one that concerned them. It made them an `orphan-N`, which never gives
 way, so the copy needed twice the room. The end is now noted in the folder (`former-tip`). If a crash comes before that, they are still kept.
 
+Entries that had come in the same burst as the order to start anew were written after the folder had been renamed. The empty log refused them as a gap, which stopped the server, and the old files
+lacked them. They are now written first (`entries_that_come_just_before_a_copy_is_replaced_...` in `crates/replica/tests/pair.rs`).
+
 ## What it cost
 
 An old copy goes about one heartbeat later, and a move takes two more changes of the map. The map has a new field. A grown cluster no longer

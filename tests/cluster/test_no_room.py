@@ -1,5 +1,8 @@
 """A server dies while the others are short of memory: copies go only where they fit."""
 
+import contextlib
+import os
+import shutil
 import signal
 from pathlib import Path
 from typing import Any
@@ -7,7 +10,7 @@ from typing import Any
 import numpy as np
 
 import embank
-from harness import Cluster, Load, wait_until
+from harness import NO_CACHE, Cluster, Load, wait_until
 
 
 def fill_to(cluster: Cluster, percent: int) -> None:
@@ -91,3 +94,52 @@ def test_a_drain_that_finds_no_room_says_so_and_moves_nothing(tmp_path: Path) ->
         assert "No server has room" in cluster.run("status")
         assert {shard["state"] for shard in cluster.status()["shards"]} == {"healthy"}
         assert_no_server_filled(cluster)
+
+
+def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(tmp_path: Path) -> None:
+    """The primary's disk was full meanwhile. Had it let its log go, the holder's rows would be replaced."""
+    flags = ["--copy-rate", "64KiB", "--disk-reserve", "16MiB"]
+    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=flags)
+    primary, holder = cluster.servers
+    primary.data.mkdir()
+    mount = 'mount -t tmpfs -o size=400m small "$0" && exec "$@"'
+    primary.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(primary.data)]
+    ids = np.arange(20_000)
+
+    def wait_until_degraded() -> None:
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "degraded", "the shard is degraded")
+
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = client.table("ads", dim=256, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+
+        def add_one() -> None:
+            table.update(ids, np.full((len(ids), 256), -1, np.float32))
+            client.flush()
+
+        add_one()
+        small = cluster.new_server()
+        small.args += ["--memory", "16MiB"]
+        cluster.id_of(small.start())
+        holder.kill()
+        wait_until_degraded()
+        disk = Path(f"/proc/{primary.pid}/root{primary.data}")
+        for _ in range(10):
+            add_one()
+        wait_until((disk / "shard-0/manifest").exists, "the primary saves its rows")
+
+        def fill() -> bool:
+            """The server is writing and deleting files meanwhile."""
+            with (disk / "clutter").open("ab") as clutter, contextlib.suppress(OSError):
+                os.posix_fallocate(clutter.fileno(), clutter.tell(), shutil.disk_usage(disk).free - (8 << 20))
+            return "the disk is full" in primary.log.read_text()
+
+        wait_until(fill, "the disk is full")
+        wait_until_degraded()
+        (disk / "clutter").unlink()
+        holder.start()
+        wait_until(
+            lambda: (holder.data / "former-0").exists() or holder in cluster.holders(), "it is taken back"
+        )
+        primary.kill()
+        wait_until(lambda: cluster.holders()[:1] == [holder], "the old holder takes over")
+        assert set(table.read(ids[::100])[0].flat) == {11}

@@ -10,7 +10,7 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 
-use crate::map::{ClusterMap, Member, Placement};
+use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::Monitor;
 use crate::report::{RowsHeld, Space};
 
@@ -109,7 +109,22 @@ impl<'a> FreeSpace<'a> {
                 map.shards[i].lacks_room = false;
                 self.reserve(shard, backup, 1);
             }
+            map.shards[i].keeps_log =
+                map.shards[i].lacks_room && self.may_have_other_rows(map, shard, backup);
         }
+    }
+
+    /// Whether a server that is no holder has rows to go with the `backup`'s log, or may come back with some.
+    fn may_have_other_rows(&self, map: &ClusterMap, shard: ShardId, backup: Member) -> bool {
+        let (pair, log) = (map.placement(shard).newest(), self.monitor.replica(backup, shard));
+        let is_holder = |server| pair.iter().flat_map(Pair::members).any(|it| it.server == server);
+        map.servers.iter().filter(|&(&server, it)| !it.forgotten && !is_holder(server)).any(
+            |(&server, it)| {
+                let other = Member { server, incarnation: it.incarnation };
+                let fits = |kept| log.is_none_or(|log| map.has_rows_for(kept, log));
+                self.monitor.report(other).is_none() || self.monitor.replica(other, shard).is_some_and(fits)
+            },
+        )
     }
 
     /// Whether `member` is waiting for rows that would take it past its room.

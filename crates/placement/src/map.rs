@@ -192,6 +192,9 @@ pub struct Placement {
     pub lacks_room: bool,
     /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
     pub from_scratch: bool,
+    /// The backup lacks room, and another server may have rows that its log carries on from. So the primary keeps that
+    /// log even on a full disk: without it, those rows could only be replaced, and a new backup would not fit them.
+    pub keeps_log: bool,
 }
 
 /// The members of one epoch.

@@ -652,6 +652,22 @@ fn rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_ca
 }
 
 #[test]
+fn a_degraded_shards_log_is_kept_until_its_dead_holder_is_forgotten() {
+    let mut cluster = Cluster::new(1, 4, 1);
+    let dead = cluster.map().shards[0].active.unwrap().backup.unwrap().server;
+    let idle = (0..4).filter(|&server| cluster.copies_on(server) == 0);
+    cluster.disk_bytes = idle.map(|server| (server, 1)).collect();
+    cluster.servers.remove(&dead.0);
+    let flags = |cluster: &mut Cluster| {
+        cluster.run(5);
+        (cluster.map().shards[0].lacks_room, cluster.map().shards[0].keeps_log)
+    };
+    assert_eq!(flags(&mut cluster), (true, true));
+    cluster.change(Change::Forget { server: dead }).unwrap();
+    assert_eq!(flags(&mut cluster), (true, false));
+}
+
+#[test]
 fn a_drop_waits_for_a_pair_that_is_only_unheard() {
     let mut cluster = Cluster::new(1, 5, 1);
     let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };

@@ -496,6 +496,8 @@ impl Core {
 
     /// Discards the log and the rows, and starts a new log after `base`.
     fn start_after(&mut self, base: Position) {
+        // Its latest entries belong in the old files.
+        self.log.write(&mut self.out);
         if !self.set_aside_if_given_up() && self.has_rows() && self.log.tip().0 > 0 {
             self.out.push(Output::Supersede(self.log.outline.tip));
         }

@@ -42,6 +42,8 @@ pub(crate) struct Primary {
     backup: Option<Progress>,
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
+    /// See [`Placement::keeps_log`].
+    keeps_log: bool,
     learner: Option<Progress>,
 }
 
@@ -63,6 +65,7 @@ impl Primary {
             copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
             backup,
             is_backup_log_only: false,
+            keeps_log: false,
             learner: None,
         }
     }
@@ -70,6 +73,7 @@ impl Primary {
     /// Takes in what can change within an epoch.
     pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
         (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
+        self.keeps_log = placement.keeps_log;
         let learner = placement.learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
             self.learner = learner.map(|learner| Progress::new(learner, self.epoch, core));
@@ -118,8 +122,8 @@ impl Primary {
             let backup = self.backup.as_ref();
             planted!(Bug::NoWaitForBackup, let backup = None);
             core.log.commit(backup.map_or(core.log.saved, |backup| backup.saved.min(core.log.saved)));
-            // A backup that is to get no rows has this log too. Ours is not worth the writes of all shards on the disk.
-            let needs_room = self.is_backup_log_only && !core.headroom.disk;
+            // A log that no other server's rows need is not worth the writes of all shards on the disk.
+            let needs_room = self.is_backup_log_only && !self.keeps_log && !core.headroom.disk;
             if needs_room || self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
                 core.log.anchor = core.log.committed;
             }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embank_placement::{
-    ClusterMap, ClusterSettings, Contact, FollowerStatus, Incarnation, Member, RowsHeld, ServerEntry,
-    ServerState,
+    ClusterMap, ClusterSettings, Contact, FollowerStatus, Incarnation, Learner, Member, RowsHeld,
+    ServerEntry, ServerState,
 };
 use embank_planted::Bug;
-use embank_replica::{ConnectionId, Headroom, MemoryShare, Output, Replica, ReplicaConfig};
+use embank_replica::{ConnectionId, Headroom, MemoryShare, Output, PeerMessage, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
@@ -26,6 +26,8 @@ struct Pair {
     now: Time,
     answers: Vec<ReplyBody>,
     is_cut: bool,
+    /// What the primary has sent while it was cut off.
+    unread: Vec<PeerMessage>,
     /// When the primary sent rows, or more of the log than a mark of the time, whether or not they arrived.
     sendings: Vec<Time>,
     backup_bug: Option<Bug>,
@@ -68,6 +70,7 @@ impl Pair {
             now: Time(0),
             answers: Vec::new(),
             is_cut: false,
+            unread: Vec::new(),
             sendings: Vec::new(),
             backup_bug: None,
             slow_to_save: None,
@@ -133,7 +136,7 @@ impl Pair {
             }
             match output {
                 Output::Reply(_, reply) => self.answers.push(reply.body),
-                Output::Peer(..) if self.is_cut => {}
+                Output::Peer(_, message) if self.is_cut => self.unread.extend((at == 0).then_some(message)),
                 Output::Peer(_, message) => {
                     self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
                 }
@@ -761,6 +764,20 @@ fn a_degraded_shards_primary_trims_its_log_when_its_disk_is_low_and_the_backup_k
 }
 
 #[test]
+fn a_degraded_shards_primary_keeps_its_log_on_a_low_disk_while_other_rows_may_need_it() {
+    let mut pair = Pair::new();
+    let mut map = pair.map.clone();
+    (map.shards[0].lacks_room, map.shards[0].keeps_log) = (true, true);
+    pair.obey(&map);
+    pair.make_backup_drift();
+    let began = pair.replicas[0].0.report().tip.index;
+    (0..100).for_each(|_| _ = push_hundred(&mut pair, 0).unwrap());
+    set_disk(&mut pair, false);
+    pair.wait(Duration::from_secs(1));
+    assert!(pair.replicas[0].0.report().base.index <= began);
+}
+
+#[test]
 fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let mut pair = pair_with_rows(5000, 0, |_| {});
     pair.wait(Duration::from_secs(1));
@@ -832,4 +849,41 @@ fn a_pair_that_was_only_paused_serves_its_workers_on() {
         assert_eq!(refusal(pair.push(writer, sequence, 1.0)), None);
     }
     assert_eq!(pair.updates(), 6);
+}
+
+#[test]
+fn entries_that_come_just_before_a_copy_is_replaced_go_to_its_old_files() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    let mut map = pair.map.clone();
+    // The backup becomes a learner, whom nobody waits for, and stops reading its link.
+    map.shards[0].form(member(0), None);
+    map.shards[0].activate();
+    map.shards[0].learner = Some(Learner { member: member(1), replaces: ServerId(0) });
+    pair.obey(&map);
+    pair.wait(Duration::from_secs(1));
+    (pair.is_cut, pair.unread) = (true, Vec::new());
+    pair.push(writer, 1, 1.0);
+    let mut unread = std::mem::take(&mut pair.unread);
+    pair.wait(Duration::from_secs(10));
+    (0..100).for_each(|_| _ = push_hundred(&mut pair, 0).unwrap());
+    pair.wait(Duration::from_secs(1));
+    // A heartbeat overtakes that push and shows the gap, so the primary probes. Its log has been trimmed by now.
+    pair.replicas[1].0.handle_peer(pair.now, ServerId(0), pair.unread.pop().unwrap());
+    let Some(Output::Peer(_, lost)) = pair.replicas[1].0.poll_output() else { panic!() };
+    pair.replicas[0].0.handle_peer(pair.now, ServerId(1), lost);
+    pair.turn(0);
+    unread.extend(pair.unread.pop());
+
+    let (learner, _) = &mut pair.replicas[1];
+    let tip = learner.report().tip;
+    unread.into_iter().for_each(|message| learner.handle_peer(pair.now, ServerId(0), message));
+    let mut outputs = std::iter::from_fn(|| learner.poll_output());
+    assert!(outputs.any(|it| matches!(it, Output::Supersede(end) if end > tip)));
+    let (mut new_disk, _) = Disk::open(SimFs::default(), DiskConfig::default()).unwrap();
+    for output in outputs {
+        if let Output::Disk(command) = output {
+            new_disk.run(command).unwrap();
+        }
+    }
 }
