@@ -17,7 +17,7 @@ use bytes::Bytes;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::{RowBlock, RowBlockBuilder};
 use embank_wire::transfer::{Progress, RestorePlan, RowChunk, RowFile};
-use embank_wire::{MAX_ROWS_BYTES, frame};
+use embank_wire::{MAX_ROUND_BYTES, MAX_ROWS_BYTES, frame};
 use parking_lot::Mutex;
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -209,7 +209,9 @@ impl<'a> Reader<'a> {
         }
         let header = self.download.take(size_of::<BlockHeader>())?;
         let header = BlockHeader::read_from_bytes(&header).map_err(|_| corrupt())?;
-        if u64::from(header.length.get()) > self.download.bytes_left().min(MAX_ROWS_BYTES as u64) {
+        // Earlier releases put all the candidates that a round admitted in one block.
+        let max_bytes = if header.table.get() & REMOVED == 0 { MAX_ROWS_BYTES } else { MAX_ROUND_BYTES };
+        if u64::from(header.length.get()) > self.download.bytes_left().min(max_bytes as u64) {
             return Err(corrupt());
         }
         let (table, rows) = (TableId(header.table.get()), self.download.take(header.length.get() as usize)?);
@@ -230,4 +232,19 @@ pub fn check_size(location: &Location, file: &RowFile, found: u64) -> Result<(),
 
 fn chain(previous: u32, table: TableId, rows: &[u8]) -> u32 {
     frame::checksum([previous, table.0, frame::checksum(rows)].as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_with_all_the_ids_that_a_full_round_removed_is_read_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let location = Location::open(folder.path().to_str().unwrap()).unwrap();
+        let removed = || vec![(TableId(1), vec![RowId(7); MAX_ROUND_BYTES / size_of::<RowId>()])];
+        let take = || Ok(RowChunk { removed: removed(), is_last: true, ..RowChunk::default() });
+        let (file, _) = write(&location, "changes.rows", take, &|_| Ok(())).unwrap();
+        assert_eq!(verify(&location, &[file], &|_| Ok(())), Ok(()));
+    }
 }

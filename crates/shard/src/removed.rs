@@ -8,6 +8,8 @@ use embank_wire::LogIndex;
 
 /// Even an empty table remembers so many ids.
 const MIN_IDS: usize = 1 << 16;
+/// A batch becomes one block of a checkpoint, and several go in one frame.
+const MAX_BATCH_IDS: usize = 1 << 17;
 /// About what a batch takes besides its ids.
 const BATCH_OVERHEAD_IDS: usize = 6;
 
@@ -29,8 +31,10 @@ impl RemovedIds {
     /// Adds the ids of one entry. It keeps no more than the table has `rows`: beyond that, little of the table is
     /// unchanged, and a whole snapshot costs about as much.
     pub fn add(&mut self, index: LogIndex, ids: &[RowId], rows: u32) {
-        self.batches.push_back((index, ids.into()));
-        self.size_ids += ids.len() + BATCH_OVERHEAD_IDS;
+        for ids in ids.chunks(MAX_BATCH_IDS) {
+            self.batches.push_back((index, ids.into()));
+            self.size_ids += ids.len() + BATCH_OVERHEAD_IDS;
+        }
         while self.size_ids > MIN_IDS.max(rows as usize) {
             let (index, ids) = self.batches.pop_front().expect("they have a size");
             (self.complete_after, self.size_ids) = (index, self.size_ids - ids.len() - BATCH_OVERHEAD_IDS);

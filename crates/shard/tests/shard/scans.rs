@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embank_rows::{RowId, TableId, Version};
 use embank_shard::{Loader, LogEntry, Round, Shard, ShardConfig, Snapshot, SnapshotError};
-use embank_wire::{LogIndex, Mark, Push, Refusal, Sequence, Staleness, Step};
+use embank_wire::{LogIndex, MAX_ROWS_BYTES, Mark, Push, Refusal, Sequence, Staleness, Step};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -335,4 +335,24 @@ fn a_row_that_returns_starts_above_any_version_that_it_had_but_is_young() {
         highest = version.0;
         logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(7)], cause: Default::default() });
     }
+}
+
+/// A round of narrow rows can admit so many, and all of those leave the table of candidates in one entry.
+#[test]
+fn the_ids_that_one_entry_removes_come_in_pieces_that_a_checkpoint_can_read_back() {
+    const REMOVED: u64 = (MAX_ROWS_BYTES / size_of::<RowId>()) as u64 + 1;
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    let (writer, ids) = (logged.open(), Vec::from_iter((0..REMOVED + 1000).map(|id| (id, 1.0))));
+    for (rows, sequence) in ids.chunks(100_000).zip(1..) {
+        logged.apply(push(TABLE, writer, sequence, rows));
+    }
+    // The table must keep as many rows as it names, or it would forget them.
+    let (since, gone) = (logged.shard.applied(), 2 * REMOVED..3 * REMOVED);
+    let ids = gone.clone().map(RowId).collect();
+    logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default() });
+
+    let snapshot = logged.shard.snapshot(&[(TABLE, since)]).unwrap();
+    let pieces = Vec::from_iter(std::iter::from_fn(|| snapshot.next_removed()).map(|(_, ids)| ids));
+    assert!(pieces.iter().all(|ids| size_of_val(&ids[..]) <= MAX_ROWS_BYTES));
+    assert!(pieces.concat().into_iter().eq(gone.map(RowId)));
 }
