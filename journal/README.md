@@ -268,3 +268,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A save rested for training while all ranks waited for it](bug-checkpoint-rests-for-an-idle-shard.md)
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
+- [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)

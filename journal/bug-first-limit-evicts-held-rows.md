@@ -6,7 +6,7 @@
 Under `adaptive=False` the limit also shortens leases, from a moment that depends on timing, and `unrepeatable_events` did not count that.
 
 **The fix.** A table's first limit comes into force after 2 s. A host that hears of it sends all that it holds, unless its leases are earned, and so short enough already.
-A synchronous job with fixed leases counts an unrepeatable event when a limit is set or lifted. A host that is waiting for another in an open round can send what it holds only after that round, so the primary waits for that too.
+Fixed leases [change only with the first eviction](bug-unreached-limit-changes-bits.md). A host that is waiting for another in an open round can send what it holds only after that round, so the primary waits for that too.
 
 **What it cost.** The first eviction begins 2 s later. Those hosts read their copies once more.
 

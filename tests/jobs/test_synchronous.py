@@ -221,6 +221,20 @@ def test_a_job_whose_rate_changes_in_every_step_repeats_its_bits_after_a_roll_ba
             assert (served, team.run("job.drain()"), team.table.read(model.ALL_IDS)[0].tobytes()) == went_on
 
 
+@pytest.mark.parametrize("first", [None, 10**6])
+def test_setting_or_lifting_a_limit_that_is_never_reached_changes_no_bit(cluster, name, first):
+    """With `adaptive=False`, a table that is created with a limit has shorter leases than one that is not."""
+    settings = {"staleness": embank.Staleness(adaptive=False), "retention": embank.Retention(max_rows=first)}
+    results = []
+    for later in first, None if first else 10**6:
+        with team_of([2, 1], cluster.address, name, optimizer=embank.Adagrad(0.03), **settings) as team:
+            served = [team.run("model.train(table, 40, 2)")]
+            team.table.client.table(name, retention=embank.Retention(max_rows=later))
+            served.append(team.run("model.train(table, 100, 2)"))
+            results.append(finish(team, served))
+    assert results[0] == results[1]
+
+
 def hosts_with_long_leases(join) -> list[embank.Table]:
     settings = {"staleness": embank.Staleness(adaptive=False, write_bound=18)}
     return [join(host=host, hosts=2, settings=settings) for host in range(2)]

@@ -147,6 +147,7 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             loading: true,
             retention: *retention,
             is_imported: *is_imported,
+            starts_with_short_leases: false,
         });
     }
     Ok(())

@@ -103,6 +103,9 @@ pub struct SavedShard {
     /// The same for [`RoundHistory::peak_rate`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peak_rates: BTreeMap<u32, f32>,
+    /// The same for [`RoundHistory::has_short_leases`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub short_leases: BTreeMap<u32, bool>,
 }
 
 impl SavedShard {
@@ -111,6 +114,8 @@ impl SavedShard {
         let (id, common) = (table.id.0, &table.round_history);
         self.rounds.extend((own.rounds != common.rounds).then_some((id, own.rounds)));
         self.peak_rates.extend((own.peak_rate != common.peak_rate).then_some((id, own.peak_rate)));
+        let are_short = own.has_short_leases;
+        self.short_leases.extend((are_short != common.has_short_leases).then_some((id, are_short)));
     }
 
     /// What its leases of a table's rows followed from.
@@ -119,6 +124,7 @@ impl SavedShard {
         RoundHistory {
             rounds: self.rounds.get(&id).copied().unwrap_or(common.rounds),
             peak_rate: self.peak_rates.get(&id).copied().unwrap_or(common.peak_rate),
+            has_short_leases: self.short_leases.get(&id).copied().unwrap_or(common.has_short_leases),
             ..common.clone()
         }
     }
@@ -439,7 +445,10 @@ mod tests {
     fn a_shard_keeps_its_own_count_of_rounds_and_peak_rate_only_where_they_differ() {
         let table = with_tables(1, Vec::new()).tables.remove(0);
         let common = table.round_history.clone();
-        for own in [common.clone(), RoundHistory { rounds: 7, peak_rate: 0.3, ..common.clone() }] {
+        for own in [
+            common.clone(),
+            RoundHistory { rounds: 7, peak_rate: 0.3, has_short_leases: true, ..common.clone() },
+        ] {
             let mut shard = SavedShard::default();
             shard.set_round_history(&table, &own);
             let text = serde_json::to_string(&shard).unwrap();

@@ -42,6 +42,7 @@ fn every_block_of_a_copy_fits_a_frame_after_restores_of_tables_with_many_rates()
         loading: true,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     };
     let primary = Arc::new(Alone(Mutex::new(Shard::new(ShardConfig::new(ShardId(0), 1, 0)))));
     let catalog = Catalog { revision: 1, tables: ids.iter().map(table).collect(), ..Catalog::default() };

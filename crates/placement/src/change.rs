@@ -135,6 +135,8 @@ fn open_table(
             loading: false,
             retention: retention.unwrap_or_default(),
             is_imported: false,
+            starts_with_short_leases: staleness.is_some_and(|it| !it.adaptive)
+                && retention.is_some_and(|it| it.max_rows.is_some()),
         });
     }
     catalog.revision = revision;

@@ -35,6 +35,8 @@ pub(crate) struct Sweeper {
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
     postponed: BTreeMap<TableId, Postponement>,
+    /// The latest [`LogEntry::ShortenLeases`].
+    shortened_at: LogIndex,
 }
 
 /// Of the first eviction from a table with fixed leases.
@@ -77,6 +79,18 @@ impl Sweeper {
             }
             core.now < it.until
         });
+    }
+
+    /// Logs what has to come before the first eviction from a table with fixed leases.
+    pub fn shorten_leases(&mut self, time: &mut ServiceTime, primary: &mut Primary, core: &mut Core) {
+        let is_due = core.now >= self.next_step && !self.needs_quiet_log();
+        let is_pending = core.state.applied() < Some(self.shortened_at.min(core.log.tip()));
+        let Some(shard) = core.state.shard().filter(|_| is_due && !is_pending) else { return };
+        for table in Vec::from_iter(shard.swept_tables().filter(|&table| shard.needs_short_leases(table))) {
+            // The hosts' notice must not count the time before it.
+            time.tick(primary, core);
+            self.shortened_at = primary.log(&LogEntry::ShortenLeases(table), core);
+        }
     }
 
     /// Returns the entries that remove rows, which must be logged before any other write.

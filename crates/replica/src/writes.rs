@@ -173,6 +173,7 @@ impl Writes {
                 std::iter::successors(self.rounds.next_job(None), |&job| self.rounds.next_job(Some(job)));
             self.sweeper.overflow.update(shard, jobs);
         }
+        self.sweeper.shorten_leases(&mut self.time, primary, core);
         self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);

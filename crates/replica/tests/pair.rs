@@ -85,6 +85,7 @@ impl Pair {
             loading: false,
             retention: Default::default(),
             is_imported: false,
+            starts_with_short_leases: false,
         };
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {

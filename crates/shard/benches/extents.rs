@@ -92,6 +92,7 @@ impl Run {
             loading: false,
             retention: Default::default(),
             is_imported: false,
+            starts_with_short_leases: false,
         }];
         let catalog = Catalog { revision: 1, last_table: TABLE, tables, ..Catalog::default() };
         for entry in [LogEntry::Catalog(catalog), LogEntry::Open] {

@@ -38,6 +38,7 @@ fn main() {
         loading: false,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     };
     shard.apply(
         LogIndex(1),

@@ -58,7 +58,7 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
-            LogEntry::Fence(table) => self.table(*table).map(drop),
+            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
         }
     }
 

@@ -47,6 +47,8 @@ pub enum LogEntry {
     Mark(Mark),
     /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
     Fence(TableId),
+    /// A table with fixed leases has exceeded its `max_rows`. See [`embank_wire::transfer::RoundHistory::has_short_leases`].
+    ShortenLeases(TableId),
 }
 
 impl LogEntry {

@@ -17,7 +17,7 @@ use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Retention, RowLease, Staleness, Step};
+use embank_wire::{RowLease, Staleness, Step};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 /// A table whose first steps are shorter than this gets no longer leases for it. On data whose best rate is low,
@@ -119,25 +119,25 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
-    pub fn new(
-        spec: &TableSpec,
-        staleness: &Staleness,
-        retention: &Retention,
-        history: &RoundHistory,
-    ) -> Self {
+    pub fn new(spec: &TableSpec, staleness: &Staleness, history: &RoundHistory) -> Self {
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
         let is_damped = staleness.adaptive && spec.optimizer.is_adagrad();
         Self {
             longest: staleness.longest_lease(&spec.optimizer),
             is_adaptive: staleness.adaptive,
-            is_limited: retention.max_rows.is_some(),
+            is_limited: history.has_short_leases,
             hosts,
             rounds: history.rounds.max(1) as f32,
             urgent_share: URGENT_SHARE / hosts.sqrt(),
             damping: if is_damped { DAMPING * root_of_dim / hosts.sqrt() } else { 0.0 },
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
+    }
+
+    /// The calendar of an earlier release, whose leases were short while a table `is_limited`.
+    pub fn with_limit(self, is_limited: bool) -> Self {
+        Self { is_limited, ..self }
     }
 
     /// How many steps' gradients a row may be bringing to the round of `step`.

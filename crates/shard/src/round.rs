@@ -37,12 +37,13 @@ pub struct Round {
     /// The rules by which it is applied, so that an earlier release's log is replayed to the bits that it gave.
     /// Under 0 it counts as one of a table's rounds even with no rate for it, and a `max_rows` shortens no lease.
     /// Nor are the rates bounded that all tables remember together, since its rows step at those.
+    /// Under 1 fixed leases are short for just as long as the table has a `max_rows`.
     pub rules: u32,
 }
 
 impl Round {
     /// The [`Self::rules`] of this release.
-    pub const RULES: u32 = 1;
+    pub const RULES: u32 = 2;
 
     /// The round of these tagged `pushes`, at the mean of the rates that they name.
     pub fn new(step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Self {
@@ -145,16 +146,13 @@ impl Stepper {
         rates::record(history, step, terms.hosts, rate, longest_lease);
         // Every shard hears of a step that has a rate for the table. Of another, only those with a row that is due.
         history.rounds = history.rounds.saturating_add((terms.rate.is_some() || terms.rules == 0).into());
-        let retention = if terms.rules == 0 { &Retention::default() } else { retention };
+        let calendar = match (Calendar::new(spec, staleness, history), terms.rules) {
+            (calendar, 0) => calendar.with_limit(false),
+            (calendar, 1) => calendar.with_limit(retention.max_rows.is_some()),
+            (calendar, _) => calendar,
+        };
         let rates = MeanRates::new(history, step, longest_lease);
-        Self {
-            optimizer,
-            step,
-            rates,
-            is_exact: terms.is_exact,
-            calendar: Calendar::new(spec, staleness, retention, history),
-            scratch: Vec::new(),
-        }
+        Self { optimizer, step, rates, is_exact: terms.is_exact, calendar, scratch: Vec::new() }
     }
 
     /// Changes a row's `floats`, and returns its new usage.

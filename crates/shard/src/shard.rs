@@ -194,6 +194,7 @@ impl Shard {
             LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
             LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
+            LogEntry::ShortenLeases(table) => self.shorten_leases(*table),
             LogEntry::Fence(table) => {
                 if let Some(table) = self.tables.get_mut(table) {
                     table.push_stats.fenced_at = index;
@@ -298,7 +299,9 @@ impl Shard {
         self.tables.retain(|id| catalog.table(id.owner()).is_some());
         for listed in &catalog.tables {
             if !self.tables.contains_key(&listed.id) {
-                self.tables.insert(listed.id, ShardTable::new(listed.spec, &self.config));
+                let mut table = ShardTable::new(listed.spec, &self.config);
+                table.push_stats.history.has_short_leases = listed.starts_with_short_leases;
+                self.tables.insert(listed.id, table);
             }
             if self.catalog.table(listed.id) != Some(listed) {
                 self.change_settings(listed);

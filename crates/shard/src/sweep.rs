@@ -109,10 +109,27 @@ impl Shard {
     /// Whether workers may not have heard of a table's `max_rows` yet. Until they do, they hold more than an eviction allows for.
     pub fn is_limit_new(&self, table: TableId) -> bool {
         let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
-        self.tables
-            .get(&table)
-            .and_then(|it| it.push_stats.limited_ms)
-            .is_some_and(|at| since(at) < MIN_NOTICE)
+        let limited_ms = self.tables.get(&table).and_then(|it| it.push_stats.limited_ms);
+        limited_ms.is_some_and(|at| since(at) < MIN_NOTICE) || self.needs_short_leases(table)
+    }
+
+    /// Whether a table's first eviction is due, and has to wait for a [`LogEntry::ShortenLeases`].
+    pub fn needs_short_leases(&self, id: TableId) -> bool {
+        let has_long_leases = |ShardTable { spec, staleness, push_stats, .. }: &ShardTable| {
+            let are_fixed = !staleness.adaptive && staleness.longest_lease(&spec.optimizer) > 1;
+            are_fixed && !push_stats.history.has_short_leases
+        };
+        !id.is_candidates() && self.tables.get(&id).is_some_and(has_long_leases) && self.is_over_limit(id)
+    }
+
+    /// Applies a [`LogEntry::ShortenLeases`].
+    pub(crate) fn shorten_leases(&mut self, id: TableId) {
+        let Some(ShardTable { push_stats, .. }) = self.tables.get_mut(&id) else { return };
+        let were_short = std::mem::replace(&mut push_stats.history.has_short_leases, true);
+        // Without a job nobody has a lease to give back.
+        if !were_short && push_stats.history.rounds > 0 {
+            push_stats.limited_ms = Some(self.timeline.now_ms());
+        }
     }
 
     /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
@@ -152,8 +169,8 @@ impl Shard {
         let (ages, ttl) = (self.ages(sweep.table), self.time_to_live(sweep.table));
         let Sweep { began, threshold, grace_ms, .. } = *sweep;
         let ttl_ms = ttl.and_then(|ttl| ttl.as_millis().try_into().ok()).unwrap_or(u64::MAX);
-        let ShardTable { spec, staleness, retention, push_stats, .. } = table;
-        let calendar = Calendar::new(spec, staleness, retention, &push_stats.history);
+        let ShardTable { spec, staleness, push_stats, .. } = table;
+        let calendar = Calendar::new(spec, staleness, &push_stats.history);
         let held_ms = push_stats.holds.longest_ms(&self.timeline, ttl_ms, &sweep.undrained);
         let is_idle = |row: &RowHeader| ages.idle_ms(row).0 > ttl_ms;
         let has_expired = |row: &RowHeader| {

@@ -48,7 +48,7 @@ pub(crate) struct PushStats {
     pub holds: Holds,
     /// How many of the `updates` have set a row's values.
     pub overwrites: u64,
-    /// The shard's time when the table last went from no `max_rows` to one, while it was in use.
+    /// The shard's time when the table last went from no `max_rows` to one while it was in use, or got short leases.
     pub limited_ms: Option<u64>,
     /// The latest [`crate::LogEntry::Fence`].
     pub fenced_at: LogIndex,

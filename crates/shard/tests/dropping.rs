@@ -29,6 +29,7 @@ fn shard_of(tables: u32, rows: u64, dim: usize) -> Shard {
         loading: true,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     };
     let ids = || (1..=tables).map(TableId);
     let mut shard = Shard::new(ShardConfig::new(ShardId(0), 1, 0));

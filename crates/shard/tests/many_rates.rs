@@ -17,6 +17,7 @@ fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
         loading: false,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     };
     let catalog = |revision, loading| {
         let tables = ids().map(|id| TableInfo { loading, ..table(id) }).collect();

@@ -60,6 +60,9 @@ pub struct TableInfo {
     /// Whether its rows came from an operator's import or restore, and not from trainers or their converted model.
     #[serde(default)]
     pub is_imported: bool,
+    /// Whether it was created with fixed leases and a `max_rows`, and so [has short leases](crate::transfer::RoundHistory::has_short_leases) from the start.
+    #[serde(default)]
+    pub starts_with_short_leases: bool,
 }
 
 impl TableInfo {

@@ -199,6 +199,8 @@ pub struct FoundRows {
     values: Bytes,
     first_version: Version,
     retention: Retention,
+    /// See [`crate::transfer::RoundHistory::has_short_leases`].
+    pub has_short_leases: bool,
 }
 
 impl FoundRows {
@@ -326,6 +328,7 @@ impl FoundRowsBuilder {
             values: self.values.finish().into(),
             first_version,
             retention,
+            has_short_leases: false,
         }
     }
 

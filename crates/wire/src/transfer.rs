@@ -213,6 +213,10 @@ pub struct RoundHistory {
     pub peak_rate: f32,
     /// The latest learning rates, each with the step from which it held, oldest first.
     pub rates: Vec<(Step, f32)>,
+    /// Whether no fixed lease covers more steps than its row has had occurrences, which eviction relies on. That is so for good
+    /// once the table has exceeded a `max_rows`. Setting or lifting one changes no lease, since it comes at no particular step.
+    #[serde(default)]
+    pub has_short_leases: bool,
 }
 
 /// What a restore gives one table on one shard, besides its rows.

@@ -52,6 +52,7 @@ pub fn catalog() -> Catalog {
         loading: id == 4,
         retention: if id < 3 { Retention::default() } else { bounded },
         is_imported: false,
+starts_with_short_leases: false,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

@@ -198,6 +198,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         loading: false,
         retention: plan.retention,
         is_imported: false,
+        starts_with_short_leases: false,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

@@ -39,6 +39,7 @@ pub(super) struct TableState {
     first_version: Version,
     /// As the shard last told it.
     pub retention: Retention,
+    has_short_leases: bool,
     /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
     pub holds_too_much: bool,
     /// The time as of which the clock is known, and the host's step when it was told.
@@ -113,13 +114,14 @@ impl State {
         if has_lost_rows {
             known.before_removal = known.heard.map(|(then, _)| (clock - rise, then, self.step));
         }
-        // A limit shortens fixed leases, from a moment that depends on timing. Those that are earned are short enough.
-        let is_limited = rows.retention().max_rows.is_some();
-        let is_limit_changed = known.heard.is_some() && is_limited != known.retention.max_rows.is_some();
-        let are_leases_changed =
-            is_limit_changed && !known.table.info.staleness.adaptive && known.table.longest_lease > 1;
-        known.holds_too_much |=
-            is_limited && (are_leases_changed || (is_limit_changed && self.mode == Mode::Solo));
+        // A table's first eviction begins by shortening its fixed leases. Those that are earned are short enough.
+        let is_eviction_due = known.heard.is_some() && rows.has_short_leases && !known.has_short_leases;
+        let is_limit_new = rows.retention().max_rows.is_some() && known.retention.max_rows.is_none();
+        known.holds_too_much |= match self.mode {
+            Mode::Solo => known.heard.is_some() && is_limit_new,
+            Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
+        };
+        known.has_short_leases |= rows.has_short_leases;
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
@@ -128,7 +130,7 @@ impl State {
             Mode::Synchronous => rise > self.step - then + 1,
             Mode::FreeRunning => false,
         });
-        if has_lost_rows || are_leases_changed {
+        if has_lost_rows || is_eviction_due {
             self.count_unrepeatable(table);
         } else if is_foreign && self.mode == self.config.mode() {
             // The other hosts of a job that this one has left are no strangers.
@@ -151,6 +153,7 @@ impl TableState {
             own_clock: 0,
             first_version: Version(0),
             retention: table.info.retention,
+            has_short_leases: false,
             holds_too_much: false,
             heard: None,
             before_removal: None,

@@ -197,5 +197,10 @@ fn a_limit_that_shortens_a_synchronous_jobs_leases_has_it_send_what_it_holds_and
     set_retention(&mut rig, Retention { max_rows: Some(1000), ..Retention::default() });
     rig.wait(Duration::from_millis(1500));
     rig.collect();
+    assert_eq!((rig.workers[0].stats().unrepeatable_events, is_sent(&rig)), (0, false), "it is not exceeded");
+    let exceeded = LogEntry::ShortenLeases(rig.table.id);
+    (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), exceeded.clone()).unwrap());
+    rig.wait(Duration::from_millis(1500));
+    rig.collect();
     assert_eq!((before, rig.workers[0].stats().unrepeatable_events > 0, is_sent(&rig)), (0, true, true));
 }

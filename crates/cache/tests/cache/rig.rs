@@ -134,6 +134,7 @@ impl Rig {
             loading: false,
             retention: Default::default(),
             is_imported: false,
+            starts_with_short_leases: false,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

@@ -58,6 +58,7 @@ fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
         loading: false,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     }
 }
 

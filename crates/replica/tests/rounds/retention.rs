@@ -478,6 +478,24 @@ fn a_first_eviction_waits_for_a_host_with_fixed_leases_that_is_held_up_in_a_roun
     assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
 }
 
+#[test]
+fn fixed_leases_are_shortened_once_a_limit_is_exceeded_and_hosts_have_time_to_send_what_they_hold() {
+    let (mut cluster, _) = Cluster::with_held_update();
+    let are_leases_short = |cluster: &Cluster| cluster.shard().round_history(TABLE).unwrap().has_short_leases;
+    cluster.set_retention(None, Some(64));
+    cluster.wait(10 * SECOND);
+    assert!(!are_leases_short(&cluster));
+    cluster.update(100..200, 1);
+    cluster.wait(3 * SECOND / 2);
+    assert_eq!((are_leases_short(&cluster), cluster.rows()), (true, 101));
+    cluster.update(7..8, 50);
+    cluster.wait(2 * SECOND);
+    assert_eq!((cluster.rows(), cluster.row().1), (60, -2.0));
+    cluster.set_retention(None, None);
+    cluster.wait(SECOND);
+    assert!(are_leases_short(&cluster), "lifting it changes no lease either");
+}
+
 /// The call that lifts a limit returns once the primary has heard of it, before its server has saved the new catalog.
 #[test]
 fn no_row_that_is_read_after_a_limit_was_lifted_is_evicted_later() {

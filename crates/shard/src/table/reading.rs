@@ -30,7 +30,7 @@ impl ShardTable {
         });
         let calendar = match &open {
             Some((stepper, _)) => stepper.calendar,
-            None => Calendar::new(spec, staleness, retention, &push_stats.history),
+            None => Calendar::new(spec, staleness, &push_stats.history),
         };
         let first_version = push_stats.first_version;
         planted!(Bug::RemovedRowLosesVersion, let first_version = embank_rows::Version(0));
@@ -90,7 +90,9 @@ impl ShardTable {
                 }
             }
         }
-        found.finish(first_version, self.retention)
+        let mut found = found.finish(first_version, self.retention);
+        found.has_short_leases = push_stats.history.has_short_leases;
+        found
     }
 
     /// The step that a read's leases begin with, and how many rounds before it the rows may lack.

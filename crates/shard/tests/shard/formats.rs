@@ -34,6 +34,7 @@ fn entries() -> Vec<LogEntry> {
         loading: true,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     }];
     let catalog = Catalog { revision: 8, history: History(9), last_table: TableId(10), tables };
 
@@ -66,6 +67,7 @@ fn entries() -> Vec<LogEntry> {
         hosts: 29,
         peak_rate: 4.0,
         rates: vec![(Step(30), 2.0)],
+        has_short_leases: false,
     };
     let entries = vec![
         LogEntry::Epoch,
@@ -155,11 +157,18 @@ fn a_deletion_and_a_round_under_the_present_rules_keep_their_bytes() {
     let ticket = DeletionTicket { id: DeletionId(4), history: History(5), position: LogIndex(6) };
     let (ids, candidates, abandoned) = (vec![RowId(2)], vec![RowId(3)], vec![DeletionId(7)]);
     let deletion = LogEntry::Delete(Deletion { table: TableId(1), ids, candidates, ticket, abandoned });
-    let entries = [deletion, LogEntry::Round(Round::new(Some(Step(8)), 9, Vec::new()))];
+    let round = Round::new(Some(Step(8)), 9, Vec::new());
+    let earlier = LogEntry::Round(Round { rules: 1, ..round.clone() });
+    let entries = [deletion, earlier, LogEntry::Round(round), LogEntry::ShortenLeases(TableId(10))];
     let hex = |entry: &LogEntry| entry.encode().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
     assert_eq!(
         entries.each_ref().map(hex),
-        ["0b5b080110021803230804100518062428075c0c", "0b430808100928013801440c"]
+        [
+            "0b5b080110021803230804100518062428075c0c",
+            "0b430808100928013801440c",
+            "0b430808100928013802440c",
+            "0b700a0c"
+        ]
     );
 }
 

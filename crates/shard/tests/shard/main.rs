@@ -38,6 +38,7 @@ fn table(id: TableId, optimizer: Optimizer, staleness: Staleness) -> TableInfo {
         loading: false,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     }
 }
 

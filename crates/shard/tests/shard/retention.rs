@@ -394,11 +394,30 @@ fn a_leased_row_that_falls_out_of_use_expires_while_its_job_goes_on() {
 }
 
 #[test]
+fn a_limit_changes_no_round_unless_that_is_from_a_release_in_which_it_did() {
+    let row_after_rounds = |rules, max_rows| {
+        let fixed = Staleness { slack: Some(1.0), adaptive: false, ..Staleness::default() };
+        let mut logged = Logged::new(config(), SGD, fixed);
+        logged.set_retention(Retention { max_rows, ..Retention::default() });
+        let writer = logged.open();
+        for step in 0..8 {
+            let rows = Vec::from_iter((step == 7).then(|| block(TABLE, 1, &[(7, 1.0)])));
+            let round = Round::new(Some(Step(step)), 2, vec![logged.part(writer, Some(step as f32), rows)]);
+            logged.apply(LogEntry::Round(Round { rules, is_exact: false, ..round }));
+        }
+        logged.row(7)
+    };
+    let is_changed = |rules| row_after_rounds(rules, None) != row_after_rounds(rules, Some(100));
+    assert_eq!([0, 1, Round::RULES].map(is_changed), [false, true, false]);
+}
+
+#[test]
 fn under_a_limit_no_fixed_lease_covers_more_steps_than_its_row_has_had_occurrences() {
     let fixed = Staleness { slack: Some(1.0), adaptive: false, ..Staleness::default() };
     for (max_rows, expected) in [(None, [62; 4]), (Some(100), [1, 1, 4, 62])] {
         let mut logged = Logged::new(config(), SGD, fixed);
         logged.set_retention(Retention { max_rows, ..Retention::default() });
+        max_rows.inspect(|_| _ = logged.apply(LogEntry::ShortenLeases(TABLE)));
         let writer = logged.open();
         [1, 7, 1000].into_iter().for_each(|it| logged.touch(writer, it, [it.into()]));
         let due_in =
