@@ -12,10 +12,10 @@ never waits for a round. Nothing is sent later than before, since such a push co
 
 **A corner, fixed later.** What a step had beyond its host's share of a round went in plain pushes too. With hosts absent, a step of 9,000 rows took 0.48 s, and one of 7,000, which fit, 0.12 s.
 The excess now goes in further parts of the same step, which name no rates. A shard counts them as one with the first until the round is half full, and not at all when it times a host's steps.
-Only rows that are each larger than a share still go plainly. If all hosts are far beyond their shares, rounds close by size and so more often than the hosts step. Leases follow from rounds, and may then be longer, within the table's bounds.
+A row that alone is larger than a share, as the widest are with over 128 hosts, is a part by itself, and a round closes before it would have to refuse one. If all hosts are far beyond their shares, rounds close by size and so more often than the hosts step. Leases follow from rounds, and may then be longer, within the table's bounds.
 A host still waits once it has 64 MiB / shards unacknowledged on a shard, however that came about.
 
 **A fault of that fix.** Each part reserved memory for all the rows that were still to go, and kept it until it was acknowledged. A step of 26 MB, on one of 4,096 hosts, took 105 GB of address space.
 Now a further part is offered at most twice as many rows as the one before it took.
 
-**The tests.** `tests/jobs/test_oversized_steps.py`, `crates/cache/tests/cache/free_running.rs`, and `the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer` in `crates/replica/tests/rounds/free.rs`.
+**The tests.** `tests/jobs/test_oversized_steps.py`, `crates/cache/tests/cache/free_running.rs`, `a_free_round_of_rows_that_are_each_larger_...` in `crates/replica/tests/rounds/sizes.rs`, and `the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer` in `crates/replica/tests/rounds/free.rs`.

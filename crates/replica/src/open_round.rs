@@ -14,6 +14,8 @@ use crate::caller::Caller;
 use crate::interface::{ConnectionId, ReplicaStats};
 use crate::timing::Stopwatch;
 
+/// A free-running host's part has a row even if that is larger than its share, but is then smaller than this.
+const WIDEST_ROW_PART_BYTES: usize = 2 << 20;
 /// A notice names at most so many of the hosts that a round waits for.
 const MAX_HOSTS_NAMED: usize = 64;
 
@@ -278,12 +280,16 @@ impl OpenRound {
         self.step.is_some() && self.members.len() == self.hosts as usize
     }
 
-    /// Whether it has two parts of every synchronous host, or as many steps as there are free-running hosts.
+    /// Whether it has two parts of every synchronous host, or as many steps as there are free-running hosts or
+    /// as it has room for.
     pub fn is_complete(&self) -> bool {
         // So many parts always fit, and so does any one more in a round that is under half full.
         let uncounted = if self.bytes < MAX_ROUND_ENTRY_BYTES / 2 { self.continuations } else { 0 };
         let parts = (self.parts.len() - uncounted) as u64;
-        parts >= u64::from(self.hosts) * if self.step.is_some() { 2 } else { 1 }
+        match self.step {
+            Some(_) => parts >= 2 * u64::from(self.hosts),
+            None => parts >= self.hosts.into() || self.bytes + WIDEST_ROW_PART_BYTES > MAX_ROUND_ENTRY_BYTES,
+        }
     }
 
     /// When a free-running round closes although it is not complete.

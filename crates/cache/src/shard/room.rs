@@ -66,6 +66,16 @@ impl Room {
         }
     }
 
+    /// Itself, or as much as one row of `table` can take if that is more.
+    pub fn for_at_least_a_row(self, table: &Table) -> Self {
+        let bytes =
+            PushedRowsBuilder::max_row_bytes(table.format, table.spec()) + 2 * BlockBuilder::MAX_HEADER_BYTES;
+        Self {
+            row_bytes: self.row_bytes.max(bytes),
+            entry_bytes: self.entry_bytes.max(Push::max_block_bytes(1, bytes)),
+        }
+    }
+
     pub fn half(self) -> Self {
         Self { row_bytes: self.row_bytes / 2, entry_bytes: self.entry_bytes / 2 }
     }

@@ -35,7 +35,7 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
         Mode::Solo => {}
         Mode::FreeRunning => {
             let (share, mut before) = (share_of_round(plan, state), rows.len());
-            push_part(plan, &mut rows, Part::Free, share, state);
+            push_free_part(plan, &mut rows, share, state);
             if let Some(left_over) = rows.first() {
                 state.reports.counts(left_over.table).oversized_rounds += 1;
             }
@@ -44,7 +44,7 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
                 // A part reserves memory for all the rows that it is offered.
                 let offered = rows.len().min(2 * (before - rows.len()));
                 let mut left = &rows[..offered];
-                push_part(plan, &mut left, Part::Free, share, state);
+                push_free_part(plan, &mut left, share, state);
                 state.stream.pushes.mark_continuation();
                 (before, rows) = (rows.len(), &rows[offered - left.len()..]);
             }
@@ -163,6 +163,13 @@ fn let_go_of(slots: &[Slot], state: &mut State) {
         state.copies.drop_copy(slot);
         state.copies.unpin(slot);
     }
+}
+
+/// It takes the first of the `rows` even if that is larger than a `share`.
+fn push_free_part(plan: &Plan, rows: &mut &[Row], share: Room, state: &mut State) {
+    let first = rows.first().and_then(|row| state.tables.get(&row.table));
+    let room = first.map_or(share, |known| share.for_at_least_a_row(&known.table));
+    push_part(plan, rows, Part::Free, room, state);
 }
 
 fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut State) {

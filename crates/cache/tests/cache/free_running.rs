@@ -73,3 +73,21 @@ fn no_step_waits_behind_an_oversized_one_while_a_round_is_open() {
     rig.settle();
     assert!((0..5000).all(|id| rig.truth(RowId(id)).0[0] == 3.0));
 }
+
+/// The rig's rows are narrow, so it takes more hosts than a job may have.
+#[test]
+fn nor_behind_rows_that_are_each_larger_than_a_share() {
+    let cache = CacheConfig { wire: Some(Format::F32), ..CacheConfig::default() };
+    let (mut rig, ids) = (Rig::in_job_of(1 << 20, false, fixed(0, 64), cache), batch(0..50));
+    rig.holds_pushes = true;
+    for step in 1..=3 {
+        let gradients = Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap();
+        rig.call(0, Call::Step(vec![gradients])).unwrap().unwrap();
+        rig.settle();
+        assert_eq!(pushes(&rig).map(Push::row_count).sum::<usize>(), step * 50);
+    }
+    assert!(pushes(&rig).all(|push| push.tag.is_some()));
+    rig.holds_pushes = false;
+    rig.settle();
+    assert!((0..50).all(|id| rig.truth(RowId(id)).0[0] == 3.0));
+}

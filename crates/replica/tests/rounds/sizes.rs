@@ -48,6 +48,18 @@ fn a_round_of_narrow_rows_reaches_the_backup_with_its_verdicts() {
 }
 
 #[test]
+fn a_free_round_of_rows_that_are_each_larger_than_a_share_closes_before_it_has_to_refuse_one() {
+    let spec = TableSpec { dim: embank_rows::MAX_DIM, ..SPEC };
+    let mut cluster = Cluster::with(spec, Staleness::default(), ReplicaConfig::default());
+    let host = Host { hosts: 4096, ..cluster.job::<1>(1)[0] };
+    for sequence in 1..=250 {
+        let part = with_rows(host.part(sequence, sequence, Part::Free, 1.0), spec.dim, 7..8);
+        assert_eq!(refusals(cluster.push(host, part)), [], "part {sequence}");
+    }
+    assert!(cluster.updates() > 200);
+}
+
+#[test]
 fn a_round_of_nothing_but_rates_reaches_the_backup() {
     let mut cluster = Cluster::new();
     let parts = cluster.job::<176>(1).map(|host| {
