@@ -32,17 +32,16 @@ def cache_identity(cache: CacheConfig) -> str:
     """A string that is equal for the ranks of a job that should share a cache.
 
     Trainers reach their agent through a socket that belongs to one kernel, network namespace and user.
+    The agent ends with the PID namespace that it was started in, so ranks in another must not depend on it.
     """
     if cache.shared is False or sys.platform != "linux":
         return uuid.uuid4().hex
     try:
-        kernel, network = (
-            Path("/proc/sys/kernel/random/boot_id").read_text(),
-            os.readlink("/proc/self/ns/net"),
-        )
+        kernel = Path("/proc/sys/kernel/random/boot_id").read_text()
+        namespaces = [os.readlink(f"/proc/self/ns/{kind}") for kind in ("net", "pid")]
     except OSError:
-        kernel, network = socket.gethostname(), ""
-    return repr([kernel.strip(), network, os.geteuid(), cache.shared])
+        kernel, namespaces = socket.gethostname(), []
+    return repr([kernel.strip(), namespaces, os.geteuid(), cache.shared])
 
 
 def rank() -> int:

@@ -59,6 +59,16 @@ def test_ranks_have_the_same_identity_only_if_their_settings_let_them_share(conn
         connect(shared=True)
 
 
+def test_ranks_in_different_containers_of_one_pod_keep_caches_of_their_own():
+    """An agent would die with the container that ends first."""
+    source = "from embank import CacheConfig, _launcher; print(_launcher.cache_identity(CacheConfig()))"
+    alike, apart = (
+        subprocess.check_output(["unshare", "--map-current-user", *more, sys.executable, "-c", source])
+        for more in ([], ["--pid", "--fork"])
+    )
+    assert alike.decode().strip() == cache_identity(embank.CacheConfig()) and apart != alike
+
+
 def test_trainers_that_start_together_find_one_agent(join):
     with ThreadPoolExecutor(8) as pool:
         assert len(set(pool.map(lambda it: agent_of(join(trainer=it, trainers=8)), range(8)))) == 1

@@ -57,6 +57,21 @@ def test_a_step_that_is_taken_during_a_flush_is_reported_if_the_agent_dies(tmp_p
         assert (lost.value.refused, lost.value.unknown) == (0, len(IDS))
 
 
+def test_no_update_is_in_doubt_if_the_agent_dies_after_a_drain(join):
+    """As it does with the container of the trainer that started it, when that is the first to finish."""
+    settings = {"staleness": embank.Staleness(slack=0)}
+    places = [(0, 0, 2), (0, 1, 2), (1, 0, 1)]
+    tables = [join(host=host, hosts=2, trainer=it, trainers=of, settings=settings) for host, it, of in places]
+    step(*tables, ids=range(1000))
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(lambda table: table.job.drain(), tables))
+    agent = agent_of(tables[0])
+    tables[0].job.close()
+    kill(agent)
+    tables[1].job.close()
+    assert (tables[1].read(range(1000))[0] == 3).all()
+
+
 def test_a_step_that_the_agent_may_have_taken_is_reported_once_and_never_as_refused(join):
     table = join(trainers=2)
     table.update(IDS, -ONES)

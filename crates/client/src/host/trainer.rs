@@ -129,6 +129,12 @@ impl Calls for Trainer {
                 Some(call) => {
                     let outcome = shared.call_with_consent(self.rank, call, timeout, self.consent)?;
                     self.count_wait(operation, shared.now() - began);
+                    if let Operation::Settle = operation {
+                        // A trainer that loses its agent after a drain must know that nothing is in doubt.
+                        let pending =
+                            shared.state.lock().group.all_stats().map(|it| it.updates_pending()).sum();
+                        return Ok((Answer::Accepted { pending }, Vec::new()));
+                    }
                     return Ok(Answer::with_rows(outcome));
                 }
             },
