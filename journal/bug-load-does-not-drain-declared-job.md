@@ -20,3 +20,6 @@ Three empty steps and four drains for each table.
 ## The test
 
 In `tests/pytorch/test_state_dicts.py`, `test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows`.
+
+**A corner, fixed later.** Trainers that gave their gradients to `Job.step` themselves, with no `embank.torch.Optimizer`, were not drained, and what they held landed on the loaded rows.
+A job with steps since its last drain now meets too. The test is `test_nor_does_one_that_was_given_without_an_optimizer` in `tests/pytorch/test_state_dicts.py`.

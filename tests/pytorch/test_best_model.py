@@ -169,3 +169,20 @@ def test_no_held_gradient_or_copy_outlives_a_load_and_the_first_ranks_rows_count
         for served, rows, events in on_ranks(2, under_leases, own.table("unused", 1), tmp_path):
             expected = Model(seed=1).users.weight
             assert (torch.equal(served, expected), torch.equal(rows, expected), events) == (True, True, 0)
+
+
+def with_a_tie_on_the_first_rank(table, rank):
+    torch.manual_seed(0)
+    model = nn.ModuleList(nn.Embedding(30, 4) for _ in range(2 - rank))
+    model[-1].weight = model[0].weight
+    best = copy.deepcopy(model.state_dict())
+    optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
+    for _ in range(2):
+        sum(it(torch.arange(30)).sum() for it in model).backward()
+        optimizer.step()
+        model.load_state_dict(best)
+    return torch.equal(model.state_dict()["0.weight"], best["0.weight"])
+
+
+def test_ranks_load_a_table_that_they_use_in_different_numbers_of_modules(client, tmp_path):
+    assert on_ranks(2, with_a_tie_on_the_first_rank, client.table("unused", 1), tmp_path) == [True, True]

@@ -606,6 +606,30 @@ def test_no_held_gradient_of_a_declared_job_lands_on_loaded_rows(client, synchro
             assert [torch.equal(it, best["0.weight"]) for it in found] == [synchronous] * 2
 
 
+@pytest.mark.parametrize("synchronous", [True, False])
+def test_nor_does_one_that_was_given_without_an_optimizer(client, synchronous):
+    best = plain(seed=1).state_dict()
+
+    def host(number, model):
+        table = model[0].table
+        with table.client.job("run", [table], host=number, hosts=2, synchronous=synchronous) as job:
+            for _ in range(6):
+                job.step([(table, IDS, torch.ones_like(torch.from_numpy(table.lookup(IDS))))])
+            with nullcontext() if synchronous else pytest.raises(ValueError, match="run freely"):
+                model.load_state_dict(best)
+            job.drain()
+            return model.state_dict()["0.weight"]
+
+    with (
+        embank.connect(client.address) as first,
+        embank.connect(client.address) as second,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        options = {"optimizer": ADAGRAD, "staleness": HOLDING, "if_exists": "keep"}
+        for rows in pool.map(host, range(2), [convert(plain(), it, **options) for it in (first, second)]):
+            assert torch.equal(rows, best["0.weight"]) == synchronous
+
+
 @contextmanager
 def earlier_attempt(address):
     """The open jobs of two hosts that hold gradients, and deliver them when they are closed."""

@@ -138,7 +138,7 @@ class Converted(TableModule):
             )
         else:
             if _fingerprint.current_check() and rows is not self.weight:
-                load_rows(self.weight, as_it_is(rows))
+                load_rows(self.weight, rows, errors)
             forget_writes(self.weight)
 
     def _follow_rows(self) -> None:

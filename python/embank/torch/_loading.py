@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Callable
 from types import FrameType
+from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 import torch
@@ -22,6 +23,7 @@ from embank.torch._sharded import is_sharded
 from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
+_LAST_LOADS: WeakKeyDictionary[Table, tuple[object, ref[Tensor]]] = WeakKeyDictionary()
 
 
 def fingerprint_as_weight(weight: Weight) -> Tensor:
@@ -60,22 +62,41 @@ def _call_of(function: str) -> FrameType | None:
     return frame
 
 
-def load_rows(weight: Weight, rows: Tensor) -> None:
-    """Gives the weight's table these ``rows``. In a job every rank calls it, and the first rank's count."""
-    table, gradients = weight.table, weight.owner()._gradients
+def load_rows(weight: Weight, given: Tensor, call: object) -> None:
+    """Gives the weight's table these rows. In a job every rank calls it, and the first rank's count.
+
+    ``call`` is the same object for all modules in one call of ``load_state_dict``.
+    """
+    table, gradients, rows = weight.table, weight.owner()._gradients, _handed_out.as_it_is(given)
+    is_repeated = _is_repeated(table, given, call)
     for owner in weight.owners:
         owner._calls.ready.clear()  # Rows that were fetched ahead are about to be out of date.
     # No host may still hold a gradient, which would land on the new rows, nor keep a copy of the old ones.
     if gradients.membership and not gradients.membership.job.closed:
-        written = _load_on_ranks(weight, rows, gradients.membership)
-    elif table.job and gradients.has_optimizer and table.job.hosts * table.job.trainers > 1:
-        written = _load_in_declared_job(weight, rows, table.job)
+        # Another rank may have the table in fewer modules, and would not come to a second meeting.
+        written = 0 if is_repeated else _load_on_ranks(weight, rows, gradients.membership)
+    elif (
+        (job := table.job)
+        and job.hosts * job.trainers > 1
+        and (gradients.has_optimizer or job._drained_at != job.next_step)
+    ):
+        written = 0 if is_repeated else _load_in_declared_job(weight, rows, job)
     else:
         written = _prepare(weight, rows)()
     past_of(table).note_load(table, written)
     _handed_out.note_loaded(table, rows)
     weight.follow_padding()
     _handed_out.guard()
+
+
+def _is_repeated(table: Table, given: Tensor, call: object) -> bool:
+    """Whether this ``call`` has just given the table the same rows, as for a tied weight."""
+    earlier_call, earlier = _LAST_LOADS.get(table, (None, None))
+    _LAST_LOADS[table] = call, ref(given)
+    rows = earlier() if earlier and earlier_call is call else None
+    return rows is not None and torch.equal(
+        _handed_out.as_it_is(rows), _handed_out.as_it_is(given).to(rows.device)
+    )
 
 
 def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
