@@ -417,7 +417,7 @@ fn under_a_limit_no_fixed_lease_covers_more_steps_than_its_row_has_had_occurrenc
     for (max_rows, expected) in [(None, [62; 4]), (Some(100), [1, 1, 4, 62])] {
         let mut logged = Logged::new(config(), SGD, fixed);
         logged.set_retention(Retention { max_rows, ..Retention::default() });
-        max_rows.inspect(|_| _ = logged.apply(LogEntry::ShortenLeases(TABLE)));
+        max_rows.inspect(|_| logged.apply(LogEntry::ShortenLeases(TABLE)));
         let writer = logged.open();
         [1, 7, 1000].into_iter().for_each(|it| logged.touch(writer, it, [it.into()]));
         let due_in =
