@@ -269,4 +269,5 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
+- [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
