@@ -60,6 +60,9 @@ pub struct TableInfo {
     /// Whether its rows came from an operator's import or restore, and not from trainers or their converted model.
     #[serde(default)]
     pub is_imported: bool,
+    /// Whether it was created with fixed leases and a `max_rows`, and so [has short leases](crate::transfer::RoundHistory::has_short_leases) from the start.
+    #[serde(default)]
+    pub starts_with_short_leases: bool,
 }
 
 impl TableInfo {
@@ -106,6 +109,11 @@ impl Catalog {
     /// The table that workers get under this name.
     pub fn named(&self, name: &str) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.name == name && !table.loading)
+    }
+
+    /// Whether a table of an `older` catalog has been dropped, or given another retention.
+    pub fn may_remove_rows_of(&self, older: &Self) -> bool {
+        older.tables.iter().any(|old| self.table(old.id).is_none_or(|new| new.retention != old.retention))
     }
 }
 
