@@ -16,6 +16,7 @@ pub struct Twin {
     rest_of_name: String,
     revision: u64,
     is_imported: bool,
+    starts_with_short_leases: bool,
     spec: Option<TableSpec>,
     staleness: Option<Staleness>,
     retention: Option<Retention>,
@@ -30,8 +31,17 @@ impl Twin {
         let live = catalog.tables.iter().filter(|table| !table.loading);
         let live = BTreeMap::from_iter(live.map(|table| (table.name.as_str(), table)));
         let twin = |table: &TableInfo| {
-            let TableInfo { id, ref name, spec, staleness, revision, loading, retention, is_imported } =
-                *table;
+            let TableInfo {
+                id,
+                ref name,
+                spec,
+                staleness,
+                revision,
+                loading,
+                retention,
+                is_imported,
+                starts_with_short_leases,
+            } = *table;
             let (stem, rest) = name.split_at(name.find(' ').filter(|_| loading)?);
             let of = live.get(stem)?;
             Some(Twin {
@@ -40,6 +50,7 @@ impl Twin {
                 rest_of_name: rest.to_owned(),
                 revision,
                 is_imported,
+                starts_with_short_leases,
                 spec: unless_same(spec, of.spec),
                 staleness: unless_same(staleness, of.staleness),
                 retention: unless_same(retention, of.retention),
@@ -63,6 +74,7 @@ impl Twin {
                 loading: true,
                 retention: twin.retention.unwrap_or(of.retention),
                 is_imported: twin.is_imported,
+                starts_with_short_leases: twin.starts_with_short_leases,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

@@ -406,6 +406,7 @@ fn a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_fa
         loading: false,
         retention,
         is_imported: false,
+        starts_with_short_leases: false,
     };
     let edit = |cluster: &mut Cluster, edit: &dyn Fn(&mut Vec<TableInfo>, TableId)| {
         let mut next = cluster.map().catalog.clone();
@@ -699,6 +700,22 @@ fn rows_that_are_too_old_to_catch_up_are_not_overwritten_while_another_server_ca
         next.into_iter().for_each(|next| cluster.coordinator.handle_stored(cluster.now, Arc::new(next)));
     }
     assert!(!cluster.map().names(ShardId(0), ServerId(stale)));
+}
+
+#[test]
+fn a_degraded_shards_log_is_kept_until_its_dead_holder_is_forgotten() {
+    let mut cluster = Cluster::new(1, 4, 1);
+    let dead = cluster.map().shards[0].active.unwrap().backup.unwrap().server;
+    let idle = (0..4).filter(|&server| cluster.copies_on(server) == 0);
+    cluster.disk_bytes = idle.map(|server| (server, 1)).collect();
+    cluster.servers.remove(&dead.0);
+    let flags = |cluster: &mut Cluster| {
+        cluster.run(5);
+        (cluster.map().shards[0].lacks_room, cluster.map().shards[0].keeps_log)
+    };
+    assert_eq!(flags(&mut cluster), (true, true));
+    cluster.change(Change::Forget { server: dead }).unwrap();
+    assert_eq!(flags(&mut cluster), (true, false));
 }
 
 #[test]

@@ -173,6 +173,7 @@ impl Writes {
                 std::iter::successors(self.rounds.next_job(None), |&job| self.rounds.next_job(Some(job)));
             self.sweeper.overflow.update(shard, jobs);
         }
+        self.sweeper.shorten_leases(&mut self.time, primary, core);
         self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
         let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
@@ -232,7 +233,11 @@ impl Writes {
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
             let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
             let growth = self.rounds.growth_bytes(job, budget);
-            if growth > spare_bytes {
+            if self.rounds.is_fenced(job, shard) {
+                // Its parts are checked anew when they come again.
+                let round = self.rounds.take(job, core.now);
+                round.callers().for_each(|it| it.refuse(Refusal::Busy, &mut core.out));
+            } else if growth > spare_bytes {
                 self.rounds
                     .take(job, core.now)
                     .callers()

@@ -322,6 +322,7 @@ mod tests {
             revision: id.into(),
             retention: Retention::default(),
             is_imported: id.is_multiple_of(2),
+            starts_with_short_leases: id.is_multiple_of(3),
         };
         let tables = &mut map.catalog.tables;
         tables.extend((1..=4096).map(|id| table(id, format!("{id:x>128}"))));
