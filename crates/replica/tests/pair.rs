@@ -861,7 +861,7 @@ fn entries_that_come_just_before_a_copy_is_replaced_go_to_its_old_files() {
     // The backup becomes a learner, whom nobody waits for, and stops reading its link.
     map.shards[0].form(member(0), None);
     map.shards[0].activate();
-    map.shards[0].learner = Some(Learner { member: member(1), replaces: ServerId(0) });
+    map.shards[0].learner = Some(Learner::new(member(1), ServerId(0)));
     pair.obey(&map);
     pair.wait(Duration::from_secs(1));
     (pair.is_cut, pair.unread) = (true, Vec::new());
