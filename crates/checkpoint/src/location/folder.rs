@@ -8,22 +8,38 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use embank_store::{create_folder, sync_folder_and_parents};
 
-use super::{Backend, FileInfo, FileWriter};
+use super::{Backend, CheckpointRoots, FileInfo, FileWriter, no_links};
 
 /// Syncing as it goes keeps a log on the same disk from waiting behind gigabytes of dirty pages.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
 
-pub(super) struct Folder(pub PathBuf);
+pub(super) struct Folder {
+    pub path: PathBuf,
+    /// A server's, which every file that it creates or reads must lie under at that moment.
+    pub roots: Option<CheckpointRoots>,
+}
+
+impl Folder {
+    fn open(&self, name: &str) -> io::Result<File> {
+        match &self.roots {
+            Some(roots) => no_links::open(&roots.resolve(&self.path.join(name))?),
+            None => File::open(self.path.join(name)),
+        }
+    }
+}
 
 impl Backend for Folder {
     fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
-        Ok(Box::new(NewFile::create(self.0.join(name))?))
+        Ok(Box::new(match &self.roots {
+            Some(roots) => NewFile::create_resolved(roots.resolve(&self.path.join(name))?)?,
+            None => NewFile::create(self.path.join(name))?,
+        }))
     }
 
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         let mut draft =
-            NewFile::create(self.0.join(format!("{name}.{:016x}.draft", embank_link::random::<u64>())))?;
+            NewFile::create(self.path.join(format!("{name}.{:016x}.draft", embank_link::random::<u64>())))?;
         draft.write(contents)?;
         draft.file.sync_all()?;
         // A link, unlike a rename, refuses to replace a file. Not every file system has them.
@@ -40,11 +56,16 @@ impl Backend for Folder {
     }
 
     fn size(&self, name: &str) -> io::Result<u64> {
-        Ok(fs::metadata(self.0.join(name))?.len())
+        let found = if self.roots.is_some() {
+            self.open(name)?.metadata()
+        } else {
+            fs::metadata(self.path.join(name))
+        };
+        Ok(found?.len())
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let mut file = File::open(self.0.join(name))?;
+        let mut file = self.open(name)?;
         file.seek(SeekFrom::Start(range.start))?;
         let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
         file.take(range.end - range.start).read_to_end(&mut bytes)?;
@@ -53,7 +74,7 @@ impl Backend for Folder {
 
     #[allow(unsafe_code, reason = "an export can be larger than memory, and processes share its pages")]
     fn map(&self, name: &str) -> io::Result<Bytes> {
-        let file = File::open(self.0.join(name))?;
+        let file = self.open(name)?;
         if !is_local(&file) {
             return self.read(name, 0..file.metadata()?.len());
         }
@@ -63,7 +84,7 @@ impl Backend for Folder {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
-        let entries = match fs::read_dir(self.0.join(folder)) {
+        let entries = match fs::read_dir(self.path.join(folder)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
         };
@@ -93,7 +114,7 @@ impl Backend for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         fs::remove_file(&path)?;
         // Or a power cut could bring back a manifest, and not the files that were removed after it.
         sync_name(&path)
@@ -109,13 +130,24 @@ struct NewFile {
     file: File,
     unsynced_bytes: usize,
     is_finished: bool,
+    remove: fn(&Path) -> io::Result<()>,
 }
 
 impl NewFile {
     /// Never replaces a file, nor follows a link that is in its place.
     fn create(path: PathBuf) -> io::Result<Self> {
         path.parent().filter(|folder| !folder.exists()).map_or(Ok(()), create_folder)?;
-        Ok(Self { file: File::create_new(&path)?, path, unsynced_bytes: 0, is_finished: false })
+        let file = File::create_new(&path)?;
+        Ok(Self { file, path, unsynced_bytes: 0, is_finished: false, remove: |path| fs::remove_file(path) })
+    }
+
+    /// Follows no link on the way to it either.
+    fn create_resolved(path: PathBuf) -> io::Result<Self> {
+        let new_folder = path.parent().filter(|folder| !folder.exists()).map(Path::to_owned);
+        let file = no_links::create(&path)?;
+        let file = Self { file, path, unsynced_bytes: 0, is_finished: false, remove: no_links::remove };
+        new_folder.map_or(Ok(()), |folder| sync_folder_and_parents(&folder))?;
+        Ok(file)
     }
 }
 
@@ -141,7 +173,7 @@ impl FileWriter for NewFile {
 impl Drop for NewFile {
     fn drop(&mut self) {
         if !self.is_finished {
-            let _ = fs::remove_file(&self.path);
+            let _ = (self.remove)(&self.path);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod folder;
 pub mod interrupt;
+mod no_links;
 mod roots;
 mod s3;
 
@@ -78,9 +79,13 @@ impl Location {
     ///
     /// S3's endpoint, region and credentials come from the usual `AWS_` variables, never from the URL.
     pub fn open(url: &str) -> Result<Self> {
+        Self::open_within(url, None)
+    }
+
+    fn open_within(url: &str, roots: Option<CheckpointRoots>) -> Result<Self> {
         let (url, interrupt) = (Url::parse(url)?, Arc::<Interrupt>::default());
         let backend: Box<dyn Backend> = match &url {
-            Url::Folder(path) => Box::new(folder::Folder(path.clone())),
+            Url::Folder(path) => Box::new(folder::Folder { path: path.clone(), roots }),
             Url::S3 { bucket, prefix } => Box::new(
                 s3::S3::new(bucket, prefix, interrupt.clone())
                     .map_err(|cause| failed("open", &url, cause))?,

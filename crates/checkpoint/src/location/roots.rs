@@ -1,5 +1,6 @@
 //! The locations that a server's operator lets it read and write.
 
+use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use embank_wire::{Cause, FileFault};
@@ -37,7 +38,17 @@ impl CheckpointRoots {
                 self.check(&Url::Folder(folder.join(name)))?;
             }
         }
-        Location::open(url)
+        Location::open_within(url, Some(self.clone()))
+    }
+
+    /// Where `path` leads now, if that is under a root. Use the result without following any link.
+    pub(super) fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
+        let is_allowed = |path: &PathBuf| {
+            self.0.iter().any(|it| matches!(it, Url::Folder(root) if resolve(root).is_some_and(|root| path.starts_with(root))))
+        };
+        resolve(path)
+            .filter(is_allowed)
+            .ok_or_else(|| io::Error::other("it is outside the server's --checkpoint-root"))
     }
 
     fn check(&self, url: &Url) -> Result<()> {
@@ -97,6 +108,32 @@ mod tests {
             assert!(roots.open(&at("allowed"), [name]).is_err(), "{name}");
         }
         assert!(CheckpointRoots::default().open(&at("allowed"), []).is_err());
+    }
+
+    #[test]
+    fn a_link_that_comes_after_the_check_leads_nowhere() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| format!("{}/{path}", top.path().display());
+        std::fs::create_dir(at("elsewhere")).unwrap();
+        for name in ["elsewhere/secret", "elsewhere/begun"] {
+            std::fs::write(at(name), "secret").unwrap();
+        }
+        let roots = CheckpointRoots::new(&[at("allowed")]).unwrap();
+        let location = roots.open(&at("allowed"), ["rows/begun", "rows/new", "rows/secret"]).unwrap();
+        let begun = location.create("rows/begun").unwrap();
+
+        std::fs::rename(at("allowed/rows"), at("allowed/moved")).unwrap();
+        symlink(at("elsewhere"), at("allowed/rows")).unwrap();
+        assert!(location.create("rows/new").is_err());
+        assert!(location.size("rows/secret").is_err() && location.read("rows/secret", 0..6).is_err());
+        drop(begun);
+        assert_eq!(std::fs::read_dir(at("elsewhere")).unwrap().count(), 2);
+
+        // A link that stays under the root is still followed.
+        symlink("moved", at("allowed/inner")).unwrap();
+        location.create("inner/new").unwrap().finish().unwrap();
+        assert_eq!(location.size("inner/new").unwrap(), 0);
+        assert!(!location.exists("inner/absent").unwrap() && !location.exists("absent/absent").unwrap());
     }
 
     #[test]
