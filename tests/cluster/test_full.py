@@ -82,6 +82,23 @@ def test_the_memory_budget(tmp_path: Path) -> None:
         wait_until_writable(cluster, open_table(client, "smaller"))
 
 
+def test_a_server_that_refuses_a_large_push_short_of_its_budget_is_shown_as_full(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--memory", "32MiB"])
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table, server = open_table(client), cluster.servers[0]
+        assert "is full" not in cluster.run("status")
+        with pytest.raises(embank.UpdatesLost, match="memory budget"):
+            for first in range(0, 1 << 20, 40 * ROWS):
+                table.update(np.arange(first, first + 40 * ROWS), np.tile(ONES, (40, 1)))
+                table.flush()
+        with contextlib.suppress(embank.UpdatesLost):
+            table.flush()
+        usage = (cluster.describe(server) or {})["usage"]
+        assert usage["memory_bytes"] < usage["memory_budget_bytes"]
+        assert "is full" in cluster.run("status")
+        assert "\nembank_full 1" in cluster.get(server, "/metrics")[1]
+
+
 def test_writes_resume_on_a_server_out_of_memory_once_a_tenth_of_the_rows_have_gone(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=2, shards=2, server_flags=["--memory", "64MiB"])
     with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:

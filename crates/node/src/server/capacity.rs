@@ -14,7 +14,9 @@ use std::time::Duration;
 use anyhow::Result;
 use embank_placement::Space;
 use embank_replica::{DiskNeeds, Headroom, HeldRoom};
+use embank_wire::Time;
 use embank_wire::status::Usage;
+use parking_lot::Mutex;
 
 use super::Server;
 use super::ballast::Ballast;
@@ -24,6 +26,8 @@ use crate::host;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// What a rebuild or a restore has freed goes back to the kernel within this time. Each time takes about a millisecond.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
+/// A server is shown as full for so long after it has refused a write for lack of memory: long enough for a scrape.
+const FULL_AFTER_REFUSAL: Duration = Duration::from_secs(30);
 
 /// The overhead of any server may come to this. A small budget cannot spare that, so it is let off this much, less
 /// one part in [`OVERHEAD_PART`] of itself. From 8 GiB on, nothing is let off.
@@ -37,6 +41,8 @@ pub(super) struct Capacity {
     rows_bytes: AtomicU64,
     /// What the rows of replicas that are catching up have yet to take.
     owed_bytes: AtomicU64,
+    /// When a write last found too little memory.
+    refused_at: Mutex<Option<Time>>,
     /// The part of the overhead that is charged to the budget.
     overhead_bytes: AtomicU64,
     /// What the disk has yet to take of the rows. See [`embank_replica::Replica::unsaved_bytes`].
@@ -59,6 +65,7 @@ impl Capacity {
             replicas: 0.into(),
             rows_bytes: 0.into(),
             owed_bytes: 0.into(),
+            refused_at: Mutex::new(None),
             overhead_bytes: 0.into(),
             unsaved_bytes: 0.into(),
             compaction_bytes: 0.into(),
@@ -80,9 +87,16 @@ impl Capacity {
             memory_bytes: self.rows_bytes.load(Relaxed),
             memory_budget_bytes: self.rows_budget_bytes(),
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
-            full: self.headroom() != Headroom::AMPLE,
+            full: self.headroom() != Headroom::AMPLE
+                || self.refused_at.lock().is_some_and(|then| host::now() < then + FULL_AFTER_REFUSAL),
             ..Usage::default()
         }
+    }
+
+    /// Notes that a write was refused because it could have passed the budget. For that reason the budget itself is
+    /// seldom reached.
+    pub fn note_refusal(&self) {
+        *self.refused_at.lock() = Some(host::now());
     }
 
     pub fn free_space(&self, max_replicas: u32) -> Space {

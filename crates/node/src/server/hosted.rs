@@ -9,7 +9,7 @@ use embank_replica::{MemoryShare, Output, Replica, ReplicaConfig, ReplicaStats};
 use embank_rows::ShardId;
 use embank_shard::LogEntry;
 use embank_store::Recovered;
-use embank_wire::{Refusal, Time};
+use embank_wire::{Full, Refusal, ReplyBody, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
@@ -195,7 +195,15 @@ impl HostedReplica {
         let mut has_retired = false;
         while let Some(output) = running.replica.poll_output() {
             match output {
-                Output::Reply(to, reply) => self.server.workers.post(to, reply),
+                Output::Reply(to, reply) => {
+                    if let ReplyBody::Refused { refusal: Refusal::Full(Full::Memory(server)), .. } =
+                        reply.body
+                        && server == self.server.member.server
+                    {
+                        self.server.capacity.note_refusal();
+                    }
+                    self.server.workers.post(to, reply);
+                }
                 Output::Peer(to, message) => running.peers.post(&self.server, to, message),
                 // Its files are about to go, or have been set aside.
                 Output::Disk(_) if has_retired => {}
