@@ -425,6 +425,26 @@ def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(
             list(threads.map(always_warns, cluster.coordinators))
 
 
+def test_every_coordinator_says_that_etcd_is_full_before_a_server_fails_and_logs_it_once(
+    tmp_path: Path,
+) -> None:
+    etcd = Etcd(tmp_path / "etcd")
+    etcd._command.append(f"--quota-backend-bytes={4 << 20}")
+    with etcd, Cluster(tmp_path, servers=2, shards=1, etcd=etcd, coordinators=2) as cluster:
+        wait_until(
+            lambda: b"space" in etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).stderr,
+            "it is full",
+        )
+        for coordinator in cluster.coordinators:
+            with embank.connect(coordinator.address) as client:
+                wait_until(lambda: "space" in (client.status()["trouble"] or ""), "the cause is found")
+                client.tables()  # This reads the map, which works and must not pass for the end of it.
+            assert (
+                "can change the map again" not in coordinator.log.read_text().partition("space exceeded")[2]
+            )
+        assert "Failover cannot happen" in cluster.run("status")
+
+
 def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path) -> None:
     def node_env(authority: Authority) -> dict[str, str]:
         certificate, key = authority.issue("node")

@@ -1,6 +1,6 @@
 //! The register in etcd, through the JSON gateway that etcd 3.4 and later serve on their client port.
 //!
-//! Three calls are all that we need, so this spares the build a gRPC stack and `protoc`. Coordinators
+//! Four calls are all that we need, so this spares the build a gRPC stack and `protoc`. Coordinators
 //! poll instead of watching: a poll that finds nothing new is tiny, and has no stream to go stale.
 
 use std::net::IpAddr;
@@ -41,12 +41,14 @@ pub(super) struct Unreachable(String, String);
 pub(crate) struct EtcdRegister {
     gateway: Gateway,
     key: String,
+    /// Some releases of etcd tell their status only to the root user.
+    may_ask_status: bool,
 }
 
 impl EtcdRegister {
     pub(crate) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
         let key = BASE64_STANDARD.encode(format!("{}/map", config.prefix.trim_end_matches('/')));
-        Ok(EtcdRegister { gateway: Gateway::new(config)?, key })
+        Ok(EtcdRegister { gateway: Gateway::new(config)?, key, may_ask_status: true })
     }
 
     #[cfg(feature = "fuzzing")]
@@ -75,6 +77,17 @@ impl Register for EtcdRegister {
         });
         let reply = self.gateway.call("kv/txn", &swap)?;
         Ok((reply["succeeded"] == true).then(|| number(&reply["header"]["revision"])))
+    }
+
+    fn is_full(&mut self) -> bool {
+        self.may_ask_status
+            && match self.gateway.call("maintenance/status", &json!({})) {
+                Ok(status) => status["errors"].to_string().contains("NOSPACE"),
+                Err(error) => {
+                    self.may_ask_status = error.is::<Unreachable>();
+                    false
+                }
+            }
     }
 }
 

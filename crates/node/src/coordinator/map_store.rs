@@ -134,6 +134,11 @@ impl MapStore {
         self.swap(Stored { map: self.map().clone(), last_server: self.stored.last_server })
     }
 
+    /// Whether the register says that it has no room for a write.
+    pub fn is_full(&mut self) -> bool {
+        self.register.is_full()
+    }
+
     /// Takes an id for a new server, unless another change came first.
     pub fn assign_server_id(&mut self) -> Result<Option<ServerId>> {
         let last_server = self.stored.last_server.next();

@@ -30,6 +30,8 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failover that has not come after this many failure timeouts is a reason to try a write, at most once a minute.
 const OVERDUE_TIMEOUTS: u32 = 2;
 const WRITE_TRIAL_INTERVAL: Duration = Duration::from_secs(60);
+/// So is a register that says that it is full. It is asked this often.
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 type Job = Box<dyn FnOnce(&mut MapSync) + Send>;
 
@@ -102,12 +104,13 @@ pub(super) struct MapSync {
     store: MapStore,
     /// When a write was last made only to see whether it succeeds.
     last_trial: Option<Instant>,
+    last_room_check: Instant,
 }
 
 pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Receiver<Job>) -> Result<()> {
-    std::thread::Builder::new()
-        .name("map-sync".into())
-        .spawn(|| MapSync { coordinator, store, last_trial: None }.run(queue))?;
+    std::thread::Builder::new().name("map-sync".into()).spawn(|| {
+        MapSync { coordinator, store, last_trial: None, last_room_check: Instant::now() }.run(queue)
+    })?;
     Ok(())
 }
 
@@ -148,10 +151,14 @@ impl MapSync {
     }
 
     /// Only a write shows whether writes succeed, and a standby has none of its own to make.
-    fn doubts_writes(&self) -> bool {
+    fn doubts_writes(&mut self) -> bool {
         let waited = self.last_trial.map_or(Duration::MAX, |at| at.elapsed());
         if self.coordinator.write_trouble.lock().is_some() {
             return waited >= WRITE_RETRY_INTERVAL;
+        }
+        if self.last_room_check.elapsed() >= ROOM_CHECK_INTERVAL {
+            self.last_room_check = Instant::now();
+            return self.store.is_full();
         }
         waited >= WRITE_TRIAL_INTERVAL
             && self.coordinator.placement.lock().is_failover_overdue(OVERDUE_TIMEOUTS)
@@ -216,7 +223,11 @@ impl MapSync {
 
     fn write<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Error> {
         let result = self.with_store(call);
-        *self.coordinator.write_trouble.lock() = result.as_ref().err().map(Error::to_string);
+        let trouble = result.as_ref().err().map(Error::to_string);
+        if std::mem::replace(&mut *self.coordinator.write_trouble.lock(), trouble).is_some() && result.is_ok()
+        {
+            tracing::info!("can change the map again");
+        }
         result
     }
 
@@ -224,7 +235,10 @@ impl MapSync {
     fn with_store<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Error> {
         let result = call(&mut self.store).map_err(|error| format!("{error:#}"));
         let trouble = result.as_ref().err().cloned();
+        let writes_fail = self.coordinator.write_trouble.lock().is_some();
         match (std::mem::replace(&mut *self.coordinator.trouble.lock(), trouble.clone()), trouble) {
+            // That has been logged, and only a write can show that it is over.
+            _ if writes_fail => {}
             (None, Some(error)) => tracing::error!(error, "cannot change the map: failover has to wait"),
             (Some(_), None) => tracing::info!("can change the map again"),
             _ => {}

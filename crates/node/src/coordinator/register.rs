@@ -27,6 +27,11 @@ pub(crate) trait Register: Send {
     /// Stores `value` if the register is at `expected`, and returns the new revision if it was.
     /// After an error the swap may or may not have happened, or may yet.
     fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>>;
+
+    /// Whether it is known to refuse writes for lack of room, although it can be read.
+    fn is_full(&mut self) -> bool {
+        false
+    }
 }
 
 /// The register of a cluster with one coordinator: a file in a folder that it has locked.
