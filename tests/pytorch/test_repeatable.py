@@ -134,3 +134,73 @@ def test_a_trial_on_replaced_tables_repeats_the_first(client, tmp_path):
     for first, second, third in on_ranks(2, trials, client.table("unused", 1), tmp_path):
         assert torch.equal(first[1], second[1])
         assert first[0] == second[0] == 0 < third[0]
+
+
+def evaluate_nothing(model, data, step):
+    pass
+
+
+def evaluate_and_stay_in_eval_mode(model, data, step):
+    if step % 5 == 4:
+        model.eval()
+
+
+@torch.no_grad()
+def evaluate_other_ids(model, data, step):
+    model((data[step][0] + ROWS // 2).flip(1))
+    model.users(data[step][0][:, 0] + ROWS // 2)
+
+
+@torch.no_grad()
+def evaluate_the_next_batch(model, data, step):
+    model(data[min(step + 1, len(data) - 1)][0])
+
+
+@torch.no_grad()
+def evaluate_through_prefetch(model, data, step):
+    if step % 10 == 0:
+        for ids, _ in embank.torch.prefetch(data[-5:], {model.users: lambda batch: batch[0][:, 0]}):
+            model.users(ids[:, 0])
+
+
+EVALUATIONS = [
+    evaluate_nothing,
+    evaluate_and_stay_in_eval_mode,
+    evaluate_other_ids,
+    evaluate_the_next_batch,
+    evaluate_through_prefetch,
+]
+
+
+def train_with_each_evaluation(table, rank):
+    """Returns each run's rows, and all that its rank has announced."""
+    results, data = {}, batches(rank)[:40]
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as client:
+        announced, announce = [], client.prefetch_many
+
+        def note(wanted, steps_ahead=1):
+            announced.extend((it.name, steps_ahead, hash(ids.distinct.tobytes())) for it, ids in wanted)
+            announce(wanted, steps_ahead)
+
+        client.prefetch_many = note
+        for evaluate in EVALUATIONS:
+            model = embank.torch.convert(Towers(), client, optimizer=RULES["users"], if_exists="replace")
+            optimizer = embank.torch.Optimizer(model)
+            for step, (ids, targets) in enumerate(embank.torch.prefetch(data, model)):
+                model.train()
+                optimizer.zero_grad()
+                (model(ids) - targets).square().mean().backward()
+                optimizer.step()
+                evaluate(model, data, step)
+            optimizer.drain()
+            results[evaluate.__name__] = model.state_dict()["users.weight"].tolist(), announced.copy()
+            announced.clear()
+    return results
+
+
+def test_evaluation_changes_neither_what_is_prefetched_nor_a_bit(client, tmp_path):
+    for results in on_ranks(2, train_with_each_evaluation, client.table("unused", 1), tmp_path):
+        rows, announced = results["evaluate_nothing"]
+        assert len(announced) > 60
+        assert [name for name, it in results.items() if it[0] != rows] == []
+        assert [name for name, it in results.items() if it[1] != announced] == []

@@ -2,7 +2,8 @@
 
 One step is watched, and the ids of each call are searched for in the batch's tensors. What is found
 is only ever a guess: a module uses rows that were fetched ahead only if it is then given the very
-same ids, so a wrong guess costs time and nothing else.
+same ids, so a wrong guess costs time and nothing else. But a job of several hosts repeats to the bit only
+if it fetches the same rows ahead, so what is guessed for training is never learnt from an evaluation.
 """
 
 from __future__ import annotations
@@ -70,16 +71,20 @@ class Guesser:
         """Notes the calls that this thread makes from now on."""
         WATCHERS.by_id[id(self)] = {it._key: it for it in self._modules}, []
 
-    def stop_watching(self, batch: Any, guessed: list[Request]) -> None:
-        """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
+    def stop_watching(self, *, only_training: bool = False) -> list[Request]:
+        """The calls that were made since :meth:`start_watching`."""
         modules, seen = WATCHERS.by_id.pop(id(self), ({}, []))
-        if not seen or seen == [(module._key, key) for module, key in guessed]:
+        return [(modules[it], key) for it, key, training in seen if training or not only_training]
+
+    def learn(self, batch: Any, seen: list[Request], guessed: list[Request]) -> None:
+        """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
+        if not seen or seen == guessed:
             return
         self._misses += 1
         # Ids that the model computes are never found, so search less and less often.
         if self._misses.bit_count() == 1:
             parts = _Parts(batch)
-            searches = (self._search(parts, modules[it], ids_of(key)) for it, key in seen)
+            searches = (self._search(parts, module, ids_of(key)) for module, key in seen)
             self._recipes = [found for found in searches if found]
 
     def _search(self, parts: _Parts, module: TableModule, ids: list[Ids]) -> _Recipe | None:
@@ -109,8 +114,16 @@ class FetchTogether:
     """
 
     def __init__(self, modules: Sequence[TableModule]) -> None:
-        self._modules, self._guesser = list(modules), Guesser(modules)
-        self._guessed: dict[int, list[Request]] = {}  # By thread, while it is in `forward`.
+        self._modules, self._guesser, self._evaluation_guesser = (
+            list(modules),
+            Guesser(modules),
+            Guesser(modules),
+        )
+        self._guessed: dict[int, tuple[Guesser, list[Request]]] = {}  # By thread, while it is in `forward`.
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """An earlier build pickled only one guesser."""
+        vars(self).update({"_evaluation_guesser": Guesser(state["_modules"])} | state)
 
     def attach(self, model: nn.Module) -> None:
         model.register_forward_pre_hook(self._before, with_kwargs=True)
@@ -136,9 +149,11 @@ class FetchTogether:
         # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
         if is_in_backward() or all(module._calls.ready for module in self._modules):
             return
-        guessed = [(module, key_of(ids)) for module, ids in self._guesser.guess((args, kwargs))]
-        self._guessed[get_ident()] = guessed
-        self._guesser.start_watching()
+        trains = any(module._is_training_call() for module in self._modules)
+        guesser = self._guesser if trains else self._evaluation_guesser
+        guessed = [(module, key_of(ids)) for module, ids in guesser.guess((args, kwargs))]
+        self._guessed[get_ident()] = guesser, guessed
+        guesser.start_watching()
         by_mode: dict[bool, list[Request]] = {True: [], False: []}
         for request in guessed:
             if not request[0]._calls.ready:
@@ -148,7 +163,7 @@ class FetchTogether:
                 self._fetch(wanted, training)
 
     def _fetch(self, wanted: list[Request], training: bool) -> None:
-        calls, modules = begin_calls(wanted), [module for module, _ in wanted]
+        calls, modules = begin_calls(wanted, training), [module for module, _ in wanted]
         client, lookups = modules[0].tables[0].client, [it for call in calls for it in call.lookups]
 
         def wait() -> None:
@@ -173,9 +188,9 @@ class FetchTogether:
                 for call in [it for it in ready if it.fetched_by == id(self)]:
                     call.forget_prepared()  # Its output and its `wait` refer back to it.
                     ready.remove(call)
-        guessed = self._guessed.pop(get_ident(), None)
-        if guessed is not None:
-            self._guesser.stop_watching((args, kwargs), guessed)
+        if (found := self._guessed.pop(get_ident(), None)) is not None:
+            guesser, guessed = found
+            guesser.learn((args, kwargs), guesser.stop_watching(), guessed)
 
 
 class _Parts:

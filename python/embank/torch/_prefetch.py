@@ -124,7 +124,7 @@ class _Prefetcher(Generic[T]):
         depth: int,
         batches_per_step: int,
     ) -> None:
-        self._modules, self._inputs, self._guesser = modules, inputs, Guesser([] if inputs else modules)
+        self._modules, self._inputs, self._guesser = modules, inputs, Guesser(modules)
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
         self._batches_per_step = batches_per_step
 
@@ -136,21 +136,23 @@ class _Prefetcher(Generic[T]):
         place = _Place()
         for batch in batches:
             ahead.append(_Ahead(batch, Untouched(batch)))
-            self._find_ids(ahead)
+            self._find_ids(ahead, place)
             if len(ahead) > self._batches_ahead:
                 self._announce(ahead, place)
-                yield from self._use(ahead.popleft(), ahead)
+                yield from self._use(ahead.popleft(), ahead, place)
         while ahead:
-            self._find_ids(ahead)
+            self._find_ids(ahead, place)
             self._announce(ahead, place)
-            yield from self._use(ahead.popleft(), ahead)
+            yield from self._use(ahead.popleft(), ahead, place)
 
-    def _find_ids(self, batches: Iterable[_Ahead[T]]) -> None:
+    def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
+        # An evaluation at the end of a step may leave the model in `eval()` mode until the next one begins.
+        wanted = place.trained.union(it for it in self._modules if it._is_training_call())
         for ahead in (it for it in batches if not it.calls):
-            inputs = ((module, select) for module, select in self._inputs.items() if module.training)
+            inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
             given = [(module, module._ids_by_table(select(ahead.batch))) for module, select in inputs]
-            found = [(it, ids) for it, ids in given or self._guesser.guess(ahead.batch) if it.training]
+            found = [(it, ids) for it, ids in given or self._guesser.guess(ahead.batch) if it in wanted]
             if found:
                 ahead.requests = [(it, key_of(ids)) for it, ids in found]
                 ahead.calls = expect_calls(ahead.requests)
@@ -171,7 +173,7 @@ class _Prefetcher(Generic[T]):
                 announce(ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
 
-    def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]]) -> Iterator[T]:
+    def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]], place: _Place) -> Iterator[T]:
         sharing = [it for it in later if it.is_untouched.shares_a_part_with(ahead.is_untouched)]
         if not all(it.is_untouched for it in (ahead, *sharing)):
             raise RuntimeError(
@@ -182,7 +184,10 @@ class _Prefetcher(Generic[T]):
         try:
             yield ahead.batch
         finally:
-            self._guesser.stop_watching(ahead.batch, ahead.requests)
+            seen = self._guesser.stop_watching(only_training=True)
+            place.trained = {module for module, _ in seen}
+            if not self._inputs:
+                self._guesser.learn(ahead.batch, seen, ahead.requests)
         # What the training loop has done to a part that later batches have too, it would do without us.
         for it in sharing:
             it.is_untouched = Untouched(it.batch)
@@ -209,6 +214,8 @@ class _Place:
     step: int = 0
     batches: int = 0
     """How many batches the step has had before this one."""
+    trained: set[TableModule] = field(default_factory=set)
+    """The modules that the last batch was trained on."""
 
     def advance(self, job: Job | None) -> bool:
         """Moves on to the next batch, and says whether that is the first in this job."""

@@ -212,14 +212,14 @@ class TableModule(nn.Module):
         if call is None:
             call = calls.take_ready(key, training)
             if call is None:
-                [call] = begin_calls([(self, key)])
+                [call] = begin_calls([(self, key)], training)
                 self._fetch(call, training)
             elif call.wait:
                 call.wait()
             calls.remember(call, self.training, has_graph)
             for modules, seen in list(WATCHERS.by_id.values()):
                 if self._key in modules:
-                    seen.append((self._key, call.key))
+                    seen.append((self._key, call.key, training))
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:
@@ -279,8 +279,8 @@ class _Watchers(threading.local):
     """Those who are learning to guess this thread's calls."""
 
     def __init__(self) -> None:
-        self.by_id: dict[int, tuple[dict[int, TableModule], list[tuple[int, Key]]]] = {}
-        """For each of them: its modules by their ``_key``, and the key and ids of each of their calls."""
+        self.by_id: dict[int, tuple[dict[int, TableModule], list[tuple[int, Key, bool]]]] = {}
+        """For each: its modules by their ``_key``, and each call's module, ids and whether it trains."""
 
 
 WATCHERS = _Watchers()
@@ -370,9 +370,9 @@ def new_calls(requests: Sequence[Request]) -> list[Call]:
     )
 
 
-def begin_calls(requests: Sequence[Request]) -> list[Call]:
-    """The call of each request, which has no rows yet. It is the one that was prefetched, if there is one."""
-    found = [module._calls.take_expected(key) for module, key in requests]
+def begin_calls(requests: Sequence[Request], training: bool) -> list[Call]:
+    """The call of each request, which has no rows yet. In training it is the prefetched one, if any."""
+    found = [module._calls.take_expected(key) if training else None for module, key in requests]
     missing = [request for request, call in zip(requests, found, strict=True) if call is None]
     made = iter(new_calls(missing) if missing else ())
     return [call or next(made) for call in found]
