@@ -272,3 +272,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
 - [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
+- [A link that was put in at the right moment led a server out of its `--checkpoint-root`](bug-late-link-leads-out-of-the-root.md)
+- [A server refused writes for lack of memory, and neither the status nor the alert said so](bug-full-server-not-shown-as-full.md)
+- [With etcd full, the status did not say that failover cannot happen](bug-full-etcd-goes-unnoticed.md)
+- [A short run is not warned that someone else writes its table](bug-short-run-is-not-warned.md)
+- [Evaluating inside a loop over `prefetch` changed the bits of training](bug-evaluation-changes-the-bits.md)

@@ -9,6 +9,7 @@ import pytest
 from trainers import IDS, ONES, open_table, step
 
 import embank
+from known_issues import expect, known_issue
 
 
 def assert_saved(tables: list[embank.Table], updates: int) -> None:
@@ -213,6 +214,20 @@ def test_clients_that_train_one_table_without_a_job_are_each_warned_once(connect
                 table.update(IDS, table.lookup(IDS) * 0)
     assert [it.filename for it in caught] == [__file__] * 2
     assert all(name in str(it.message) and "declare one job" in str(it.message) for it in caught)
+
+
+@known_issue("A short run is not warned that someone else writes its table")
+def test_a_short_run_is_warned_of_an_outside_write(connect, name):
+    table, stranger = (open_table(connect(max_read_delay=0), name) for _ in range(2))
+    with staleness_warnings() as caught:
+        for _ in range(10):
+            table.update(IDS, table.lookup(IDS) * 0)
+            stranger.update(IDS, -ONES)
+            stranger.flush()
+        table.flush()
+        assert table.stats().foreign_writes
+        table.client.close()
+    expect(caught, "there was no warning")
 
 
 def test_a_job_whose_table_a_stranger_writes_is_warned_and_counts_it(join, connect, name):
