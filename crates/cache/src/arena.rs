@@ -84,13 +84,20 @@ impl Arena {
 
     /// A buffer of `len` floats, which hold whatever was left there. If the mapping is full, it lies elsewhere.
     pub fn take(self: &Arc<Self>, len: usize) -> Buffer {
-        let (size, mut free) = (size_for(len), self.free.lock().expect("it is held for no other code"));
         // A row that nobody wrote must not pass for one in a test.
-        let elsewhere = || vec![f32::NAN; len].into();
-        let Some(map) = &self.map else { return elsewhere() };
-        let Some(offset) = free.take(size, map.len() / size_of::<f32>()) else { return elsewhere() };
+        self.take_mapped(len).unwrap_or_else(|| vec![f32::NAN; len].into())
+    }
+
+    /// The same, but only if the mapping has room.
+    pub fn take_mapped(self: &Arc<Self>, len: usize) -> Option<Buffer> {
+        let (map, mut free) = (self.map.as_ref()?, self.free.lock().expect("it is held for no other code"));
+        let offset = free.take(size_for(len), map.len() / size_of::<f32>())?;
         let start = NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(offset));
-        Buffer { start: start.expect("it is in the mapping"), len, home: Home::Arena(self.clone(), offset) }
+        Some(Buffer {
+            start: start.expect("it is in the mapping"),
+            len,
+            home: Home::Arena(self.clone(), offset),
+        })
     }
 
     fn give_back(&self, offset: usize, size: usize) {
@@ -261,6 +268,13 @@ mod tests {
                 prop_assert!(held.iter().flat_map(|it| it.1.place()).all(|place| place.end <= 2048));
             }
         }
+    }
+
+    #[test]
+    fn a_buffer_that_must_be_mapped_is_refused_without_taking_memory_elsewhere() {
+        let arena = Arc::new(Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into()));
+        assert!(arena.take_mapped(1 << 50).is_none());
+        assert_eq!(arena.take_mapped(2048).unwrap().place(), Some(0..2048));
     }
 
     #[test]

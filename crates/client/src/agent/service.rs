@@ -126,7 +126,7 @@ impl<C: Calls> Service<C> {
     }
 
     fn new_area(&self, bytes: usize) -> Result<Buffer> {
-        Some(self.arena.take(bytes / size_of::<f32>())).filter(|it| it.place().is_some()).ok_or_else(no_room)
+        self.arena.take_mapped(bytes / size_of::<f32>()).ok_or_else(no_room)
     }
 }
 

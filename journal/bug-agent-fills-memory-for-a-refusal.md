@@ -1,0 +1,18 @@
+# An agent filled 2 GiB of memory for a call that it then refused
+
+## How it showed
+
+`make fuzz-agent` ran out of memory within a minute, on a trainer's request for a larger area than its shared memory had left.
+
+## The cause
+
+A buffer that does not fit the shared memory is taken from the heap and filled. The agent did that first, and only then saw that it was of no use to a trainer.
+
+## The fix
+
+For an area, the agent asks only the shared memory.
+
+## The test
+
+The input is `testing/fuzz/seeds/agent/area-beyond-the-memory`, on which `make fuzz-agent` fails at once without the fix.
+`a_buffer_that_must_be_mapped_is_refused_without_taking_memory_elsewhere` in `crates/cache/src/arena.rs` pins the new call.
