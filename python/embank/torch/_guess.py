@@ -151,7 +151,10 @@ class FetchTogether:
             return
         trains = any(module._is_training_call() for module in self._modules)
         guesser = self._guesser if trains else self._evaluation_guesser
-        guessed = [(module, key_of(ids)) for module, ids in guesser.guess((args, kwargs))]
+        guesses = guesser.guess((args, kwargs))
+        if not (guesses or trains):  # An evaluation needs guesses of its own only if training's are wrong.
+            guesses = self._guesser.guess((args, kwargs))
+        guessed = [(module, key_of(ids)) for module, ids in guesses]
         self._guessed[get_ident()] = guesser, guessed
         guesser.start_watching()
         by_mode: dict[bool, list[Request]] = {True: [], False: []}
