@@ -267,6 +267,15 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Python was never told that a checkpoint was damaged](bug-python-never-saw-checkpoint-warnings.md)
 - [A save rested for training while all ranks waited for it](bug-checkpoint-rests-for-an-idle-shard.md)
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
+- [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
+- [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
+- [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
 - [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
+- [A link that was put in at the right moment led a server out of its `--checkpoint-root`](bug-late-link-leads-out-of-the-root.md)
+- [A server refused writes for lack of memory, and neither the status nor the alert said so](bug-full-server-not-shown-as-full.md)
+- [With etcd full, the status did not say that failover cannot happen](bug-full-etcd-goes-unnoticed.md)
+- [A short run is not warned that someone else writes its table](bug-short-run-is-not-warned.md)
+- [Evaluating inside a loop over `prefetch` changed the bits of training](bug-evaluation-changes-the-bits.md)
+- [An agent filled 2 GiB of memory for a call that it then refused](bug-agent-fills-memory-for-a-refusal.md)

@@ -43,6 +43,8 @@ pub(crate) struct Joined {
     pub copies: u32,
     /// Whether there are others, to whom each copy has links.
     pub has_peers: bool,
+    /// How many copies it gets without being asked, since the shards have yet to be placed.
+    pub first_copies: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,4 +72,7 @@ pub(crate) struct PeerHello {
     /// Another process may have taken over the address that was dialled.
     pub to: Identity,
     pub shard: ShardId,
+    /// If there is one, the link is only for passing this on: a coordinator may have failed before it had told both.
+    #[serde(deserialize_with = "embank_wire::strict")]
+    pub map: Option<Arc<ClusterMap>>,
 }

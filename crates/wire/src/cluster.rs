@@ -60,6 +60,9 @@ pub struct TableInfo {
     /// Whether its rows came from an operator's import or restore, and not from trainers or their converted model.
     #[serde(default)]
     pub is_imported: bool,
+    /// Whether it was created with fixed leases and a `max_rows`, and so [has short leases](crate::transfer::RoundHistory::has_short_leases) from the start.
+    #[serde(default)]
+    pub starts_with_short_leases: bool,
 }
 
 impl TableInfo {
@@ -128,6 +131,8 @@ pub struct Routes {
     pub addresses: Vec<String>,
     /// For each shard, its primary's place in `addresses`, unless it has none.
     pub primaries: Vec<Option<u32>>,
+    /// The shards whose primaries are handing over, each with the place of the server to ask once its primary refuses.
+    pub successors: Vec<(ShardId, u32)>,
 }
 
 impl Routes {
@@ -135,5 +140,12 @@ impl Routes {
     pub fn address(&self, shard: ShardId) -> Option<&str> {
         let place = (*self.primaries.get(shard.0 as usize)?)?;
         self.addresses.get(place as usize).map(String::as_str)
+    }
+
+    /// Notes that the primary of `shard` has refused a request. Returns whether it had a successor, which takes its place.
+    pub fn pass_to_successor(&mut self, shard: ShardId) -> bool {
+        let Some(at) = self.successors.iter().position(|&(its, _)| its == shard) else { return false };
+        let (_, place) = self.successors.swap_remove(at);
+        self.primaries.get_mut(shard.0 as usize).map(|primary| *primary = Some(place)).is_some()
     }
 }

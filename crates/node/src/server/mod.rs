@@ -45,7 +45,7 @@ use embank_store::SharedReserve;
 use embank_wire::Role;
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use self::buffers::Buffers;
 use self::capacity::Capacity;
@@ -54,7 +54,7 @@ use self::hosted::HostedReplica;
 use self::metrics::ServerMetrics;
 use self::replies::ReplyQueues;
 use crate::listeners::{Addresses, Listeners};
-use crate::messages::{Identity, Join, Joined};
+use crate::messages::{CoordinatorMessage, Identity, Join, Joined};
 use crate::open_files::OpenFiles;
 use crate::pings::Pinger;
 use crate::seats::{Seats, Use};
@@ -64,8 +64,8 @@ const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each thread may keep this fraction of the memory budget in freed buffers.
 const KEPT_BUFFERS_SHARE: u64 = 128;
 
-/// A replica has up to four files open and a folder, and links to and from its partner and one that is catching up.
-const FILES_A_REPLICA: usize = 9;
+/// Besides its files, a replica may have a folder open, and links to and from its partner and one that is catching up.
+const MORE_FILES_A_REPLICA: usize = 5;
 
 /// How to run a server.
 pub struct ServerConfig {
@@ -108,6 +108,8 @@ struct Server {
     data_threads: Handle,
     /// The newest map that replicas may obey: none until one names this run of the server.
     map: watch::Sender<Option<Arc<ClusterMap>>>,
+    /// What the coordinators say, on their own links or by way of a peer.
+    from_coordinators: mpsc::Sender<CoordinatorMessage>,
     /// `None` for a replica whose disk is being opened.
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
     /// Shared by the disk threads while they write, and taken by one that is about to end the process.
@@ -119,6 +121,8 @@ struct Server {
     report_due: Notify,
     buffers: Arc<Buffers>,
     open_files: OpenFiles,
+    /// How many files each replica keeps open.
+    replica_files: usize,
     seats: Seats,
     workers: ReplyQueues,
     transfers: Arc<TransferService>,
@@ -167,11 +171,18 @@ pub async fn run(
         opening: Vec::new(),
         is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
     };
-    let Joined { identity, shards, copies, has_peers } = tokio::select! {
+    let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
-    listeners.open_files.check_room_for(data_dir.shards()?.len().max(copies as usize), has_peers)?;
+    let (open_files, held) = (listeners.open_files, data_dir.shards()?.len().max(first_copies as usize));
+    let replica_files = open_files.for_each_replica(held.max(copies as usize));
+    open_files.check_room_for(held, replica_files, has_peers)?;
+    if let Err(error) = open_files.check_room_for(copies as usize, replica_files, has_peers) {
+        tracing::warn!(
+            "if another server dies, some shards may wait, since this one declines its share: {error}"
+        );
+    }
     let saved_map = saved_map.filter(|map| map.cluster == identity.cluster);
     let clean_start = data_dir.begin_run(identity)?;
     let contact = Contact {
@@ -187,6 +198,7 @@ pub async fn run(
     tracing::info!(server = identity.server.0, address, machine, metrics, memory_budget, threads, "serving");
 
     let buffers = Arc::new(Buffers::new(settings.memory_budget_bytes));
+    let (from_coordinators, told) = mpsc::channel(16);
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
@@ -201,12 +213,14 @@ pub async fn run(
         security: settings.security,
         data_threads: runtime.handle().clone(),
         map: watch::Sender::new(None),
+        from_coordinators,
         replicas: RwLock::default(),
         disk_batches: RwLock::default(),
         disk_reserve: SharedReserve::default(),
         opened: Notify::new(),
         report_due: Notify::new(),
-        open_files: listeners.open_files,
+        open_files,
+        replica_files,
         seats: Seats::new(0),
         workers: ReplyQueues::new(buffers.clone()),
         buffers,
@@ -223,7 +237,7 @@ pub async fn run(
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, pinger, &run_state).await
+        reports::run(&server, &settings.coordinators, &mut reporter, pinger, told, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;
@@ -318,7 +332,8 @@ impl Server {
             place.insert(None);
             self.leave_files_for(replicas.len());
             let has_peers = self.map().is_some_and(|map| map.servers.len() > 1);
-            if let Err(error) = self.open_files.check_room_for(replicas.len(), has_peers) {
+            if let Err(error) = self.open_files.check_room_for(replicas.len(), self.replica_files, has_peers)
+            {
                 tracing::error!("{error}");
             }
             disk::start(self.clone(), shard);
@@ -327,7 +342,7 @@ impl Server {
 
     /// Gives callers the open files that so many `replicas` do not need, as far as memory allows.
     fn leave_files_for(&self, replicas: usize) {
-        let files = self.open_files.for_callers(replicas * FILES_A_REPLICA);
+        let files = self.open_files.for_callers(replicas * (self.replica_files + MORE_FILES_A_REPLICA));
         // Connections for calls take little memory.
         self.seats.set_room(files.min(2 * self.buffers.max_connections));
     }
