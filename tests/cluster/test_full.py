@@ -169,6 +169,19 @@ def test_a_disk_that_something_else_fills_to_the_last_byte(tmp_path: Path) -> No
         wait_until_writable(cluster, table)
 
 
+def test_and_reads_go_on_though_it_stays_so(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2, server_flags=["--disk-reserve", "0"])
+    small = cluster.servers[0]
+    on_a_small_disk(small, "64m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = client.import_table("t", ONES, optimizer=embank.Sgd(lr=1.0))
+        fill(small)
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        time.sleep(3)  # After two seconds the shards would go to another server, if there were one.
+        assert (table.read(np.arange(ROWS))[0] == 1).all()
+        (disk_of(small) / "clutter").unlink()
+
+
 def test_a_log_is_trimmed_on_a_disk_with_no_room_for_the_rows_again(tmp_path: Path) -> None:
     """The rows take 175 MB of a disk of 400, and the log of four updates to each would take 700."""
     cluster = Cluster(tmp_path, servers=1, shards=1)

@@ -358,13 +358,19 @@ impl Monitor {
 
     /// Whether it reports, but is leaving or hung, its disk has stalled, or maps do not reach it.
     pub fn is_failing(&self, member: Member) -> bool {
+        self.is_failing_whatever_its_room(member)
+            || (self.report(member).is_some() && self.servers[&member.server].disk_stalled)
+    }
+
+    /// The same, unless it may only be waiting for room on its disk.
+    pub fn is_failing_whatever_its_room(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
             // If it hears the answers to its pings, the map is only slow in coming.
             let map_timeouts = if self.now < heard.pinged + self.timeout { EXCUSED_TIMEOUTS } else { 1 };
             report.leaving
                 || report.hung
-                || heard.disk_stalled
+                || (heard.disk_stalled && !report.disk_full)
                 || heard.at >= heard.informed + self.timeout * map_timeouts
         })
     }

@@ -86,12 +86,14 @@ struct Cost {
     cannot_talk: bool,
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
-    primary_unfit: bool,
-    backup_failing: bool,
+    primary_failing: bool,
+    /// A disk that is stalled because it is full counts the same in either role, as it does below.
+    failing: usize,
     /// It would take the log, so that writes go on, but no rows.
     backup_lacks_room: bool,
-    /// Writes are refused, but that is no reason to give up a whole copy of the rows.
-    backup_disk_full: bool,
+    /// Writes are refused, but that is no reason to give up a whole copy of the rows. Nor is it one to swap roles:
+    /// the new epoch would need room in both logs, and the shard would answer no reads until there is some.
+    full_disks: usize,
     no_backup: bool,
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
@@ -149,13 +151,17 @@ fn cheapest_pair(
                     && !map.placement(shard).has_had_two_copies()
             }
         };
+        let members = || backup.into_iter().chain([primary]);
         is_possible.then(|| Cost {
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
-            primary_unfit: monitor.is_unfit(primary),
-            backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
+            primary_failing: monitor.is_failing_whatever_its_room(primary),
+            failing: members().filter(|&member| monitor.is_failing(member)).count(),
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
-            backup_disk_full: backup.and_then(|backup| monitor.report(backup)).is_some_and(|it| it.disk_full),
+            full_disks: members()
+                .filter_map(|member| monitor.report(member))
+                .filter(|it| it.disk_full)
+                .count(),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
             broken_links: monitor.broken_links_of(primary)

@@ -24,6 +24,8 @@ struct Cluster {
     slow: BTreeSet<u32>,
     /// What is free on the disks that are not ample.
     disk_bytes: BTreeMap<u32, u64>,
+    /// The servers whose syncs do not end.
+    stalled: BTreeSet<u32>,
     max_replicas: BTreeMap<u32, u32>,
 }
 
@@ -42,6 +44,7 @@ impl Cluster {
             learners: 0,
             slow: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
+            stalled: BTreeSet::new(),
             max_replicas: BTreeMap::new(),
         };
         cluster.run(5);
@@ -80,7 +83,7 @@ impl Cluster {
                 committed: Position::default(),
                 rows: if has_rows { RowsHeld::Ready } else { RowsHeld::Missing },
                 memory_bytes: if has_rows { SHARD_BYTES } else { 0 },
-                disk_stalled: false,
+                disk_stalled: self.stalled.contains(&server),
                 rebuild: None,
                 ran_at: self.now,
                 catalog: self.map().catalog.revision,
@@ -302,6 +305,23 @@ fn a_full_disk_hands_over_its_shards_only_where_there_is_room_for_their_rows() {
 
     cluster.disk_bytes.retain(|&server, _| server == 0);
     cluster.run(5);
+    assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (0, true));
+}
+
+/// A new epoch begins with an entry in both logs, so on a disk with no byte free it would stop the shard's reads.
+#[test]
+fn a_full_disks_shards_stay_as_they_are_unless_they_can_leave_it() {
+    let mut cluster = Cluster::new(2, 2, 1);
+    let before = cluster.map().shards.clone();
+    cluster.disk_bytes.insert(0, 0);
+    cluster.run(10);
+    assert_eq!(cluster.map().shards, before);
+    cluster.stalled.insert(0);
+    cluster.run(10);
+    assert_eq!(cluster.map().shards, before);
+
+    cluster.servers.insert(2, 2);
+    cluster.run(10);
     assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (0, true));
 }
 
