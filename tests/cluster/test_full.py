@@ -174,12 +174,25 @@ def test_and_reads_go_on_though_it_stays_so(tmp_path: Path) -> None:
     small = cluster.servers[0]
     on_a_small_disk(small, "64m")
     with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
-        table = client.import_table("t", ONES, optimizer=embank.Sgd(lr=1.0))
-        fill(small)
-        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
-        time.sleep(3)  # After two seconds the shards would go to another server, if there were one.
-        assert (table.read(np.arange(ROWS))[0] == 1).all()
-        (disk_of(small) / "clutter").unlink()
+        client.import_table("read", ONES, optimizer=embank.Sgd(lr=1.0))
+        written = open_table(client)
+        wait_until_writable(cluster, written)
+        with embank.connect(cluster.address, cache=NO_CACHE) as reader:
+            table = reader.table("read")
+            fill(small)
+            # The server looks at its disk too seldom to refuse this, so its logs wait for room.
+            clutter = disk_of(small) / "clutter"
+            os.truncate(clutter, clutter.stat().st_size - (2 << 20))
+            wait_until_writable(cluster, written)
+            with pytest.raises(OSError, match="No space"), clutter.open("ab") as file:
+                file.write(bytes(64 << 20))
+            written.update(np.arange(ROWS), ONES)
+            time.sleep(3)  # After two seconds the shards would go to another server, if there were one.
+            assert (table.read(np.arange(ROWS))[0] == 1).all()
+        clutter.unlink()
+        with contextlib.suppress(embank.UpdatesLost):
+            written.flush()
+        wait_until_writable(cluster, written)
 
 
 def test_a_log_is_trimmed_on_a_disk_with_no_room_for_the_rows_again(tmp_path: Path) -> None:
