@@ -22,22 +22,29 @@ has another mark there refuses the request before it applies or reads anything. 
 A snapshot of a running machine resumes the same primary, with the same mark. So a primary also refuses a position beyond its own, and logs a new mark, mixed with the
 time, once it has had no turn for two failure timeouts.
 
-That fails if the machine's clock is put back too, and the log has grown past the trainer's position before the trainer asks. The process is then in a state that it
-has really been in, and gets the inputs of an ordinary day. To tell the two logs apart at any old position it would have to remember something of every entry. A mark
-for each connection, or each minute, would use up the 1,024 that checkpoints and deltas rely on. It is a known issue.
+That failed if the machine's clock was put back too, and the log had grown past the trainer's position before the trainer asked. Two things now cover that:
 
-That is no proof that it cannot be fixed, and these have not been tried:
+- A primary also takes a new mark when the wall clock gains a second on its own clock between two turns, as it does when a resumed machine's time is set right.
+- Each reply names a running checksum of the log, up to its entry and up to the last milestone, which is every 1,024th entry (`crates/shard/src/trail.rs`). Both holders keep the checksums of the
+  last 65,536 entries and of the last 65,536 milestones, and refuse a request that shows another, whatever the clocks say. The milestones are saved, so they outlast a restart and reach a new backup.
 
-- Each reply also names a running hash of the log, and the primary keeps those of its latest entries. A trainer that asks again before its entry has left that window is refused, whatever the clocks say.
-  Kept on disk for the writers' expiry or longer, at 8 bytes an entry, it would cover idle trainers too. It needs a field in `Landmark`, and the backup has to keep the same.
-- A new mark when the wall clock steps against the monotonic one, or the kernel reports a new generation of its virtual machine. That covers only the hypervisors that do either.
+## What stays open
+
+A trainer still misses it if no clock leaps, and the shard has forgotten the entry that it shows, and its milestone is from before the snapshot or forgotten too.
+
+No bounded memory closes that. The resumed process is in a state that it has really been in, and gets the inputs of an ordinary day. Any of its old entries may be the first that differs from the other log's, and may be the
+one that an honest trainer has seen last. To accept each honest trainer and refuse the others it has to keep some bits for every entry, for ever. Refusing what it cannot check would end every trainer that was only idle.
+Saving the last 65,536 checksums too would move the bound for a restart, and no more, at 400 kB for each flush of every shard. A mark for each connection, or each minute, would use up the 1,024 that checkpoints and deltas rely on.
+
+The kernel's notice of a new generation of its virtual machine is not used, since we had no such machine to try it on. For the same reason the leap of the wall clock is tested on the replica, and not on a real server.
 
 ## What it cost
 
-About 15 bytes in each request and each reply. A long pause uses up one of a shard's marks, as a failover does.
+About 25 bytes in each request and each reply. A long pause or a leap of the wall clock uses up one of a shard's marks, as a failover does.
+One more CRC of each log entry on both holders. Up to 512 kB of memory for each copy of a shard, outside its budget, and about 6 bytes of its header for each milestone.
 
 ## The test
 
 `a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`, and the test after it.
 `test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back` in `tests/cluster/test_control_calls.py`.
-The three tests of snapshots and pauses at the end of `crates/replica/tests/pair.rs`.
+The tests of snapshots, clocks and pauses at the end of `crates/replica/tests/pair.rs`, and those in `trail.rs`.

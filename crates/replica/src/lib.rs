@@ -39,6 +39,8 @@ mod sweeper;
 mod timing;
 mod writes;
 
+use std::time::Duration;
+
 use embank_placement::{ClusterMap, ClusterSettings, GivenUp, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
 use embank_rows::TableId;
@@ -306,6 +308,13 @@ impl Replica {
                 }
             }
             other => core.state.handle_extents(now, other, &core.config, &mut core.out),
+        }
+    }
+
+    /// Says what the `wall` clock reads `now`. On a machine that was resumed from a snapshot, it may be the only one to leap.
+    pub fn note_wall_clock(&mut self, now: Time, wall: Duration) {
+        if let Role::Primary(primary, _) = &mut self.role {
+            primary.note_wall_clock(now, wall);
         }
     }
 

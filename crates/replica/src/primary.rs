@@ -27,6 +27,8 @@ const COPY_DELAY_TIMEOUTS: u32 = 10;
 
 /// After so many failure timeouts without a turn, a primary goes on under a new mark.
 const PAUSE_TIMEOUTS: u32 = 2;
+/// So it does once the wall clock has gained this much on its own, from one turn to the next.
+const WALL_CLOCK_LEAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Primary {
     pub epoch: Epoch,
@@ -37,6 +39,9 @@ pub(crate) struct Primary {
     start: Option<LogIndex>,
     /// When it last had a turn.
     ran_at: Time,
+    /// The last reading of our clock and of the wall clock, and whether that has leapt since the last turn.
+    clocks: Option<(Time, Duration)>,
+    has_clock_leapt: bool,
     /// The backup gets no rows before this.
     copy_after: Time,
     backup: Option<Progress>,
@@ -60,6 +65,8 @@ impl Primary {
             is_spread,
             start: None,
             ran_at: core.now,
+            clocks: None,
+            has_clock_leapt: false,
             copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
             backup,
             is_backup_log_only: false,
@@ -93,14 +100,23 @@ impl Primary {
         self.backup.iter_mut().chain(&mut self.learner)
     }
 
+    pub fn note_wall_clock(&mut self, now: Time, wall: Duration) {
+        let last = self.clocks.replace((now, wall));
+        self.has_clock_leapt |= last.is_some_and(|(then, was)| wall > was + (now - then) + WALL_CLOCK_LEAP);
+    }
+
     /// Opens the epoch if it is time, and commits what both holders have saved.
     pub fn commit(&mut self, core: &mut Core) {
         // A machine that has stood still may have been resumed from a snapshot of its memory, and not for the first time.
         let has_paused = core.now > self.ran_at + core.settings.failure_timeout * PAUSE_TIMEOUTS;
         self.ran_at = core.now;
-        if has_paused && self.start.is_some() {
+        if (std::mem::take(&mut self.has_clock_leapt) || has_paused) && self.start.is_some() {
             let seed = embank_rows::mix(core.config.mark_seed ^ self.epoch.0);
-            self.log(&LogEntry::Mark(Mark(embank_rows::mix(seed ^ core.now.0))), core);
+            let (_, wall) = self.clocks.unwrap_or_default();
+            self.log(
+                &LogEntry::Mark(Mark(embank_rows::mix(seed ^ core.now.0) ^ wall.as_nanos() as u64)),
+                core,
+            );
         }
         if self.start.is_none() {
             let granted_lease = core.granted_lease.filter(|&(_, until)| core.now < until);

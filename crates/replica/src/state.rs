@@ -190,7 +190,7 @@ impl AppliedState {
             if self.shard().is_some_and(|shard| !shard.make_room_for(&entry)) {
                 return false;
             }
-            if !self.apply_entry(applied, &entry, out) {
+            if !self.apply_entry(applied, &entry, &record.payload, out) {
                 // The primary's rows are the ones that workers have seen.
                 out.stats.digests_mismatched += 1;
                 self.discard(out);
@@ -204,11 +204,14 @@ impl AppliedState {
     }
 
     /// Returns whether the result is the primary's, as far as that is known.
-    fn apply_entry(&mut self, index: LogIndex, entry: &LogEntry, out: &mut Outbox) -> bool {
+    fn apply_entry(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8], out: &mut Outbox) -> bool {
         if let Rows::Arriving { loader: Some(loader), .. } = &mut self.rows {
-            loader.apply(index, entry);
+            loader.apply_logged(index, entry, payload);
         }
-        let Some(digest) = self.shard_mut().and_then(|shard| shard.apply(index, entry)) else { return true };
+        let Some(digest) = self.shard_mut().and_then(|shard| shard.apply_logged(index, entry, payload))
+        else {
+            return true;
+        };
         self.digest = Some((index, digest));
         while self.expected.pop_front_if(|expected| expected.0 < index).is_some() {}
         let expected = self.expected.pop_front_if(|expected| expected.0 == index);

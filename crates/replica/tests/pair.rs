@@ -810,13 +810,101 @@ fn a_pair_that_is_resumed_from_a_snapshot_of_its_memory_is_noticed() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A trainer may not notice that servers' memory and clocks were put back"
-)]
 fn a_pair_that_is_resumed_with_its_clocks_put_back_is_noticed() {
     assert!(
         refusal_after_a_snapshot_is_resumed(Duration::ZERO, 20).is_some(),
-        "known issue: A trainer may not notice that servers' memory and clocks were put back"
+        "the worker was served from another log"
+    );
+}
+
+/// What a worker saw in the `pushes` after a snapshot, and the pair that was resumed from it with its clocks put back.
+fn fork(pushes: u64) -> (Landmark, Pair, WriterId) {
+    let [(mut original, writer), (resumed, _)] = [(); 2].map(|()| {
+        let mut pair = Pair::new();
+        let writer = pair.open();
+        pair.replicas[0].0.note_wall_clock(pair.now, Duration::from_secs(1000));
+        (pair, writer)
+    });
+    (1..=pushes).for_each(|sequence| drop(original.push(writer, sequence, 1.0)));
+    (original.replicas[0].0.shard().unwrap().landmark(), resumed, writer)
+}
+
+impl Pair {
+    fn notices(&mut self, seen: Landmark) -> bool {
+        assert!(self.replicas[0].0.shard().unwrap().applied() >= seen.position);
+        refusal(self.ask_having_seen(seen, RequestBody::Open(RequestId(1)))) == Some(Refusal::GoneBack)
+    }
+
+    /// Both start again from their files, which no longer hold the beginning of the log.
+    fn restart(&mut self) {
+        for (server, (replica, disk)) in (0..).zip(&mut self.replicas) {
+            let (reopened, found) = Disk::open(disk.fs_mut().clone(), DiskConfig::default()).unwrap();
+            assert!(found.manifest.as_ref().is_some_and(|it| it.position.0 > 20));
+            let config = ReplicaConfig::default();
+            (*replica, *disk) =
+                (Replica::new(shard_settings(), member(server), config, found, self.now), reopened);
+        }
+        let mut map = self.map.clone();
+        map.shards[0].form(member(0), Some(member(1)));
+        self.obey(&map);
+        self.wait(Duration::from_secs(2));
+        map.shards[0].activate();
+        self.obey(&map);
+    }
+}
+
+#[test]
+fn a_resumed_pair_is_noticed_though_only_its_first_entry_differs_and_its_backup_would_notice_too() {
+    let (seen, mut resumed, writer) = fork(10);
+    (1..=20).for_each(|sequence| drop(resumed.push(writer, sequence, if sequence == 1 { 2.0 } else { 1.0 })));
+    assert!(resumed.notices(seen));
+    let (own, backup) =
+        (resumed.replicas[0].0.shard().unwrap().landmark(), resumed.replicas[1].0.shard().unwrap());
+    assert_eq!([seen, own].map(|it| backup.check_seen(it, false) == Err(Refusal::GoneBack)), [true, false]);
+    assert!(!resumed.notices(own));
+}
+
+#[test]
+fn a_resumed_pair_whose_wall_clock_catches_up_is_noticed_even_after_a_restart() {
+    let (seen, mut resumed, writer) = fork(10);
+    let before = resumed.replicas[0].0.shard().unwrap().landmark();
+    resumed.replicas[0].0.note_wall_clock(resumed.now, Duration::from_secs(1060));
+    (1..=500).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    resumed.restart();
+    assert_eq!([seen, before].map(|it| resumed.notices(it)), [true, false]);
+}
+
+#[test]
+fn a_worker_that_has_passed_a_milestone_notices_a_resumed_pair_even_after_a_restart() {
+    let (seen, mut resumed, writer) = fork(1100);
+    (1..=1600).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    let own = resumed.replicas[0].0.shard().unwrap().landmark();
+    resumed.restart();
+    assert_eq!([seen, own].map(|it| resumed.notices(it)), [true, false]);
+}
+
+#[test]
+fn a_wall_clock_that_keeps_pace_or_is_set_back_takes_no_new_mark() {
+    let (seen, mut pair, _) = fork(0);
+    for wall_s in [1005, 1010, 500, 505] {
+        pair.wait(Duration::from_secs(5));
+        pair.replicas[0].0.note_wall_clock(pair.now, Duration::from_secs(wall_s));
+    }
+    pair.wait(Duration::from_secs(1));
+    assert_eq!(pair.replicas[0].0.shard().unwrap().landmark().mark, seen.mark);
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: A long silent trainer may miss that servers' memory and clocks were put back"
+)]
+fn a_worker_that_has_passed_no_milestone_notices_a_resumed_pair_even_after_a_restart() {
+    let (seen, mut resumed, writer) = fork(10);
+    (1..=500).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    resumed.restart();
+    assert!(
+        resumed.notices(seen),
+        "known issue: A long silent trainer may miss that servers' memory and clocks were put back"
     );
 }
 

@@ -24,14 +24,18 @@ impl Shard {
     /// The last entry that was applied.
     pub fn landmark(&self) -> Landmark {
         let (history, position) = (self.catalog.history, self.applied());
-        let known = self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark });
+        let checksums = self.trail.checksums(position);
+        let known =
+            self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark, checksums });
         known.unwrap_or_default()
     }
 
     /// Refuses a worker that has `seen` an entry which this log lacks. If that is beyond the end, it may be a later
     /// primary's, unless this one `is_current`.
     pub fn check_seen(&self, seen: Landmark, is_current: bool) -> Result<(), Refusal> {
-        match seen.position > self.applied() || self.lineage().contradicts(seen) {
+        let is_other =
+            self.lineage().contradicts(seen) || self.trail.contradicts(seen.position, seen.checksums);
+        match seen.position > self.applied() || is_other {
             false => Ok(()),
             true if is_current || seen.position <= self.applied() => Err(Refusal::GoneBack),
             true => Err(Refusal::Busy),

@@ -42,6 +42,7 @@ mod sums;
 mod sweep;
 mod table;
 mod tables;
+mod trail;
 mod writers;
 
 pub use admission::Admission;

@@ -65,6 +65,12 @@ impl Loader {
         self.shard.apply(index, entry);
     }
 
+    /// As [`Self::apply`], in the way of [`Shard::apply_logged`].
+    pub fn apply_logged(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8]) {
+        self.shard.trail.add(index, entry, payload);
+        self.apply(index, entry);
+    }
+
     /// The last entry replayed, or else the header's position.
     pub fn applied(&self) -> LogIndex {
         self.shard.applied
@@ -97,7 +103,7 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
         return Err(Malformed::Content("an impossible table"));
     }
     let mut shard = Shard::new(config);
-    (shard.applied, shard.lineage) = (head.position, head.lineage);
+    (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail);
     shard.adopt(&head.catalog);
     (shard.writers, shard.overlaps, shard.timeline) = (head.writers, head.overlaps, head.timeline);
     for (id, push_stats) in head.push_stats {

@@ -18,6 +18,7 @@ use crate::block::RowBlock;
 use crate::overlaps::Overlaps;
 use crate::shard::Shard;
 use crate::table::{PushStats, Tombstone};
+use crate::trail::Trail;
 use crate::writers::Writers;
 
 /// Extents hold these, so new variants go at the end.
@@ -38,6 +39,7 @@ pub(crate) struct ScanHeader {
     pub overlaps: Overlaps,
     pub timeline: Timeline,
     pub lineage: Lineage,
+    pub trail: Trail,
 }
 
 /// How far a fuzzy scan has come.
@@ -70,6 +72,11 @@ impl Shard {
 
     /// The block with all replicated state but the rows.
     pub(crate) fn header(&self) -> Bytes {
+        self.header_with(self.trail.to_save())
+    }
+
+    /// Replicas of one log may know more or less of its `trail`.
+    pub(crate) fn header_with(&self, trail: Trail) -> Bytes {
         let header = ScanHeader {
             position: self.applied,
             catalog: self.catalog.clone(),
@@ -78,6 +85,7 @@ impl Shard {
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
             timeline: self.timeline.clone(),
             lineage: self.lineage.clone(),
+            trail,
         };
         Block::Header(header).encode()
     }

@@ -20,6 +20,7 @@ use crate::preview::Preview;
 use crate::sums::Sums;
 use crate::table::{ApplyContext, ShardTable};
 use crate::tables::Tables;
+use crate::trail::Trail;
 use crate::writers::{WriterState, Writers};
 
 /// One push or round in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
@@ -40,6 +41,7 @@ pub struct Shard {
     pub(crate) overlaps: Overlaps,
     pub(crate) timeline: Timeline,
     pub(crate) lineage: Lineage,
+    pub(crate) trail: Trail,
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
@@ -60,6 +62,7 @@ impl Shard {
             overlaps: Overlaps::default(),
             timeline: Timeline::default(),
             lineage: Lineage::default(),
+            trail: Trail::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
             last_trained: LogIndex(0),
@@ -204,6 +207,12 @@ impl Shard {
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))
     }
 
+    /// As [`Self::apply`], for an entry that the log holds as this `payload`. Landmarks then have checksums.
+    pub fn apply_logged(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8]) -> Option<u64> {
+        self.trail.add(index, entry, payload);
+        self.apply(index, entry)
+    }
+
     /// The reply to a worker's open, push or close, once its entry at `index` is applied or if it needs none.
     ///
     /// The reply is read from the applied state, so it is a committed fact, and a retry gets the same one.
@@ -266,9 +275,11 @@ impl Shard {
 
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.
     pub fn digest(&self) -> u64 {
-        self.tables.values().fold(frame::checksum(&self.header()).into(), |hash, table| {
-            mix(hash ^ table.digest(table.rows.iter().map(|row| row.header.id)))
-        })
+        self.tables
+            .values()
+            .fold(frame::checksum(&self.header_with(Trail::default())).into(), |hash, table| {
+                mix(hash ^ table.digest(table.rows.iter().map(|row| row.header.id)))
+            })
     }
 
     /// Panics if the state contradicts itself. It reads every row, so it is for tests and simulations.

@@ -2,7 +2,8 @@
 //!
 //! A data folder that is put back from a copy has the same cluster, history and epochs as the original, and fills the same
 //! positions with other entries. So each primary begins its epoch with a random [`Mark`], and takes another after a
-//! pause. Two logs that have the same mark at a position are the same up to there.
+//! pause or a leap of the wall clock. Two logs that have the same mark at a position are the same up to there, unless
+//! the primary's memory was put back with all of its clocks. For that case workers also keep [`Landmark::checksums`].
 
 use embank_rows::number;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct Landmark {
     pub position: LogIndex,
     /// The mark of the primary that logged it.
     pub mark: Mark,
+    /// Of the log up to there, in the low half, and up to the last milestone before, in the high one. They tell apart two
+    /// logs of a primary whose memory was put back. A half that is not known is 0.
+    pub checksums: u64,
 }
 
 /// The marks of a stretch of log, each with the position from which it holds, oldest first. A log that has never had a

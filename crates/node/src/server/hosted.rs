@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use embank_placement::{ClusterMap, ReplicaReport};
 use embank_replica::{MemoryShare, Output, Replica, ReplicaConfig, ReplicaStats};
@@ -145,6 +145,7 @@ impl HostedReplica {
         running.replica.set_headroom(self.server.capacity.headroom());
         running.replica.set_memory_share(self.memory_share());
         let began = host::now();
+        running.replica.note_wall_clock(began, UNIX_EPOCH.elapsed().unwrap_or_default());
         let result = input(running, began);
         let mut reservations = Vec::new();
         // The lease is judged by this reading, so it has to be taken after the input arrived.
