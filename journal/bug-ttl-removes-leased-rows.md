@@ -18,9 +18,15 @@ a job is there while a writer of its last round is open. A paused host keeps its
 unless its connection was closed or reset and it has not come back within an eighth of that. At first a connection that timed out counted too, so a long cut of the network passed for a crash.
 So did one by a firewall that rejects packets, for Linux then reports the timeout as "connection refused" or "permission denied" (`a_cut_is_silence_...` in `crates/link/tests/link.rs`).
 
-**What stays open.** Hosts that hang up and come back later than that, as behind a proxy that is down, still lose such a row. Until they return, the shard has seen exactly what it sees of a crashed job, whose rows
-must expire on time. `a_job_that_has_drained_or_gone_...` and the expected failure `hosts_that_come_back_long_after_a_reset_...` differ only in what comes afterwards, so no rule passes both.
-Waiting a whole `ttl` for every host was tried: it passes the second, and fails the first, since it doubles the life of mature rows after each crash. A host cannot put the row back either, as it lacks the optimizer's state.
+Hosts that hang up and come back later than that, as behind a proxy that is down, lost such a row in silence, and trained on from its `init`. They are told now. A sweep that removes a row which it would have
+kept for a job that it takes for dead first logs that (`crates/shard/src/given_up.rs`), so a new primary knows it too. A host marks its parts once it has lost its connection while it held updates, and the shard refuses such a part from such a job, which ends the job.
+A job that had drained, that held nothing for that shard, or for whose sake no row would have stayed goes on. One that comes back during the sweep keeps its rows. The shard does not know which rows were held, so a job may be ended that has lost none of its own.
+Plain pushes are still taken, since refusing them would lose the held updates of all other rows too. So a job that only flushes or closes after its return is not told.
+
+**What stays open.** The row is still gone. Until the hosts return, the shard has seen exactly what it sees of a crashed job, whose rows must expire on time, leave the servers' memory and start afresh.
+`the_rows_of_a_job_that_has_crashed_...` and the expected failure `hosts_that_come_back_long_after_a_reset_...` give the shard the same inputs from first to last and want opposite results, so no rule passes both.
+Waiting a whole `ttl` for every host was tried: it doubles the life of mature rows after each crash. Waiting only until another job trains the table does so for every crashed job that is not started again.
+Nobody could put the row back either: a host lacks the optimizer's state, and a server that kept the row aside would keep data beyond its `ttl`.
 
 Hosts also asked for news only once in `max_read_delay`, or not at all about a table that they had stopped looking up, and so missed the notice of a new `ttl`. They now ask after a second without news of any table whose updates they hold.
 
@@ -31,6 +37,8 @@ and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so 
 
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
 After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if its machine went silent, or the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.
+A job that was taken for dead and returns with held updates usually has to be started again.
 
 **The tests.** `test_rows_are_not_saved_as_idle_...` in `tests/checkpoints/test_retention_restored.py`, `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
-`a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the six tests after it, and `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.
+`a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the tests after it up to `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.
+`a_synchronous_host_says_that_it_was_cut_off_...` is in `outages.rs` beside that.

@@ -83,11 +83,15 @@ impl Sweeper {
     pub fn advance(
         &mut self,
         time: &mut ServiceTime,
+        rounds: &Rounds,
         undrained_jobs: impl FnOnce(TableId) -> BTreeSet<JobId>,
         primary: &mut Primary,
         core: &mut Core,
     ) -> Vec<LogEntry> {
         let Some(shard) = core.state.shard() else { return Vec::new() };
+        if let Stage::Walking(sweep) | Stage::Removing(sweep) = &mut self.stage {
+            sweep.note_returns(|job| rounds.opened_at(job).is_some());
+        }
         let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
         let urgent = self.overflow.table().filter(|&table| shard.is_over_limit(table));

@@ -49,6 +49,8 @@ pub(crate) struct Writes {
     sweeper: Sweeper,
     /// The last entry in which a sweep removed rows.
     pub last_sweep: LogIndex,
+    /// The last [`LogEntry::GiveUp`].
+    last_give_up: LogIndex,
     /// Whether the latest write in the log is a deletion.
     has_just_deleted: bool,
     commit_timer: CommitTimer,
@@ -135,6 +137,7 @@ impl Writes {
         // After an accepted loss, the log that these knew may be gone.
         (self.admission, self.sweeper, self.holders) = Default::default();
         self.time.end_history();
+        self.last_give_up = LogIndex(0);
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -175,8 +178,11 @@ impl Writes {
         }
         self.sweeper.await_open_rounds(&self.rounds, core);
         let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
-        let removals = self.sweeper.advance(&mut self.time, undrained, primary, core);
+        let removals = self.sweeper.advance(&mut self.time, &self.rounds, undrained, primary, core);
         for entry in removals {
+            if let LogEntry::GiveUp(_) = entry {
+                self.last_give_up = core.log.tip().next();
+            }
             self.log(entry, primary, core);
             self.last_sweep = core.log.tip();
         }
@@ -191,7 +197,11 @@ impl Writes {
             if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
                 self.holders.note(connection, &part, shard);
             }
+            // Whether its job has been given up is not known until that entry is applied.
+            let is_early = part.tag.as_ref().is_some_and(|tag| tag.was_cut_off)
+                && core.state.applied() < Some(self.last_give_up.min(core.log.tip()));
             match self.decide_push(caller, &part, core) {
+                Ok(Decision::Log) if is_early => caller.refuse(Refusal::Busy, &mut core.out),
                 Ok(Decision::Log) => {
                     let logged = self.writers[&part.writer].logged;
                     match self.rounds.stage(caller, part, logged, primary, core) {

@@ -50,6 +50,7 @@ impl Shard {
             | LogEntry::Mark(_)
             | LogEntry::Catalog(_)
             | LogEntry::Close { .. }
+            | LogEntry::GiveUp(_)
             | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
@@ -78,6 +79,9 @@ impl Shard {
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };
+        if tag.was_cut_off {
+            self.check_return(tag.job)?;
+        }
         if tag.host >= tag.hosts {
             return Err(invalid(format_args!(
                 "there is no host {} in a job of {} hosts, which are numbered from 0",

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::deletion::Deletion;
+use crate::given_up::GivenUpJob;
 use crate::round::Round;
 
 /// Room for what surrounds an entry.
@@ -47,6 +48,8 @@ pub enum LogEntry {
     Mark(Mark),
     /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
     Fence(TableId),
+    /// Rows are about to expire that would have stayed if this job had not been taken for dead. It changes no row.
+    GiveUp(GivenUpJob),
 }
 
 impl LogEntry {

@@ -10,6 +10,7 @@ use embank_wire::{JobId, LogIndex, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::ages::Timeline;
+use crate::jobs::Jobs;
 
 /// A table remembers so many jobs. It is rare for more than one to train it at a time.
 const MAX_JOBS: usize = 4;
@@ -30,6 +31,16 @@ struct JobRounds {
     latest: (Step, LogIndex),
     /// By this step its hosts will have pushed all the gradients that they have had.
     drained_at: Step,
+}
+
+/// A job that has not drained, whether or not it is still there.
+pub(crate) struct Undrained {
+    pub job: JobId,
+    /// That of its latest round, as [`Jobs`] has it.
+    pub step: Option<Step>,
+    /// The shard's times between which it has begun to hold whatever it still holds.
+    pub from_ms: u64,
+    pub until_ms: u64,
 }
 
 impl Holds {
@@ -54,6 +65,19 @@ impl Holds {
     /// Whether a job that has taken `step` may still hold gradients.
     pub fn is_undrained(&self, job: JobId, step: Step) -> bool {
         self.0.iter().any(|it| it.job == job && step < it.drained_at)
+    }
+
+    pub fn undrained(&self, jobs: &Jobs, timeline: &Timeline) -> impl Iterator<Item = Undrained> {
+        self.0.iter().filter_map(|JobRounds { job, marks, latest, drained_at }| {
+            let (from_ms, until_ms) = (timeline.span_ms(marks.first()?.1).0, timeline.span_ms(latest.1).1);
+            let step = jobs.step_of(*job);
+            (step.unwrap_or(latest.0) < *drained_at).then_some(Undrained {
+                job: *job,
+                step,
+                from_ms,
+                until_ms,
+            })
+        })
     }
 
     pub fn has_round_within(&self, job: JobId, span: Duration, timeline: &Timeline) -> bool {

@@ -42,6 +42,11 @@ impl Jobs {
         self.0.push_back(Job { id, step, writers, closed_at: LogIndex(0) });
     }
 
+    /// The step of a job's latest round, if the job is remembered.
+    pub fn step_of(&self, id: JobId) -> Option<Step> {
+        self.0.iter().find(|job| job.id == id).map(|job| job.step)
+    }
+
     pub fn note_close(&mut self, writer: WriterId, index: LogIndex) {
         for job in &mut self.0 {
             if let Ok(place) = job.writers.binary_search(&writer) {

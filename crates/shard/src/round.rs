@@ -74,6 +74,7 @@ impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         self.overlaps.replace(&round.overlaps);
+        self.writers.given_up.forget(round.overlaps.job);
         if let Some(step) = round.step.filter(|_| !round.is_exact) {
             self.writers.jobs.note_round(round.overlaps.job, step, pushes.iter().map(|push| push.writer));
         }

@@ -197,6 +197,7 @@ impl Shard {
             LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
             LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
+            LogEntry::GiveUp(job) => self.writers.given_up.add(*job),
             LogEntry::Fence(table) => {
                 if let Some(table) = self.tables.get_mut(table) {
                     table.push_stats.fenced_at = index;

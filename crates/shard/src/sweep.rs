@@ -12,6 +12,8 @@ use embank_wire::{JobId, LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::ages::{Ages, Timeline, changed_at};
 use crate::entry::LogEntry;
+use crate::given_up::GivenUpJob;
+use crate::holds::Undrained;
 use crate::lease::{Calendar, RowUsage};
 use crate::shard::Shard;
 use crate::table::ShardTable;
@@ -51,6 +53,9 @@ pub struct Sweep {
     grace_ms: u64,
     /// The synchronous jobs whose hosts may still hold updates of the table.
     undrained: BTreeSet<JobId>,
+    /// The jobs that have not drained, each with whether one of the `expired` rows would have stayed for it. That can
+    /// only be so if it is not among the `undrained`, having been taken for dead.
+    may_return: Vec<(Undrained, bool)>,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
 }
@@ -68,6 +73,24 @@ impl Sweep {
         self.undrained.extend(undrained);
         let grace = self.settings.0.longest_hold().unwrap_or_default();
         Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), ..self }
+    }
+
+    /// Waits for the jobs that were taken for dead and have come back. Rows that were chosen at their cost are left to
+    /// the next sweep, with the rest of their batch.
+    pub fn note_returns(&mut self, is_back: impl Fn(JobId) -> bool) {
+        self.take_back(|it| is_back(it.job));
+    }
+
+    fn take_back(&mut self, is_back: impl Fn(&Undrained) -> bool) {
+        for (Undrained { job, .. }, is_harmed) in self.may_return.extract_if(.., |(it, _)| is_back(it)) {
+            self.undrained.insert(job);
+            if is_harmed {
+                self.expired.clear();
+            }
+        }
+        if self.expired.is_empty() {
+            self.may_return.iter_mut().for_each(|(_, is_harmed)| *is_harmed = false);
+        }
     }
 }
 
@@ -130,6 +153,7 @@ impl Shard {
         let threshold = exceeded
             .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
+        let holds = &table.push_stats.holds;
         let (settings, timeline) = ((table.retention, table.staleness), self.timeline.clone());
         Sweep {
             table: id,
@@ -141,6 +165,9 @@ impl Shard {
             to_evict,
             grace_ms: 0,
             undrained: self.undrained_jobs(id).collect(),
+            may_return: Vec::from_iter(
+                holds.undrained(&self.writers.jobs, &self.timeline).map(|it| (it, false)),
+            ),
             expired,
             evicted,
         }
@@ -175,6 +202,15 @@ impl Shard {
                 continue;
             } else if has_expired(row) {
                 sweep.expired.push(row.id);
+                for (it, is_harmed) in
+                    sweep.may_return.iter_mut().filter(|it| !sweep.undrained.contains(&it.0.job))
+                {
+                    let since = |at_ms| self.timeline.now_ms().saturating_sub(at_ms);
+                    *is_harmed = *is_harmed
+                        || (since(it.until_ms) <= ttl_ms
+                            && calendar.may_be_held(RowUsage::of(row))
+                            && ages.idle_ms(row).0 <= ttl_ms.saturating_add(since(it.from_ms)));
+                }
             } else if sweep.to_evict > 0 && is_useless(row) {
                 sweep.evicted.push(row.id);
             } else {
@@ -196,6 +232,9 @@ impl Shard {
     ///
     /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
     pub fn take_victims(&self, sweep: &mut Sweep) -> Vec<LogEntry> {
+        sweep.take_back(|it| self.writers.jobs.step_of(it.job) != it.step);
+        let harmed = sweep.may_return.extract_if(.., |(_, is_harmed)| *is_harmed);
+        let harmed = Vec::from_iter(harmed.map(|(it, _)| it.job));
         let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
         let (table, began) = (sweep.table, sweep.began);
         let Some(ShardTable { rows, .. }) =
@@ -207,9 +246,12 @@ impl Shard {
         // Deletions may have made room since the sweep began.
         let excess = self.excess(table, u64::from(rows.count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
+        let has_expired = !expired.is_empty();
         let batches = [(RemovalCause::Expired, expired), (RemovalCause::Evicted, evicted)].into_iter();
         let batches = batches.filter(|(_, ids)| !ids.is_empty());
-        batches.map(|(cause, ids)| LogEntry::Remove { table, ids, cause }).collect()
+        let given_up =
+            harmed.into_iter().filter(|_| has_expired).map(|job| LogEntry::GiveUp(GivenUpJob { job, table }));
+        given_up.chain(batches.map(|(cause, ids)| LogEntry::Remove { table, ids, cause })).collect()
     }
 
     /// The `ttl` that a table's rows are held to now.

@@ -11,6 +11,7 @@ use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::deletion::SettledDeletions;
+use crate::given_up::GivenUpJobs;
 use crate::jobs::Jobs;
 
 /// Far more than any job has. All of them still fit in the one frame that begins a copy.
@@ -51,6 +52,7 @@ pub(crate) struct Writers {
     /// Deletions count once too, within a history.
     pub deletions: SettledDeletions,
     pub jobs: Jobs,
+    pub given_up: GivenUpJobs,
 }
 
 impl Writers {

@@ -100,6 +100,8 @@ pub struct RoundTag {
     pub steps_to_drain: u32,
     /// In a last part: what the host will do next, if it knows. Unless all hosts do, every urgent row is peeked at.
     pub forecast: Option<Forecast>,
+    /// Whether a synchronous host has lost its connection while it held updates, and has had no round of its own since.
+    pub was_cut_off: bool,
 }
 
 /// A host's part in a round.

@@ -82,6 +82,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         is_exact: false,
                         steps_to_drain: 0,
                         forecast: Some(forecast),
+                        was_cut_off: false,
                     };
                     Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
                 });

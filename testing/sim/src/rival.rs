@@ -74,6 +74,7 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         is_exact: true,
         steps_to_drain: 0,
         forecast: None,
+        was_cut_off: false,
     };
     RequestBody::Push(Push { writer, sequence, tag: Some(tag), tables: Vec::new() })
 }

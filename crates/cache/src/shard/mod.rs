@@ -184,6 +184,8 @@ impl ShardCache {
 
     pub fn handle_link(&mut self, is_connected: bool) {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
+        let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
+        self.state.stream.pushes.note_new_link(holds_updates);
         self.state.stream.handle_link(is_connected);
         self.wake();
     }

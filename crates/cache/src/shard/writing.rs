@@ -180,6 +180,7 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut
         is_exact: state.config.cache.max_read_delay.is_zero(),
         steps_to_drain: plan.step.steps_to_drain,
         forecast: None,
+        was_cut_off: false,
     });
     state.stream.pushes.add(state.now, push);
 }

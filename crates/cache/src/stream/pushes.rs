@@ -95,6 +95,9 @@ pub(crate) struct Pushes {
     /// The shard has shown that it lacks some of what it had committed, until that is reported.
     pub(super) has_gone_back: bool,
     pub heard: Heard,
+    /// How many pushes had been added when the host was last [cut off](RoundTag::was_cut_off), until a later one's round
+    /// has closed. The acknowledgement of an earlier one may tell of a round from before the cut.
+    cut_off_at: Option<u64>,
     backoff: Backoff,
     /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded shard would
     /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
@@ -191,7 +194,15 @@ impl Pushes {
     /// Gives up on a shard that has forgotten all writers.
     pub fn end_history(&mut self) {
         self.give_up(&Error::HistoryChanged);
-        (self.retired, self.last_writer, self.heard) = Default::default();
+        (self.retired, self.last_writer, self.heard, self.cut_off_at) = Default::default();
+    }
+
+    /// Notes that the connection has ended or been replaced, and whether the host `holds_updates` besides its pushes.
+    pub fn note_new_link(&mut self, holds_updates: bool) {
+        let has_updates = holds_updates || self.queue.iter().any(|push| !push.blocks.is_empty());
+        if self.last_writer.is_some() && (has_updates || self.cut_off_at.is_some()) {
+            self.cut_off_at = Some(self.count());
+        }
     }
 
     /// Whether the shard may still take a writer of this host's for open.
@@ -276,8 +287,9 @@ impl Pushes {
         }
         let count = self.ever_sent.min((applied.0 - self.acknowledged.0) as usize);
         self.acknowledged.0 += count as u64;
-        if self.queue.iter().take(count).any(Outgoing::is_synchronous) {
+        if let Some(last_part) = self.queue.iter().take(count).rposition(Outgoing::is_synchronous) {
             self.heard.note_round_closed();
+            self.cut_off_at.take_if(|at| *at <= self.settled + last_part as u64);
         }
         self.settle(count, &Fate::Acknowledged);
         (self.window, self.full_since) = (self.window.map(|window| window + count), None);
@@ -396,7 +408,9 @@ impl Pushes {
         let mut tables = Vec::from_iter(blocks.iter().map(|block| block.push.clone()));
         let heard = self.heard.position(self.queue[place].is_synchronous());
         tables.iter_mut().for_each(|it| it.rows.heard = heard);
-        RequestBody::Push(Push { writer, sequence, tag: tag.clone(), tables })
+        let was_cut_off = self.cut_off_at.is_some() && self.queue[place].is_synchronous();
+        let tag = tag.clone().map(|tag| RoundTag { was_cut_off, ..tag });
+        RequestBody::Push(Push { writer, sequence, tag, tables })
     }
 
     /// A shard stages the parts of a round and queues plain pushes, so one kind waits until the other is acknowledged.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::LogEntry;
-use embank_wire::{Error, Full, History, Lost, Mark, Refusal, ServerId, Staleness};
+use embank_wire::{Error, Full, History, Lost, Mark, Push, Refusal, RequestBody, ServerId, Staleness};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
@@ -407,5 +407,32 @@ fn a_call_that_waits_for_lost_updates_fails_though_another_call_has_reported_the
         let ended = rig.workers[0].group.poll(rig.now, &mut waiting);
         assert!(matches!(ended, Poll::Ready(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 0, .. })))));
         rig.flush(0);
+    }
+}
+
+#[test]
+fn a_synchronous_host_says_that_it_was_cut_off_with_updates_until_its_next_round_has_closed() {
+    for has_updates in [true, false] {
+        let (mut rig, rows) = (Rig::in_job(fixed(1000, 64)), batch([7]));
+        let shard = shard_of(rows.distinct()[0]);
+        let says_so = |rig: &mut Rig| {
+            rig.sent.clear();
+            rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+            rig.wait(Duration::from_millis(100));
+            rig.sent
+                .iter()
+                .any(|it| matches!(it, RequestBody::Push(Push { tag: Some(tag), .. }) if tag.was_cut_off))
+        };
+        assert!(!says_so(&mut rig));
+        if has_updates {
+            rig.step(0, &rows);
+            rig.wait(Duration::from_millis(100));
+            assert!(rig.workers[0].stats().dirty_rows > 0);
+        }
+        rig.workers[0].partition.handle_link(shard, false);
+        rig.workers[0].partition.handle_link(shard, true);
+        // What it held may have been sent meanwhile, outside any round.
+        rig.flush(0);
+        assert_eq!([(); 2].map(|()| says_so(&mut rig)), [has_updates, false]);
     }
 }

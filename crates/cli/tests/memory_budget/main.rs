@@ -158,6 +158,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
             is_exact: false,
             steps_to_drain: 0,
             forecast: None,
+            was_cut_off: false,
         });
         parts.push([request]);
     }

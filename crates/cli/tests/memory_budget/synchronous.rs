@@ -28,6 +28,7 @@ fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2
             is_exact: false,
             steps_to_drain: 0,
             forecast,
+            was_cut_off: false,
         });
         request
     })

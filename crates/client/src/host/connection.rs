@@ -275,6 +275,7 @@ mod tests {
             is_exact: true,
             steps_to_drain: 62,
             forecast: None,
+            was_cut_off: false,
         };
         let tables = tables().map(|table| TablePush { table, rows: rows.clone() }).collect();
         let push = Push { writer: WriterId(1 << 40), sequence: Sequence(1 << 40), tag: Some(tag), tables };

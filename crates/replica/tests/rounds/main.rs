@@ -264,6 +264,7 @@ impl Host {
             is_exact: false,
             steps_to_drain: 0,
             forecast: None,
+            was_cut_off: false,
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }

@@ -1,5 +1,6 @@
 //! The time that a primary logs, the rows that it removes by it, and deletions that come late.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use embank_wire::{
     Staleness, TablePush,
 };
 
-use crate::{Cluster, Host, SPEC, TABLE, member, row_in};
+use crate::{Cluster, Host, SPEC, TABLE, member, refusals, row_in};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -63,6 +64,27 @@ impl Cluster {
             cluster.wait(SECOND);
         }
         (cluster, hosts)
+    }
+
+    /// As [`Self::with_held_update`], so many seconds after both hosts have hung up.
+    fn after_hang_up(seconds: u32) -> Self {
+        let (mut cluster, hosts) = Self::with_held_update();
+        hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
+        cluster.wait(seconds * SECOND);
+        cluster
+    }
+
+    /// What that job's hosts are refused in their next step, which each takes under a new writer.
+    fn come_back(&mut self, hosts: [Host; 2], step: u64, were_cut_off: [bool; 2]) -> Vec<Refusal> {
+        let mut replies = Vec::new();
+        for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+            for (host, was_cut_off) in hosts.into_iter().zip(were_cut_off) {
+                let mut push = host.part(sequence, step, part, 1.0);
+                push.tag.as_mut().unwrap().was_cut_off = was_cut_off;
+                replies.extend(self.push(host, push));
+            }
+        }
+        refusals(replies)
     }
 
     fn submit(&mut self, entry: LogEntry) -> Option<Result<(), Refusal>> {
@@ -178,6 +200,82 @@ fn hosts_that_come_back_long_after_a_reset_find_the_rows_whose_updates_they_hold
         -2.0,
         "known issue: A row can expire under a job whose connections are reset and stay down"
     );
+}
+
+/// The test above wants the row back for any writer at all, after just the same events.
+#[test]
+fn the_rows_of_a_job_that_has_crashed_go_on_time_and_start_afresh() {
+    let mut cluster = Cluster::after_hang_up(110);
+    assert_eq!(cluster.rows(), 0);
+    cluster.update(7..8, 1);
+    assert_eq!(cluster.row().1, -1.0);
+}
+
+#[test]
+fn a_job_that_comes_back_with_held_updates_is_told_that_their_rows_may_have_expired() {
+    for fails_over in [false, true] {
+        let mut cluster = Cluster::after_hang_up(110);
+        fails_over.then(|| cluster.fail_over());
+        let (hosts, updates) = (cluster.job(1), cluster.updates());
+        let told = cluster.come_back(hosts, 190, [false, true]);
+        assert!(matches!(&told[0], Refusal::Invalid(why) if why.contains("taken for dead")), "{told:?}");
+        assert_eq!((cluster.rows(), cluster.updates()), (0, updates));
+        let others = cluster.job(2);
+        assert_eq!(cluster.come_back(others, 0, [true; 2]), []);
+    }
+}
+
+#[test]
+fn a_job_goes_on_if_it_has_lost_no_row_by_being_taken_for_dead() {
+    // The row is still there, or the hosts held nothing.
+    for (away_s, rows, was_cut_off) in [(40, 1, true), (110, 0, false)] {
+        let mut cluster = Cluster::after_hang_up(away_s);
+        assert_eq!(cluster.rows(), rows);
+        for (step, was_cut_off) in [(190, was_cut_off), (191, true)] {
+            let hosts = cluster.job(1);
+            assert_eq!(cluster.come_back(hosts, step, [was_cut_off; 2]), [], "{away_s} s, step {step}");
+        }
+    }
+}
+
+#[test]
+fn nor_is_a_job_refused_that_has_drained() {
+    let (mut cluster, hosts) = Cluster::with_held_update();
+    (190..252).for_each(|step| cluster.empty_step(hosts, step, None));
+    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
+    cluster.wait(110 * SECOND);
+    let hosts = cluster.job(1);
+    assert_eq!((cluster.rows(), cluster.come_back(hosts, 252, [true; 2])), (0, vec![]));
+}
+
+#[test]
+fn a_job_that_comes_back_in_the_middle_of_the_sweep_finds_its_row_or_is_told() {
+    let (mut probe, mut outcomes) = (Cluster::after_hang_up(0), BTreeSet::new());
+    while probe.rows() > 0 {
+        probe.wait(SECOND / 1000);
+    }
+    for (early_ms, is_slow) in (0..30).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, early) = (Cluster::after_hang_up(0), SECOND / 1000 * early_ms);
+        cluster.wait(probe.now - cluster.now - early);
+        let hosts = cluster.job(1);
+        // The removal may then be logged, and not yet applied.
+        if is_slow {
+            cluster.stalled_disk = Some(Vec::new());
+            cluster.wait(early);
+        }
+        let told = cluster.come_back(hosts, 190, [true; 2]);
+        for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
+            cluster.run_on_disk(at, command);
+        }
+        cluster.wait(SECOND);
+        assert_eq!(
+            cluster.row().1,
+            if told.is_empty() { -5.0 } else { 0.0 },
+            "{early:?}, {is_slow}: {told:?}"
+        );
+        outcomes.insert(told.first().map(|it| *it == Refusal::Busy));
+    }
+    assert_eq!(outcomes.len(), 3);
 }
 
 #[test]

@@ -54,6 +54,7 @@ fn entries() -> Vec<LogEntry> {
         is_exact: true,
         steps_to_drain: 0,
         forecast: None,
+        was_cut_off: false,
     };
     let part = Push { tag: Some(tag), ..push.clone() };
 
@@ -111,6 +112,7 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
             is_exact: false,
             steps_to_drain: 54,
             forecast: Some(Forecast { pushes, reads, is_compact: true }),
+            was_cut_off: false,
         };
         Push { writer: WriterId(55), sequence: Sequence(56), tag: Some(tag), tables: Vec::new() }
     };

@@ -107,6 +107,7 @@ impl Logged {
             is_exact: false,
             steps_to_drain: 0,
             forecast: None,
+            was_cut_off: false,
         };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }
