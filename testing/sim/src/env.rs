@@ -195,6 +195,11 @@ impl Env {
         None
     }
 
+    /// When all that has been sent will have arrived. A lost packet can hold up its link for seconds.
+    pub fn last_arrival(&self) -> Time {
+        self.links.values().copied().fold(self.now, Time::max)
+    }
+
     pub fn cancel_faults(&mut self) {
         self.events.retain(|_, event| !matches!(event, Event::Fault(_)));
     }

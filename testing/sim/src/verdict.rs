@@ -93,6 +93,8 @@ impl World {
         self.workers.iter_mut().for_each(|worker| worker.reconnect(&mut self.env, |_| true));
 
         let deadline = self.now() + RECOVERY_TIMEOUT;
+        // Until then a server that runs may be unheard, which no operator would take for a loss.
+        let healed = self.env.last_arrival();
         let (mut revision, mut changed) = (0, self.now());
         while !(self.is_at_rest() && self.now() >= changed + QUIET_PERIOD) {
             assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
@@ -103,7 +105,7 @@ impl World {
             self.run_for(CHECK_INTERVAL);
             if self.map.revision != revision {
                 (revision, changed) = (self.map.revision, self.now());
-            } else if self.now() >= changed + QUIET_PERIOD {
+            } else if self.now() >= changed.max(healed) + QUIET_PERIOD {
                 self.accept_losses();
             }
         }
