@@ -48,6 +48,8 @@ pub enum LogEntry {
     Mark(Mark),
     /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
     Fence(TableId),
+    /// A table with fixed leases has exceeded its `max_rows`. See [`embank_wire::transfer::RoundHistory::has_short_leases`].
+    ShortenLeases(TableId),
     /// Rows are about to expire that would have stayed if this job had not been taken for dead. It changes no row.
     GiveUp(GivenUpJob),
 }
