@@ -197,6 +197,8 @@ impl Oracle {
         // How far its host has heard of the log is no part of the update, and a retry brings that up to date.
         let push = &mut push.clone();
         push.tables.iter_mut().for_each(|block| block.rows.heard = Default::default());
+        // Nor is it whether the host has been cut off.
+        push.tag.iter_mut().for_each(|tag| tag.was_cut_off = false);
         let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
                 table: block.table,
