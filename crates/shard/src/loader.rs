@@ -32,7 +32,7 @@ impl Loader {
             return Err(Malformed::Content("rows came before their header"));
         };
         let position = head.position;
-        Ok(Self { shard: without_rows(shard, head)?, position, header, config, extents: Extents::default() })
+        Ok(Self { shard: without_rows(shard, *head)?, position, header, config, extents: Extents::default() })
     }
 
     /// Takes the next block of the manifest's extents.

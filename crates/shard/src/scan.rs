@@ -24,7 +24,7 @@ use crate::writers::Writers;
 /// Extents hold these, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Block {
-    Header(ScanHeader),
+    Header(Box<ScanHeader>),
     Rows(TableId, RowBlock),
     Tombstones(TableId, Vec<Tombstone>),
 }
@@ -87,7 +87,7 @@ impl Shard {
             lineage: self.lineage.clone(),
             trail,
         };
-        Block::Header(header).encode()
+        Block::Header(header.into()).encode()
     }
 }
 
