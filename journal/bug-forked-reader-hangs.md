@@ -24,3 +24,6 @@ That step waits for no file and runs no signal handler, and it passes over the s
 ## The test
 
 `test_a_reader_works_after_a_fork_beside_another_threads_call` and the test after it in `tests/checkpoints/test_reader_processes.py`, and the second in `crates/serving/tests/any_order.rs`.
+
+**A fault of that fix.** A delta is now read outside the reader's lock. If another thread meanwhile applied one from another copy of the cluster, the first changed the rows and only then raised `DeltaMismatch`.
+It is now compared again under the lock. The test is `a_delta_that_another_thread_makes_foreign_...` in `crates/serving/tests/any_order.rs`.

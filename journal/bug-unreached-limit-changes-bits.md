@@ -8,7 +8,8 @@ For a while this was counted as a seventh unrepeatable event, which made guarant
 **The fix.** Whether leases are short is now a part of the table's history on each shard, which checkpoints keep, and no change of the limit touches it.
 They are short from the start if the table is created with a limit. Otherwise they become so, for good, by a log entry that begins the shard's first eviction. Evictions were never repeatable.
 
-**What it cost.** If such a table gets its limit later, each shard's first eviction begins 2 s after the limit is exceeded, in which a job's hosts send what they hold, and the table grows.
+**What it cost.** If such a table gets its limit later, each shard's first eviction begins 2 to 4 s after the limit is exceeded, in which a job's hosts send what they hold, and the table grows.
+With 600 new ids a step and a limit of 10,000, it reached 232,000 rows once, and no row in use was evicted.
 Leases stay short after a limit is lifted. Rounds have new rules, and those of older logs are replayed as they were applied.
 
 **The tests.** `test_setting_or_lifting_a_limit_that_is_never_reached_changes_no_bit` in `tests/jobs/test_synchronous.py`, `fixed_leases_are_shortened_once_...` in `crates/replica/tests/rounds/retention.rs`,

@@ -193,11 +193,14 @@ impl Reader {
         })
         .map_err(advise)?;
 
-        // Other deltas may have been applied meanwhile. They leave this one less to do, or nothing.
+        // Other deltas may have been applied meanwhile. They leave this one less to do, or nothing, or make it foreign.
         let since = &delta.since.as_ref().expect("it fits, so it is a delta").positions;
         let found = self.guarded(|| {
             let mut cursor = self.cursor.lock();
             let found = cursor.clone();
+            if delta.cursor.mismatch(&found).is_some() {
+                return Ok(found);
+            }
             let changed = for_each_shard(None, self.shards.len(), |shard| {
                 let parts = checked[shard].as_ref().filter(|_| is_ahead(&found, shard));
                 let change =

@@ -1,12 +1,14 @@
 //! Offers a reader deltas between random positions of a made-up table, and compares it with that table's past.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use embank_checkpoint::Location;
 use embank_checkpoint::export::{Cursor, Dtype, ExportIndex, PartWriter, Since};
 use embank_rows::{Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec};
 use embank_serving::Reader;
-use embank_wire::{Cause, ClusterId, DeltaFault, Error, History, LogIndex, Staleness};
+use embank_wire::{Cause, ClusterId, DeltaFault, Error, History, Lineage, LogIndex, Mark, Staleness};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use zerocopy::IntoBytes;
@@ -140,4 +142,44 @@ fn threads_that_refresh_at_once_apply_each_delta_once_and_no_row_goes_back() {
     let mut values = vec![f32::NAN; ids.len()];
     reader.lookup(&ids, &mut values);
     assert_eq!((applied, values), (19, expected.into_values().collect()));
+}
+
+#[test]
+fn a_delta_that_another_thread_makes_foreign_while_it_is_read_changes_nothing() {
+    static RIVAL: OnceLock<(Reader, String)> = OnceLock::new();
+    static STEPS: AtomicUsize = AtomicUsize::new(0);
+    let ids = Vec::from_iter((0..IDS).map(RowId));
+    let logs = Logs(std::array::from_fn(|shard| {
+        let is_here = |id: &RowId| id.shard(ShardSalt::of_table("t"), SHARDS as u32).0 as usize == shard;
+        ids.iter().copied().filter(is_here).cycle().take(ENTRIES).map(|id| (id, false)).collect()
+    }));
+    let folder = tempfile::tempdir().unwrap();
+    let url = folder.path().to_str().unwrap();
+    let location = Location::open(url).unwrap();
+    logs.export(&location, None, [5; SHARDS]);
+    // Two copies of the cluster have gone their own ways since.
+    let [first, second] = [1, 2].map(|number| {
+        let path = logs.export(&location, Some((number, [5; SHARDS])), [number as usize * 50; SHARDS]);
+        let mut index = ExportIndex::read(&location, path.rsplit_once('/').unwrap().1).unwrap();
+        let mut lineage = Lineage::default();
+        lineage.add(LogIndex(6), Mark(number));
+        index.cursor.lineages = vec![lineage; SHARDS];
+        std::fs::write(&path, index.text()).unwrap();
+        path
+    });
+    let reader = Reader::open(url, url, || false).unwrap().guarded_by(|step| {
+        // The first step looks at the cursor, and the second changes the rows.
+        if STEPS.fetch_add(1, Relaxed) == 1 {
+            let (reader, first) = RIVAL.get().unwrap();
+            reader.apply(first, || false).unwrap();
+        }
+        step();
+    });
+    let (reader, _) = RIVAL.get_or_init(|| (reader, first));
+    let refused = reader.apply(&second, || false);
+    assert!(matches!(refused, Err(Error::Refused(Cause::Delta { fault: DeltaFault::Foreign, .. }))));
+    let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, 50)));
+    let mut values = vec![f32::NAN; ids.len()];
+    reader.lookup(&ids, &mut values);
+    assert_eq!(values, Vec::from_iter(expected.into_values()));
 }
