@@ -242,7 +242,6 @@ impl Server {
         let id = TableId(self.map.catalog.last_table.0 + 1);
         let optimizer = [Optimizer::sgd(1.0), Optimizer::adam(1.0)][self.rng.random_range(0..2)];
         let table = TableInfo {
-            starts_with_short_leases: false,
             id,
             name: id.to_string(),
             spec: TableSpec { dim: DIM as _, optimizer, init: Init::Zeros },
