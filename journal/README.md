@@ -279,3 +279,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A short run is not warned that someone else writes its table](bug-short-run-is-not-warned.md)
 - [Evaluating inside a loop over `prefetch` changed the bits of training](bug-evaluation-changes-the-bits.md)
 - [An agent filled 2 GiB of memory for a call that it then refused](bug-agent-fills-memory-for-a-refusal.md)
+- [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)

@@ -169,6 +169,32 @@ def test_a_disk_that_something_else_fills_to_the_last_byte(tmp_path: Path) -> No
         wait_until_writable(cluster, table)
 
 
+def test_reads_go_on_while_a_log_waits_for_room_that_no_other_server_has(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2)
+    small = cluster.servers[0]
+    small.args += ["--disk-reserve", "0"]
+    on_a_small_disk(small, "64m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        with Load(cluster.address) as load:
+            pass
+        table, clutter = open_table(client), disk_of(small) / "clutter"
+        fill(small)
+        # Less than the update takes, so the server accepts what it cannot write.
+        os.truncate(clutter, clutter.stat().st_size - (2 << 20))
+        wait_until_writable(cluster, table)
+        table.update(np.arange(32 * ROWS), np.tile(ONES, (32, 1)))
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        # Past both the 2 s after which a full disk is relieved, and the 8 s after which a stalled one is.
+        until = time.monotonic() + 10
+        while time.monotonic() < until:
+            load.check()
+            time.sleep(0.5)
+        clutter.unlink()
+        with contextlib.suppress(embank.UpdatesLost):
+            table.flush()
+        wait_until_writable(cluster, table)
+
+
 def test_a_log_is_trimmed_on_a_disk_with_no_room_for_the_rows_again(tmp_path: Path) -> None:
     """The rows take 175 MB of a disk of 400, and the log of four updates to each would take 700."""
     cluster = Cluster(tmp_path, servers=1, shards=1)

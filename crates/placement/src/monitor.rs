@@ -135,7 +135,8 @@ impl Monitor {
             self.note_complaints(map, report.member, replica);
         }
         self.slow_disks.handle_report(self.now, &report);
-        let disk_stalled = report.replicas.iter().any(|replica| replica.disk_stalled);
+        // A log that waits for room is on a full disk, which has its own rule.
+        let disk_stalled = !report.disk_full && report.replicas.iter().any(|replica| replica.disk_stalled);
         self.servers.insert(
             report.member.server,
             LastReport {

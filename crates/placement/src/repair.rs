@@ -86,12 +86,13 @@ struct Cost {
     cannot_talk: bool,
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
-    primary_unfit: bool,
+    primary_failing: bool,
     backup_failing: bool,
     /// It would take the log, so that writes go on, but no rows.
     backup_lacks_room: bool,
-    /// Writes are refused, but that is no reason to give up a whole copy of the rows.
-    backup_disk_full: bool,
+    /// Writes are refused, but that is no reason to give up a whole copy of the rows. Nor to swap roles: that
+    /// frees nothing, and reads would wait for the full disk to take the new epoch's first entry.
+    full_disks: usize,
     no_backup: bool,
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
@@ -125,6 +126,7 @@ fn cheapest_pair(
     shard: ShardId,
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
+    let is_full = |member| monitor.report(member).is_some_and(|report| report.disk_full);
     let cost = |primary: Member, backup: Option<Member>| {
         let log = monitor.replica(primary, shard);
         let rows = log.map_or(RowsHeld::Ready, |report| report.rows);
@@ -152,10 +154,10 @@ fn cheapest_pair(
         is_possible.then(|| Cost {
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
-            primary_unfit: monitor.is_unfit(primary),
+            primary_failing: monitor.is_failing(primary),
             backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
-            backup_disk_full: backup.and_then(|backup| monitor.report(backup)).is_some_and(|it| it.disk_full),
+            full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
             broken_links: monitor.broken_links_of(primary)

@@ -22,6 +22,8 @@ struct Cluster {
     learners: usize,
     /// The servers whose syncs are always late.
     slow: BTreeSet<u32>,
+    /// Those whose logs have waited for the disk for too long.
+    stalled: BTreeSet<u32>,
     /// What is free on the disks that are not ample.
     disk_bytes: BTreeMap<u32, u64>,
     max_replicas: BTreeMap<u32, u32>,
@@ -41,6 +43,7 @@ impl Cluster {
             now: Time(0),
             learners: 0,
             slow: BTreeSet::new(),
+            stalled: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
         };
@@ -80,7 +83,7 @@ impl Cluster {
                 committed: Position::default(),
                 rows: if has_rows { RowsHeld::Ready } else { RowsHeld::Missing },
                 memory_bytes: if has_rows { SHARD_BYTES } else { 0 },
-                disk_stalled: false,
+                disk_stalled: self.stalled.contains(&server),
                 rebuild: None,
                 ran_at: self.now,
                 catalog: self.map().catalog.revision,
@@ -303,6 +306,20 @@ fn a_full_disk_hands_over_its_shards_only_where_there_is_room_for_their_rows() {
     cluster.disk_bytes.retain(|&server, _| server == 0);
     cluster.run(5);
     assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (0, true));
+}
+
+/// A new epoch serves no reads until both holders have written to their logs, which a full disk may never do.
+#[test]
+fn a_full_disk_that_nobody_can_relieve_begins_no_epoch() {
+    for (servers, is_stalled) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut cluster = Cluster::new(6, servers, 1);
+        let before = cluster.map().shards.clone();
+        cluster.disk_bytes.extend([(0, 0), (1, SHARD_BYTES), (2, SHARD_BYTES)]);
+        cluster.stalled.extend(is_stalled.then_some(0));
+        cluster.slow.extend(is_stalled.then_some(0));
+        cluster.run(20);
+        assert_eq!(cluster.map().shards, before, "{servers} servers, stalled: {is_stalled}");
+    }
 }
 
 #[test]
