@@ -36,7 +36,7 @@ last trained. It gives up on that table, reports the loss, and delivers its othe
 At first every job that was over counted as a survivor. A sound solo job that took a step on its cached rows just after another
 process's load, and then closed, lost that step. Hence the condition of having been cut off.
 
-A worker that is still training, or that sends before it has learnt that its job is over, is a live writer, as beside any `overwrite`.
+The fence does not stop a worker that is still training, or that sends before it has learnt that its job is over. The last section is about those.
 
 It costs each table that is loaded two commits on every shard and one more read, a few bytes for each table in a push, and one retry for
 a live worker after someone's load. The workers' token may log a fence, as it may overwrite rows.
@@ -57,7 +57,21 @@ The tests are `test_a_load_shuts_out_a_trainer_that_was_paused_and_wakes_only_to
 `test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it`. The simulator's `fences` mode logs fences among all other
 faults, and checks that only a job that is over loses anything to them, and says so.
 
-Still open: a paused trainer that wakes and trains on. It does all that a second, sound trainer of the table does, and sends the same
-bytes. Tables may have several trainers, and a load must cost those nothing, so no rule in the cache or the shard can stop one and spare
-the other. Only the user knows which it is, and says so with `if_exists="replace"` or a roll-back.
-`test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on` shows it.
+## A paused trainer that wakes and trains on
+
+It wrote over the loaded rows, and could save them with its own dense weights. It sends the same bytes as a second, sound trainer, so no rule can stop one and spare the other.
+A limit on how long a trainer may be silent would make the outcome depend on timing. So a load now begins a new history of the table, as a restore does, and stops both.
+
+Each block of a push says where the shard's log was when its host began to train the table (`cache/src/shard/training.rs`). After its fence a load logs `ShutOut`, and the shard then refuses
+blocks that name an earlier position. Those who take part in the load begin anew, as does whoever makes a new optimizer or calls `reopen()`. A save is no push, and it replaces the job's cache.
+So a save, and the first step after it, ask a shard and raise `Conflict` (`torch/_shutting_out.py`).
+
+A process that has no optimizer, and whose load changes no row, may be an evaluator. It logs only the fence, and shuts the trainers out if it makes an optimizer later.
+
+What it cost: **a sound trainer is now shut out by another process's load,** with an error that says how to go on. So hosts that run freely and all load a checkpoint must do so before any trains.
+A load takes two more commits on every shard. Each small table costs a call to one shard in its first step and in the step after a save, and a push is a few bytes longer for each table.
+
+Its limits: a host dates its training shard by shard, so a shard to which it had never sent that table's gradients takes it for new. A job that the user declares anew counts as a new trainer.
+
+The tests are `test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on` and `tests/pytorch/test_shutting_out.py`. Two earlier tests demanded that a trainer's updates land on rows
+that another had changed by a load, which is this bug. They now demand it of a load that changes no row.

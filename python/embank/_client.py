@@ -103,6 +103,8 @@ class Client:
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._warned_tables: set[str] = set()
+        # For `embank.torch`: each small table's identity, and the position in a log at its first step.
+        self._trains_since: dict[str, tuple[tuple[int, int], int]] = {}
         self._last_write = object()  # A new one after each write outside a job's steps.
 
     @property

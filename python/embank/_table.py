@@ -223,11 +223,18 @@ class Table:
 
         This is the way on after a restore, or an import that replaced the table. The old rows' cache and
         counts are discarded, and with them any updates that the cache held, as a restore or import intends.
+        It also lets a worker train on whom another process has shut out by loading a state dict.
         """
         old, self._opened = self._opened, None
         new = self._open()
         if old is not None:
             self._client._connect().forget_if_superseded(old, new)
+        self._rejoin()
+
+    def _rejoin(self) -> None:
+        """Take the next step for this client's first, so that no load so far shuts it out."""
+        self._client._trains_since.pop(self.name, None)
+        self._open().rejoin()
 
     def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":
         batch = as_batch(ids)

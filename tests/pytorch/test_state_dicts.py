@@ -37,7 +37,6 @@ import embank
 import embank.torch
 from embank.torch import Optimizer, RowsMismatch, WeightError, accept_current_rows, convert
 from harness import Cluster
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -699,8 +698,9 @@ def test_a_load_shuts_out_any_job_that_was_cut_off_but_not_its_other_tables(tmp_
 
 
 @pytest.mark.parametrize("job", [{}, {"host": 0, "hosts": 1}], ids=["no job", "solo"])
-def test_a_load_costs_a_worker_that_trains_on_no_update(client, job):
+def test_a_load_that_changes_no_row_costs_a_worker_that_trains_on_no_update(client, job):
     model, zeros = counting_model(client), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
+    model.load_state_dict(zeros)
     with holding_host(client.address, **job) as step:
         step()
         model.load_state_dict(zeros)
@@ -715,9 +715,12 @@ client = embank.connect(sys.argv[1], cache=embank.CacheConfig(flush_interval=600
 table, ids = client.table("0"), np.arange(30)
 job = client.job("earlier", [table], host=0, hosts=1) if sys.argv[2] == "solo" else None
 while (command := input()) != "close":
-    table.lookup(ids)
-    (job.step if job else client.update_many)([(table, ids, -np.ones((30, 4), np.float32))])
-    client.flush() if command == "flush" else table.lookup(ids)
+    try:
+        table.lookup(ids)
+        (job.step if job else client.update_many)([(table, ids, -np.ones((30, 4), np.float32))])
+        client.flush() if command == "flush" else table.lookup(ids)
+    except embank.UpdatesLost as error:
+        print(error, end="")
     print(flush=True)
 try:
     client.close()
@@ -751,9 +754,10 @@ def test_a_load_shuts_out_a_trainer_that_was_paused_and_wakes_only_to_close(clie
     assert is_as_loaded and "loaded a state dict" in printed
 
 
-@known_issue("A paused trainer that wakes and trains on writes over a state dict that was loaded meanwhile")
-def test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on(client):
-    expect(load_while_a_trainer_is_paused(client, "solo", ["flush", "close"])[0], "the rows have moved")
+@pytest.mark.parametrize("job", ["no job", "solo"])
+def test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on(client, job):
+    is_as_loaded, printed = load_while_a_trainer_is_paused(client, job, ["flush", "close"])
+    assert is_as_loaded and "loaded a state dict" in printed
 
 
 @pytest.mark.parametrize("steps_alone", [True, False])
@@ -770,6 +774,7 @@ def test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it(c
         jobs = [it.job("earlier", [it.table("0")], host=number, hosts=2) for number, it in enumerate(hosts)]
         list(pool.map(step, range(2)))
         list(pool.map(methodcaller("drain"), jobs))
+        model[0].table.overwrite(IDS, zeros["0.weight"])  # A load of other rows would shut the whole job out.
         model.load_state_dict(zeros)
         if steps_alone:
             step(0)

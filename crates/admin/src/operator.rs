@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use embank_client::{Client, ControlClient, Options};
-use embank_rows::ShardId;
+use embank_rows::{ShardId, TableId};
 use embank_wire::activity::WorkerReport;
 use embank_wire::control::{AcceptedLoss, Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::status::Status;
-use embank_wire::{ServerId, TableInfo};
+use embank_wire::{ClusterId, ServerId, TableInfo};
 
 use crate::Result;
 use crate::transfers::{Transfers, total, unexpected};
@@ -93,12 +93,27 @@ impl Operator {
 
     /// Has every shard refuse the gradients that jobs now have for the table called `name`, unless those jobs train on.
     pub fn fence(&self, name: &str) -> Result<()> {
+        self.log_fence(name, |cluster, shard, table| ServerCall::Fence { cluster, shard, table })
+    }
+
+    /// Has them refuse those that train on too, if they began before the latest fence.
+    pub fn shut_out(&self, name: &str) -> Result<()> {
+        self.log_fence(name, |cluster, shard, table| ServerCall::ShutOut { cluster, shard, table })
+    }
+
+    /// Two positions in the log of one shard: that before which the table's trainers are shut out, and the latest.
+    pub fn last_load(&self, table: TableId) -> Result<(u64, u64)> {
+        let (cluster, shard) = (self.control.cluster()?, ShardId(0));
+        match self.control.call_primary(shard, ServerCall::LastLoad { cluster, shard, table })? {
+            ServerAnswer::LastLoad(before, latest) => Ok((before.0, latest.0)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    fn log_fence(&self, name: &str, call: fn(ClusterId, ShardId, TableId) -> ServerCall) -> Result<()> {
         let (table, routes) = (self.table(name)?.id, self.control.routes()?);
         (0..routes.primaries.len() as u32).map(ShardId).try_for_each(|shard| {
-            match self
-                .control
-                .call_primary(shard, ServerCall::Fence { cluster: routes.cluster, shard, table })?
-            {
+            match self.control.call_primary(shard, call(routes.cluster, shard, table))? {
                 ServerAnswer::Fenced => Ok(()),
                 other => Err(unexpected(other)),
             }

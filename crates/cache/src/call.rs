@@ -34,6 +34,8 @@ pub enum Call {
     Flush(Option<Vec<Handle>>),
     /// Drops the copies of these tables, which another cache is about to train.
     Evict(Vec<Handle>),
+    /// Has the shards take later steps of these tables for those of a host that has not trained them before.
+    Rejoin(Vec<Handle>),
     /// Waits until all that was sent is acknowledged, and changes nothing.
     Settle,
     /// Forgets a table that was dropped or replaced on purpose, and gives up its updates without reporting them.

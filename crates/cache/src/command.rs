@@ -52,6 +52,8 @@ pub(crate) enum Order {
     Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Values },
     /// Pushes what is held of these tables, which are in order, and drops their copies.
     Evict(Vec<Handle>),
+    /// Takes the next step of each of these tables for its first.
+    Rejoin(Vec<Handle>),
     /// Reports when all pushes so far are acknowledged.
     Settle(Ticket),
     /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].

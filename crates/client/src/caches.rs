@@ -112,6 +112,14 @@ impl Caches {
         state.own.clone().zip(table.own).filter(|_| table.job.is_some())
     }
 
+    /// Has every cache that has the table train on from the rows that it has now.
+    pub fn rejoin(&self, key: TableKey) -> Result<()> {
+        let routes = self.state.lock().all_routes(key);
+        routes.iter().try_for_each(|(session, handle)| {
+            session.call(&Operation::Rejoin(vec![*handle]), &mut [], self.timeout()).map(drop)
+        })
+    }
+
     /// Moves tables to the cache of a job, which `start` makes once the client's own cache has flushed them.
     pub fn begin_job(
         &self,
@@ -127,7 +135,9 @@ impl Caches {
         drop(state);
         if let Some(own) = own {
             own.call(&Operation::Flush(Some(used.clone())), &mut [], self.timeout())?;
-            own.call(&Operation::Evict(used), &mut [], self.timeout())?;
+            own.call(&Operation::Evict(used.clone()), &mut [], self.timeout())?;
+            // It takes no part in the job's loads, and must not be shut out by them once the job is over.
+            own.call(&Operation::Rejoin(used), &mut [], self.timeout())?;
         }
         let session = start()?;
         let handles = infos.iter().zip(keys).map(|(info, &key)| self.open_in(&*session, info, key));

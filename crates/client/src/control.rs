@@ -104,6 +104,12 @@ impl ControlClient {
         }
     }
 
+    /// Which cluster this is. It asks a coordinator only if it knows no routes.
+    pub fn cluster(&self) -> Result<embank_wire::ClusterId> {
+        let known = self.known_routes.lock().as_ref().map(|routes| routes.cluster);
+        known.map_or_else(|| Ok(self.routes()?.cluster), Ok)
+    }
+
     /// Where the shards are served now.
     pub fn routes(&self) -> Result<Routes> {
         self.retry(None, async |attempt| self.try_routes(attempt).await)

@@ -68,6 +68,7 @@ pub enum Operation {
     Counts(Option<Handle>),
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
+    Rejoin(Vec<Handle>),
 }
 
 impl Operation {
@@ -92,6 +93,7 @@ impl Operation {
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Flush(tables) => Call::Flush(tables),
             Self::Evict(tables) => Call::Evict(tables),
+            Self::Rejoin(tables) => Call::Rejoin(tables),
             Self::Settle => Call::Settle,
             Self::Abandon { table, successor } => Call::Abandon { table, successor },
             Self::Close => Call::Leave,

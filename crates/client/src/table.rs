@@ -74,6 +74,12 @@ impl Table {
         session.call(&Operation::Evict(vec![table]), &mut [], timeout).map(drop)
     }
 
+    /// Has later updates accepted although a state dict was loaded into the table since this client began to train it.
+    /// Those that it has accepted so far are still refused.
+    pub fn rejoin(&self) -> Result<()> {
+        self.caches.rejoin(self.key)
+    }
+
     /// Removes these rows, after every update that this cache has accepted, and returns once that is acknowledged.
     /// It needs the operator's token. It also drops the cache's copies of the table, even if the batch is empty.
     ///

@@ -118,6 +118,16 @@ impl Client {
         detached(py, || Operator::of(client).fence(name))
     }
 
+    fn shut_out(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        let client = self.0.get()?;
+        detached(py, || Operator::of(client).shut_out(name))
+    }
+
+    fn last_load(&self, py: Python<'_>, table: u32) -> PyResult<(u64, u64)> {
+        let client = self.0.get()?;
+        detached(py, || Operator::of(client).last_load(embank_rows::TableId(table)))
+    }
+
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         let client = self.0.get()?;
         detached(py, || client.drop_table(name))

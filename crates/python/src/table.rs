@@ -44,6 +44,11 @@ impl Table {
         detached(py, || table.overwrite(&batch.0, values))
     }
 
+    fn rejoin(&self, py: Python<'_>) -> PyResult<()> {
+        let table = self.0.get()?;
+        detached(py, || table.rejoin())
+    }
+
     fn delete(&self, py: Python<'_>, batch: &Batch) -> PyResult<()> {
         let table = self.0.get()?;
         detached(py, || table.delete(&batch.0))

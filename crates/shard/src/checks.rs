@@ -58,7 +58,7 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
-            LogEntry::Fence(table) => self.table(*table).map(drop),
+            LogEntry::Fence(table) | LogEntry::ShutOut(table) => self.table(*table).map(drop),
         }
     }
 
@@ -66,8 +66,10 @@ impl Shard {
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
         for TablePush { table, rows } in &push.tables {
             let stored = self.table(*table)?.1;
-            let fence = stored.push_stats.fenced_at;
-            if (1..fence.0).contains(&rows.heard.0) {
+            let (fence, before) = (stored.push_stats.fenced_at, stored.push_stats.shut_out_before);
+            if (1..before.0).contains(&rows.trains_since.0) {
+                return Err(Refusal::ShutOut { table: *table, before });
+            } else if (1..fence.0).contains(&rows.heard.0) {
                 return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
             }
             rows.check(&stored.spec).map_err(invalid)?;
@@ -87,6 +89,11 @@ impl Shard {
             return Err(invalid("only a last part has a forecast"));
         }
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
+    }
+
+    /// Pushes for `table` are refused from hosts that began to train it before this position.
+    pub fn shut_out_before(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
+        Ok(self.table(table)?.1.push_stats.shut_out_before)
     }
 
     pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {

@@ -47,6 +47,8 @@ pub enum LogEntry {
     Mark(Mark),
     /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
     Fence(TableId),
+    /// Nor may any gradient of a host that began to train the table before its latest fence. It changes no row.
+    ShutOut(TableId),
 }
 
 impl LogEntry {

@@ -199,6 +199,11 @@ impl Shard {
                     table.push_stats.fenced_at = index;
                 }
             }
+            LogEntry::ShutOut(table) => {
+                if let Some(table) = self.tables.get_mut(table) {
+                    table.push_stats.shut_out_before = table.push_stats.fenced_at;
+                }
+            }
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))

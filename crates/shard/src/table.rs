@@ -52,6 +52,8 @@ pub(crate) struct PushStats {
     pub limited_ms: Option<u64>,
     /// The latest [`crate::LogEntry::Fence`].
     pub fenced_at: LogIndex,
+    /// The latest fence that a [`crate::LogEntry::ShutOut`] has followed.
+    pub shut_out_before: LogIndex,
 }
 
 impl PushStats {

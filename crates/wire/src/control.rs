@@ -141,6 +141,10 @@ pub enum ServerCall {
     IsTrained { cluster: ClusterId, shard: ShardId, table: TableId },
     /// Shuts out the gradients that jobs have for a table now, unless they train on: [`ServerAnswer::Fenced`].
     Fence { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Also shuts out those that train on, if they began before the latest fence: [`ServerAnswer::Fenced`].
+    ShutOut { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Whom a table has shut out: [`ServerAnswer::LastLoad`].
+    LastLoad { cluster: ClusterId, shard: ShardId, table: TableId },
 }
 
 impl ServerCall {
@@ -151,10 +155,10 @@ impl ServerCall {
 
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
-        if matches!(self, Self::TableStats { .. } | Self::IsHeld { .. } | Self::Fence { .. }) {
-            Role::Counter
-        } else {
-            Role::Operator
+        match self {
+            Self::TableStats { .. } | Self::IsHeld { .. } | Self::LastLoad { .. } => Role::Counter,
+            Self::Fence { .. } | Self::ShutOut { .. } => Role::Counter,
+            _ => Role::Operator,
         }
     }
 }
@@ -198,6 +202,8 @@ pub enum ServerAnswer {
     Trained(bool),
     /// The fence is committed, and all pushes that were logged ahead of it are applied.
     Fenced,
+    /// Trainers that began before the first position are shut out. The log is now at the second.
+    LastLoad(crate::LogIndex, crate::LogIndex),
 }
 
 impl From<Error> for Answer {

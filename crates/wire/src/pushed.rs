@@ -101,6 +101,9 @@ pub struct PushedRows {
     /// How far the host had heard of the shard's log. Rows from before their table's fence are refused with
     /// [`crate::Refusal::Fenced`]. 0 passes any fence.
     pub heard: LogIndex,
+    /// Where the shard's log was when the host began to train the table. If another process has loaded the table since, the
+    /// rows are refused with [`crate::Refusal::ShutOut`]. 0 passes.
+    pub trains_since: LogIndex,
 }
 
 impl PushedRows {
@@ -415,6 +418,7 @@ impl PushedRowsBuilder {
             has_own_rates: false,
             has_moves: false,
             heard: LogIndex(0),
+            trains_since: LogIndex(0),
         }
     }
 }

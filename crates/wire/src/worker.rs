@@ -379,6 +379,13 @@ pub enum Refusal {
     )]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     Fenced { table: TableId, fence: LogIndex, position: LogIndex },
+    /// Give up on that table's rows from training that began `before` this position, and send the rest again.
+    #[error(
+        "another process has loaded a state dict into the table since this one began to train it. To train on from \
+         those rows, make a new optimizer or call reopen() on the table"
+    )]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    ShutOut { table: TableId, before: LogIndex },
 }
 
 impl Refusal {
@@ -394,7 +401,7 @@ impl Refusal {
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
-            Self::Fenced { .. } => Cause::Conflict(self.to_string()).into(),
+            Self::Fenced { .. } | Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }

@@ -19,6 +19,7 @@ from embank.torch._fingerprint import RowsMismatch
 from embank.torch._job import Membership
 from embank.torch._past import past_of
 from embank.torch._sharded import is_sharded
+from embank.torch._shutting_out import shut_others_out, taking_part
 from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
@@ -107,7 +108,8 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
             written[0] = writes[0]()
 
     ranks.on_all(prepare)
-    ranks.on_all(write)
+    with taking_part(table):
+        ranks.on_all(write)
     ranks.on_all(lambda: table.overwrite([], []))
     return sum(count for name, count in ranks.gather((table.name, written[0])) if name == table.name)
 
@@ -117,8 +119,8 @@ def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
     if job.hosts > 1 and not job.synchronous:
         raise ValueError(
             f"the hosts of the job {job.name!r} run freely, so gradients that they hold would land on the "
-            f"rows that load_state_dict() gives {weight.table.name!r}. Load before declaring the job, or "
-            "after all of them have closed it."
+            f"rows that load_state_dict() gives {weight.table.name!r}. Load before any of them has "
+            "declared the job, or after all have closed it."
         )
 
     def meet() -> None:
@@ -131,11 +133,12 @@ def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
         write, count = _prepare(weight, rows), len(differing_ids(weight, rows))
     finally:
         meet()  # Nobody writes before all have looked.
-    try:
-        if job.host == job.trainer == 0:
-            write()
-    finally:
-        meet()
+    with taking_part(weight.table):
+        try:
+            if job.host == job.trainer == 0:
+                write()
+        finally:
+            meet()
     weight.table.overwrite([], [])
     return count
 
@@ -159,9 +162,14 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
     def write() -> int:
         changed = ids
         if weight.owner()._value.is_checked:
-            # The servers may have lost sight of some survivors. From here on their gradients are refused.
-            table.client._connect().fence(table.name)
-            changed = differing_ids(weight, rows)
+            with taking_part(table):
+                # The servers may have lost sight of some survivors. From here on their gradients are refused.
+                table.client._connect().fence(table.name)
+                past_of(table).owes_shut_out = True
+                has_optimizer = weight.owner()._gradients.has_optimizer
+                if len(ids) or has_optimizer or len(changed := differing_ids(weight, rows)):
+                    shut_others_out(table)
+                    changed = differing_ids(weight, rows)
         table.overwrite(changed.numpy(), as_weights(rows[changed]))
         return len(changed)
 

@@ -14,7 +14,7 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Job, Table
 from embank._client import TrackedUpdates
-from embank.torch import _fsdp, _handed_out
+from embank.torch import _fsdp, _handed_out, _shutting_out
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
@@ -140,6 +140,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._early = None
         if in_backward:
             self._early = EarlyPush(model, self._table_modules, self._push_early, self._cast_vote)
+        converted = (it for it in self._owners if isinstance(it, Converted))
+        self._loadable = {it.tables[0].name for it in converted if it.weight.is_small}
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
@@ -150,6 +152,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             )
         else:
             end_earlier_jobs(self.tables, self._ranks)
+        self._ranks.on_all(self._begin_training) if self._membership else self._begin_training()
         for module in self._owners:
             module._gradients.membership = self._membership
             module._follow_rows()  # Until now any one rank may have loaded them.
@@ -293,6 +296,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def __reduce__(self) -> tuple[Any, ...]:
         return object.__new__, (_Copy,), self.__getstate__()
 
+    def _begin_training(self) -> None:
+        for table in (it for it in self.tables if it.name in self._loadable):
+            _shutting_out.shut_others_out(table)
+            table._rejoin()
+
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         self.state = dense.state
 
@@ -421,6 +429,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 rates.append(rate)
         if self._membership:
             self._membership.check_step(tables)
+        _shutting_out.before_step(it for it in tables if it.name in self._loadable)
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(client)

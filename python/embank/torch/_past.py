@@ -28,6 +28,10 @@ class Past:
     """The moments that the optimizer's state dicts have named since the last step."""
     restored: set[str] | None = None
     """Those moments at the save that was last restored. Saves of earlier versions do not say."""
+    owes_shut_out: bool = False
+    """Whether a load has spared the table's other trainers, since it changed no row and came to only read."""
+    may_have_missed_load: bool = False
+    """Whether the next step must ask. The cache of the job after a save does not know of the one before."""
 
     def note_step(self) -> None:
         self.changes += 1

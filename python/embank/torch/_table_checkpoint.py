@@ -17,6 +17,7 @@ from embank.torch._fingerprint import Fingerprint, RowsMismatch, origins
 from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
+from embank.torch._shutting_out import refuse_if_shut_out
 from embank.torch._table_module import TableModule, table_modules
 
 _MOMENTS = "; at "
@@ -53,6 +54,7 @@ def save_tables(
     with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
         checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed))
+        ranks.on_all(lambda: refuse_if_shut_out(tables))
     assert checkpoint is not None
     # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
     details = _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, [it[0] for it in needed], ranks))

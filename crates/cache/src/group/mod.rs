@@ -266,6 +266,10 @@ impl Group {
                 tables.iter().for_each(|&table| self.forget_batches(table));
                 self.out.send(Order::Evict(tables.clone()));
             }
+            Call::Rejoin(tables) => {
+                tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
+                self.out.send(Order::Rejoin(tables.clone()));
+            }
             Call::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;

@@ -204,7 +204,8 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
         }
     }
     push.bytes += rows.bytes() + entries.len() * table.row_bytes as usize;
-    let push = TablePush { table: table.info.id, rows };
+    let mut push = TablePush { table: table.info.id, rows };
+    push.rows.trains_since = known.training.since();
     Block { handle: table.handle, push, updates: all_updates, entries }
 }
 

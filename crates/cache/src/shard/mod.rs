@@ -20,6 +20,7 @@ mod reading;
 mod reports;
 pub(crate) mod room;
 mod state;
+mod training;
 mod writing;
 
 use std::collections::VecDeque;
@@ -36,6 +37,7 @@ use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
 use self::reading::Reader;
 use self::state::{State, TableState};
+use self::training::Training;
 use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
@@ -136,7 +138,7 @@ impl ShardCache {
             self.seen = at;
         }
         let state = &mut self.state;
-        state.now = now;
+        (state.now, state.position) = (now, self.seen.position);
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
         if state.stream.take_gone_back() || is_disowned {
@@ -150,6 +152,11 @@ impl ShardCache {
         match news {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
+                for section in &question.sections {
+                    if let Some(known) = state.tables.get_mut(&section.table.handle) {
+                        known.training.note_answer(now, question.number, answer.position);
+                    }
+                }
                 if matches!(
                     question.kind,
                     ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }
@@ -291,6 +298,7 @@ impl ShardCache {
         for gradients in &step.tables {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
+                known.training.note_step(state.now);
             }
         }
         std::mem::take(&mut self.expected).settle(state);
@@ -415,6 +423,7 @@ impl ShardCache {
                     }
                 }
             }
+            Order::Rejoin(tables) => self.rejoin(tables),
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
             Order::AskWhoIsMissing | Order::Leave | Order::LeaveNow | Order::RowsTaken => {}
             Order::Stop { ticket, reason } => {
@@ -450,6 +459,19 @@ impl ShardCache {
         };
         let awaited = pushes.pending().rposition(is_awaited).map_or(0, |last| last as u64 + 1);
         self.flushes.push((ticket, Some(pushes.settled() + awaited)));
+    }
+
+    /// What is held is of the earlier training, and goes as such. In a job it stays, and so does that training.
+    fn rejoin(&mut self, tables: &[Handle]) {
+        let state = &mut self.state;
+        for table in tables {
+            if state.mode == Mode::Solo && state.tables.get(table).is_some_and(|known| known.dirty_rows > 0) {
+                writing::push_held(&state.copies.select(|entry| entry.table == *table), state);
+            }
+            if let Some(known) = state.tables.get_mut(table).filter(|known| known.dirty_rows == 0) {
+                known.training = Training::anew(state.stream.reads.last_number());
+            }
+        }
     }
 
     fn give_up(&mut self, reason: &Error) {

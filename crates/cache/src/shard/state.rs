@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::{ShardId, TypicalGradient, Version};
-use embank_wire::{FoundRows, Retention, Time};
+use embank_wire::{FoundRows, LogIndex, Retention, Time};
 
 use super::copies::Copies;
 use super::reports::Reports;
+use super::training::Training;
 use crate::command::Report;
 use crate::config::{Handle, HostConfig, Mode, Table};
 use crate::stream::{ReadNumber, Stream};
@@ -22,6 +23,8 @@ pub(super) struct State {
     /// The pushes that a host made before it left its job, of which no entry knows.
     pub left_after: u64,
     pub now: Time,
+    /// The latest entry of its log that the shard has named.
+    pub position: LogIndex,
     pub tables: BTreeMap<Handle, TableState>,
     pub copies: Copies,
     pub stream: Stream,
@@ -61,6 +64,7 @@ pub(super) struct TableState {
     pub typical: Arc<TypicalGradient>,
     /// How many rows hold gradients.
     pub dirty_rows: usize,
+    pub training: Training,
 }
 
 impl State {
@@ -71,6 +75,7 @@ impl State {
             step: config.first_step(),
             left_after: 0,
             now: Time::default(),
+            position: LogIndex::default(),
             tables: BTreeMap::new(),
             copies: Copies::new(config.cache.row_budget() / u64::from(config.shards), config.seed),
             stream: Stream::default(),
@@ -162,6 +167,7 @@ impl TableState {
             lr: table.spec().optimizer.lr(),
             typical: Arc::default(),
             dirty_rows: 0,
+            training: Training::default(),
             table,
         }
     }

@@ -131,6 +131,7 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
                 let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
                 if let Some(known) = state.tables.get_mut(&handle) {
                     known.own_clock += rise;
+                    known.training.note_position(state.position);
                 }
                 state.reports.counts(handle).updates_acknowledged += updates;
                 continue;

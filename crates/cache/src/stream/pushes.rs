@@ -168,6 +168,13 @@ impl Pushes {
 
     /// Takes a table's rows out of all pushes.
     pub fn remove_table(&mut self, table: TableId, reason: &Error) {
+        self.remove_blocks(|it| it.table == table, reason);
+        for tag in self.queue.iter_mut().filter_map(|push| push.tag.as_mut()) {
+            tag.rates.retain(|rate| rate.0 != table);
+        }
+    }
+
+    fn remove_blocks(&mut self, is_meant: impl Fn(&TablePush) -> bool, reason: &Error) {
         for (i, push) in self.queue.iter_mut().enumerate() {
             let fate = if i < self.ever_sent {
                 Fate::Unknown(reason.clone())
@@ -175,8 +182,7 @@ impl Pushes {
                 Fate::Refused(reason.clone())
             };
             self.fates
-                .extend(push.blocks.extract_if(.., |it| it.push.table == table).map(|it| (it, fate.clone())));
-            push.tag.iter_mut().for_each(|tag| tag.rates.retain(|rate| rate.0 != table));
+                .extend(push.blocks.extract_if(.., |it| is_meant(&it.push)).map(|it| (it, fate.clone())));
         }
     }
 
@@ -339,6 +345,13 @@ impl Pushes {
                 {
                     self.remove_table(*table, &reason);
                 }
+                false
+            }
+            Refusal::ShutOut { table, before } => {
+                self.remove_blocks(
+                    |it| it.table == *table && (1..before.0).contains(&it.rows.trains_since.0),
+                    &reason,
+                );
                 false
             }
             Refusal::Full(_) => {

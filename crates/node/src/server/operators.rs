@@ -58,7 +58,13 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::IsTrained { cluster, shard, table } => {
                 is_trained(server, cluster, shard, table).await
             }
-            ServerCall::Fence { cluster, shard, table } => fence(server, cluster, shard, table).await,
+            ServerCall::Fence { cluster, shard, table } => {
+                fence(server, cluster, shard, LogEntry::Fence(table)).await
+            }
+            ServerCall::ShutOut { cluster, shard, table } => {
+                fence(server, cluster, shard, LogEntry::ShutOut(table)).await
+            }
+            ServerCall::LastLoad { cluster, shard, table } => last_load(server, cluster, shard, table).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -102,11 +108,26 @@ async fn fence(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    table: TableId,
+    entry: LogEntry,
 ) -> Result<ServerAnswer, Refusal> {
-    replica(server, cluster, shard)?.submit(LogEntry::Fence(table)).await?;
+    replica(server, cluster, shard)?.submit(entry).await?;
     // Pushes were let in until the fence was applied, and the caller must find them in the rows that it reads next.
     proven_primary(server, cluster, shard).await.map(|_| ServerAnswer::Fenced)
+}
+
+async fn last_load(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    table: TableId,
+) -> Result<ServerAnswer, Refusal> {
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
+    let found = hosted.drive(|replica, _| {
+        let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
+        Ok(ServerAnswer::LastLoad(shard.shut_out_before(table)?, shard.applied()))
+    });
+    found.ok_or(Refusal::NotPrimary)?
 }
 
 async fn has_catalog(

@@ -1,0 +1,176 @@
+"""A load shuts out the table's trainers that took no part in it, and nobody else."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+
+import embank
+from embank.torch import Optimizer, convert, resume, save
+from harness import Cluster
+
+IDS = torch.arange(64)
+EXACT = embank.CacheConfig(wire="f32")
+shut_out = partial(pytest.raises, (embank.UpdatesLost, embank.Conflict), match="loaded a state dict")
+
+
+def counter(client):
+    model = nn.Sequential(nn.Embedding.from_pretrained(torch.zeros(64, 2), freeze=False))
+    return convert(model, client, optimizer=embank.Sgd(1.0), if_exists="keep")
+
+
+def add_one(model, optimizer):
+    optimizer.zero_grad()
+    (-model(IDS).sum()).backward()
+    optimizer.step()
+    optimizer.drain()
+
+
+def load(model, value):
+    model.load_state_dict({"0.weight": torch.full((64, 2), float(value))})
+
+
+def values(client):
+    return set(client.table("0").read(IDS)[0].flat)
+
+
+@pytest.fixture
+def earlier(client):
+    """A trainer in a client of its own, which has taken one step and holds nothing."""
+    with embank.connect(client.address, cache=EXACT) as its_own:
+        add_one(model := counter(its_own), optimizer := Optimizer(model))
+        yield model, optimizer
+
+
+@pytest.mark.parametrize("way_on", ["reopen", "optimizer", "load"])
+def test_a_trainer_stays_shut_out_until_it_asks_to_train_on(client, earlier, tmp_path, way_on):
+    model, optimizer = earlier
+    load(counter(client), 10)
+    for use in [partial(add_one, *earlier)] * 2 + [partial(save, tmp_path, {"model": model})]:
+        with shut_out():
+            use()
+    assert values(client) == {10} and resume(tmp_path, {"model": model}, tables="keep going") is None
+    if way_on == "optimizer":
+        optimizer = Optimizer(model)
+    else:
+        model[0].table.reopen() if way_on == "reopen" else load(model, 10)
+    add_one(model, optimizer)
+    save(tmp_path, {"model": model})
+    assert values(client) == {11}
+
+
+def test_setting_rows_does_not_let_it_in_again(client, earlier):
+    load(counter(client), 10)
+    earlier[0][0].table.overwrite([0], [[10, 10]])
+    with shut_out():
+        add_one(*earlier)
+    assert values(client) == {10}
+
+
+@pytest.mark.parametrize("optimizer_first", [True, False])
+def test_a_restart_shuts_it_out_even_if_its_load_changes_no_row(client, earlier, optimizer_first):
+    model = counter(client)
+    optimizer = Optimizer(model) if optimizer_first else None
+    load(model, 1)
+    add_one(model, optimizer or Optimizer(model))
+    with shut_out():
+        add_one(*earlier)
+    assert values(client) == {2}
+
+
+def test_an_evaluator_that_loads_the_latest_rows_does_not(client, earlier, tmp_path):
+    load(counter(client), 1)
+    add_one(*earlier)
+    save(tmp_path, {"model": earlier[0]})
+    assert values(client) == {2}
+
+
+def test_one_that_had_only_read_may_begin_to_train(client):
+    with embank.connect(client.address, cache=EXACT) as other:
+        optimizer = Optimizer(model := counter(other))
+        load(counter(client), 10)
+        add_one(model, optimizer)
+    assert values(client) == {11}
+
+
+def test_a_clients_own_cache_is_not_shut_out_by_the_load_of_its_job(client, earlier):
+    model, table = earlier[0], earlier[0][0].table
+    with table.client.job("later", [table], host=0, hosts=1):
+        load(model, 10)
+    add_one(*earlier)
+    assert values(client) == {11}
+
+
+@pytest.mark.parametrize("synchronous", [True, False])
+def test_a_whole_job_that_trains_on_is_shut_out_but_not_from_its_other_tables(client, synchronous):
+    model = counter(client)
+    client.table("other", 2, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+
+    def step(job):
+        job.step([(table, IDS, -torch.ones(64, 2)) for table in job.tables])
+        job.drain()
+
+    def step_in_vain(job):
+        with shut_out():
+            step(job)
+        with suppress(embank.UpdatesLost):
+            job.close()
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        hosts = [stack.enter_context(embank.connect(client.address, cache=EXACT)) for _ in range(2)]
+        jobs = [
+            it.job("earlier", [it.table("0"), it.table("other")], host=n, hosts=2, synchronous=synchronous)
+            for n, it in enumerate(hosts)
+        ]
+        list(pool.map(step, jobs))
+        load(model, 10)
+        list(pool.map(step_in_vain, jobs))
+    assert values(client) == {10}
+    assert (client.table("other").read(IDS)[0] == 4).all()
+
+
+def test_that_outlasts_the_servers_restart(tmp_path):
+    with (
+        Cluster(tmp_path, 1, 2) as cluster,
+        embank.connect(cluster.address) as client,
+        embank.connect(cluster.address, cache=EXACT) as other,
+    ):
+        add_one(model := counter(other), optimizer := Optimizer(model))
+        load(counter(client), 10)
+        cluster.servers[0].kill()
+        cluster.servers[0].start()
+        with shut_out():
+            add_one(model, optimizer)
+        assert values(client) == {10}
+
+
+def train_while_another_loads(folder, table, rank):
+    """The ranks share an agent, which is never paused. A save gives them a new one."""
+    restarted = embank.connect(table.client.address)
+    model, other, found = counter(table.client), counter(restarted), []
+    for saves in False, True:
+        optimizer = Optimizer(model)
+        load(model, 0)
+        add_one(model, optimizer)
+        if saves:
+            save(folder, {"model": model})
+        dist.barrier()
+        if rank == 0:
+            load(other, 10)
+        dist.barrier()
+        with shut_out():
+            add_one(model, optimizer)
+        dist.barrier()
+        found.append(values(table.client) == {10})
+    restarted.close()
+    return found
+
+
+def test_ranks_are_shut_out_before_a_save_and_after_it(client, tmp_path):
+    ranks = partial(train_while_another_loads, tmp_path)
+    assert on_ranks(2, ranks, client.table("unused", 1), tmp_path) == [[True, True]] * 2
