@@ -17,15 +17,23 @@ lock, which starts a second save's deadline anew. A rank that dies is noticed as
 
 Ctrl-C on rank 0 alone left the others in that collective, where they took its next message for the answer, and rank 0 raised `AttributeError`. All now raise `KeyboardInterrupt`.
 A review found two siblings. A handler of SIGTERM that exits had the same effect. And Ctrl-C on a waiting rank, so also on all ranks, took it out between the two collectives of a gather, on which gloo aborted
-the process. Rank 0 now shares whatever it raises, and a waiting rank holds what its handlers of SIGINT and SIGTERM raise until rank 0 has answered. So Ctrl-C on a waiting rank alone takes effect when the transfer ends.
-A signal during the other, short collectives of a save can still put the ranks out of step, as in any collective of PyTorch.
+the process. So did a signal in any of the other, short collectives, and an exception that pickle cannot carry, such as torchrun's, raised a `TypeError` in its place.
 
-The timeout has to allow for one request to the store, and as before for the dense state. Trainers without a process group that wait in a *step* for another's save still have only the client's timeout.
+Now a rank holds what any signal's handler raises for the whole of a save or a resume (`torch/_interrupts.py`), and all ranks raise it together: at once if it meets rank 0's work, and otherwise at the end.
+So Ctrl-C on a waiting rank alone takes effect when the save is complete. A drain is ended only after 2 s or by a second signal, since the other ranks need this one in it.
+A signal in the very last collective is raised on its own rank alone, with the ranks in step.
+
+The count of progress was the process's, so another thread's export kept the ranks waiting for a stuck save for ever. It is now the thread's.
+
+Trainers of a declared job that have no process group save in turn, and the first one's next step timed out behind the second one's save. They now leave `save` together, by a second lock, `queue.lock`.
+If only one of them calls `save`, the others' steps wait for it as for any slow trainer: they raise `Unavailable` at their timeout, and can be repeated.
+
+The timeout has to allow for one request to the store, and as before for the dense state.
 
 ## What it cost
 
-At most two small collectives a second while a transfer runs. It was run on gloo, and not on NCCL.
+At most two small collectives a second while a transfer runs, and a few more for each save. It was run on gloo, and not on NCCL.
 
 ## The test
 
-`tests/pytorch/test_slow_store.py`.
+`tests/pytorch/test_slow_store.py`, and `tests/pytorch/test_interrupted_saves.py`, which sends a signal into each collective in turn.

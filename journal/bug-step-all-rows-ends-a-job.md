@@ -10,11 +10,10 @@ A job whose tables all have slack is not refused, since it only gets a warning. 
 **A fault of that fix.** It added up all such tables, and so refused jobs that had worked: those with a large frozen table, or with tables that take turns, as a model's two heads may.
 Now `Optimizer` refuses only a trained table that is too large alone. If the tables would not all fit together, each `step()` counts those that have a gradient, and raises before it hands any over.
 
-**A corner of that.** It was one rank's count, so two ranks of a host that stepped different tables still ended the job. Now each adds its tables to a list for that host and step in the process group's store,
-and raises if they do not fit with those already there. No rank waits for another, so `Join` is not affected. That costs two or three calls to the store in a step, only where the tables would not all fit together.
-A store in a file (`file://`) never shrinks, and so grows by 100 to 200 bytes for each rank in each such step. A TCP store keeps two keys for each host and optimizer.
+**A corner of that.** It was one rank's count, so two ranks of a host that stepped different tables still ended the job. Each rank then added its tables to a list for that host and step in the process group's store.
 
-**A fault of that list.** A table stayed on it after its `step()` had raised, as with `Unavailable`. If the trainer then dropped that gradient and stepped another table, it was refused, however often it tried.
-The list now says whose each table is, and a rank whose step fails takes its own off.
+**Faults of that list.** A table stayed on it after its `step()` had raised, so a rank had to take it off again, and a neighbour that stepped meanwhile was refused. And a store in a file (`file://`)
+never shrinks, so it grew by 100 to 200 bytes for each rank in each such step. The list is gone. The host's cache makes the check as it takes a rank's gradients, against those that it has taken from the others.
+It does so only where the tables would not all fit together, and no rank waits for another, so `Join` is not affected.
 
-**The tests.** `test_step_all_rows_does_not_count_a_gradient_that_was_dropped`, `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job`, `test_step_all_rows_counts_only_the_tables_that_step_together` and `test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host` in `tests/pytorch/test_jobs.py`.
+**The tests.** `test_step_all_rows_counts_only_what_was_handed_over_and_leaves_nothing_in_the_store`, `test_step_all_rows_does_not_count_a_gradient_that_was_dropped`, `test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job`, `test_step_all_rows_counts_only_the_tables_that_step_together` and `test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host` in `tests/pytorch/test_jobs.py`.

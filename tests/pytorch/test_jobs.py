@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -427,3 +428,56 @@ def test_step_all_rows_does_not_count_a_gradient_that_was_dropped(tmp_path):
             3, drop_a_failed_step_and_step_the_other_table, client.table("unused", 1), tmp_path
         )
     assert outcomes == [[0.99, 0.99]] * 3
+
+
+def step_all_rows_beside_a_failing_step(folder, table, rank):
+    """Ranks 0 and 1 share a host, which has room in a step for either table, but not for both."""
+    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
+    with embank.connect(table.client.address, cache=cache) as client:
+        model = nn.ModuleList(
+            nn.Embedding.from_pretrained(torch.ones(65_000, 64), freeze=False) for _ in range(2)
+        )
+        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        optimizer = Optimizer(model)
+        embank.torch.save(folder / "saved", {"model": model})  # The next job must be checked too.
+
+        def step(*used):
+            optimizer.zero_grad()
+            sum(model[it](torch.tensor([rank])).sum() for it in used).backward()
+            optimizer.step()
+
+        def fail_after_the_others_step(*_arguments, **_options):
+            dist.barrier()
+            dist.barrier()
+            raise embank.Unavailable("the previous step is not complete")
+
+        with pytest.raises(ValueError, match="more shards"):
+            step(0, 1)
+        dist.barrier()
+        before, refused = (folder / "store").stat().st_size, False
+        if rank == 0:
+            with (
+                patch.object(embank.Job, "step", fail_after_the_others_step),
+                pytest.raises(embank.Unavailable),
+            ):
+                step(0)
+            step(1)
+        else:
+            dist.barrier()
+            try:
+                step(1)
+            except ValueError:
+                refused = True
+            dist.barrier()
+        grown = (folder / "store").stat().st_size - before
+        dist.barrier()
+        if refused:
+            step(1)
+        optimizer.drain()
+        return refused, grown
+
+
+def test_step_all_rows_counts_only_what_was_handed_over_and_leaves_nothing_in_the_store(tmp_path):
+    with embank.local(shards=2) as client:
+        ranks = partial(step_all_rows_beside_a_failing_step, tmp_path)
+        assert on_ranks(3, ranks, client.table("unused", 1), tmp_path) == [(False, 0)] * 3

@@ -1,5 +1,6 @@
 """Those who wait for a save or a roll-back go on waiting for as long as it gets further, and no longer."""
 
+import itertools
 import os
 import signal
 import sys
@@ -156,3 +157,49 @@ def test_a_second_save_waits_for_a_first_that_outlasts_its_timeout(s3, table, tm
         save(tmp_path, state | {"step": 3})
         first.result()
         assert resume(tmp_path, state, tables="keep going") == {"step": 3}
+
+
+def wait_for_a_stuck_save_beside_another_transfer(folder, table, rank):
+    def export_all_the_time():
+        for number in itertools.takewhile(lambda _: not (folder / "gave-up").exists(), itertools.count()):
+            table.client.export("other", folder / f"export-{number}")
+            time.sleep(0.2)
+
+    table.client.table("other", 1).overwrite([0], [[1]])
+    with ThreadPoolExecutor(1) as pool:
+        exports = pool.submit(export_all_the_time if rank == 0 else int)
+        try:
+            save_in_vain(folder, table, rank)
+        finally:
+            (folder / "gave-up").touch()
+        exports.result()
+
+
+def test_another_threads_transfer_does_not_keep_them_waiting(s3, table, tmp_path):
+    deadline = []
+
+    def hang(method, key, stage):
+        while key.endswith(".rows") and not os.path.exists(tmp_path / "gave-up"):
+            deadline.append(deadline[0] if deadline else time.monotonic() + 4 * TIMEOUT_S)
+            if time.monotonic() > deadline[0]:
+                return
+            time.sleep(0.1)
+
+    s3.fault = hang
+    on_ranks(2, partial(wait_for_a_stuck_save_beside_another_transfer, tmp_path), table, tmp_path)
+
+
+def test_trainers_with_no_process_group_step_on_after_saves_that_outlast_their_timeout(table, tmp_path):
+    def train(host):
+        with embank.connect(table.client.address, timeout=TIMEOUT_S) as client:
+            model = Embedding(client.table("ads"))
+            with client.job("run", model.tables, host=host, hosts=2) as job:
+                both_are_there.wait()
+                job.step([(model.table, [100], np.ones((1, 4), np.float32))])
+                save(tmp_path, {"model": model}, tables_url=URL)
+                job.step()
+                job.drain()
+
+    both_are_there = threading.Barrier(2)
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(train, range(2)))

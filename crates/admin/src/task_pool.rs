@@ -20,11 +20,13 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(50);
 const DRAW_DELAY: Duration = Duration::from_millis(200);
 const BAR_STEPS: f32 = 10_000.0;
 
-static ADVANCES: AtomicU64 = AtomicU64::new(0);
+thread_local! {
+    static ADVANCES: Arc<AtomicU64> = Arc::default();
+}
 
-/// A count that rises whenever a transfer of this process gets further, for those who wait for one on other threads.
-pub fn advances() -> u64 {
-    ADVANCES.load(Relaxed)
+/// A count that rises whenever a transfer of the calling thread gets further, for those who wait for it on other threads.
+pub fn advances() -> Arc<AtomicU64> {
+    ADVANCES.with(Arc::clone)
 }
 
 /// Runs tasks in parallel for a caller that may want to watch them or to interrupt them.
@@ -47,7 +49,7 @@ impl TaskPool {
     ) -> Result<Vec<T>> {
         let (stop, next) = (Arc::new(AtomicBool::new(false)), AtomicUsize::new(0));
         let progress = Mutex::new(vec![Progress::default(); tasks]);
-        let (finish, finished) = channel();
+        let ((finish, finished), advances) = (channel(), advances());
         let work = |finish: std::sync::mpsc::Sender<_>| {
             stop_with(stop.clone());
             let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
@@ -55,12 +57,12 @@ impl TaskPool {
                 let on_progress = |now| {
                     // A server that is stuck on a file keeps giving the same answer.
                     if std::mem::replace(&mut progress.lock()[number], now).bytes != now.bytes {
-                        ADVANCES.fetch_add(1, Relaxed);
+                        advances.fetch_add(1, Relaxed);
                     }
                     if is_stopped() { Err(Error::Interrupted) } else { Ok(()) }
                 };
                 let _ = finish.send((number, task(number, &on_progress)));
-                ADVANCES.fetch_add(1, Relaxed);
+                advances.fetch_add(1, Relaxed);
             }
         };
 

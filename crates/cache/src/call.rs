@@ -36,6 +36,9 @@ pub enum Call {
     Evict(Vec<Handle>),
     /// Has the shards take later steps of these tables for those of a host that has not trained them before.
     Rejoin(Vec<Handle>),
+    /// Says that a gradient for one of these tables is always for so many of its first rows. A step is then refused if it
+    /// would end the job, with those that the host's other trainers have handed over.
+    StepsAllRows(Vec<(Handle, u64)>),
     /// Waits until all that was sent is acknowledged, and changes nothing.
     Settle,
     /// Forgets a table that was dropped or replaced on purpose, and gives up its updates without reporting them.

@@ -72,6 +72,13 @@ impl Job {
         )?)
     }
 
+    /// Has [`Self::step`] make that check, for those of these `tables` that any of the host's trainers steps.
+    pub fn steps_all_rows(&self, tables: &[(&Table, u64)]) -> Result<()> {
+        let handles = tables.iter().map(|(table, rows)| Ok((table.route()?.0.1, *rows)));
+        let operation = Operation::StepsAllRows(handles.collect::<Result<_>>()?);
+        self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
+    }
+
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.
     /// The step is then still open, and the call can be repeated.
     ///

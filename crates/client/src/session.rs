@@ -69,6 +69,7 @@ pub enum Operation {
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
     Rejoin(Vec<Handle>),
+    StepsAllRows(Vec<(Handle, u64)>),
 }
 
 impl Operation {
@@ -94,6 +95,7 @@ impl Operation {
             Self::Flush(tables) => Call::Flush(tables),
             Self::Evict(tables) => Call::Evict(tables),
             Self::Rejoin(tables) => Call::Rejoin(tables),
+            Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
             Self::Settle => Call::Settle,
             Self::Abandon { table, successor } => Call::Abandon { table, successor },
             Self::Close => Call::Leave,

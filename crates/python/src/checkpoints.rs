@@ -1,5 +1,8 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use embank_admin::{
     Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
     TaskPool,
@@ -184,9 +187,20 @@ pub(crate) fn verify_checkpoint(
     )
 }
 
-#[pyfunction]
-pub(crate) fn transfer_advances() -> u64 {
-    embank_admin::advances()
+/// How often the transfers of the thread that made it have got further.
+#[pyclass(frozen, module = "embank._native")]
+pub(crate) struct Advances(Arc<AtomicU64>);
+
+#[pymethods]
+impl Advances {
+    #[new]
+    fn new() -> Self {
+        Self(embank_admin::advances())
+    }
+
+    fn count(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
 }
 
 #[pyfunction]

@@ -21,6 +21,12 @@ impl Job {
         detached(py, || job.check_dense_step(&tables))
     }
 
+    fn steps_all_rows(&self, py: Python<'_>, tables: Vec<(Py<Table>, u64)>) -> PyResult<()> {
+        let tables = tables.iter().map(|(table, rows)| Ok((table.get().0.get()?, *rows)));
+        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
+        detached(py, || job.steps_all_rows(&tables))
+    }
+
     /// An attribute, since Python may run a signal handler after any call, but runs none after an assignment.
     #[setter]
     fn set_is_confirmed(&self, is_confirmed: bool) -> PyResult<()> {

@@ -45,8 +45,8 @@ mod _native {
     use crate::{
         batch::{Batch, deduplicate, start_numpy},
         checkpoints::{
-            Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, transfer_advances,
-            verify_added, verify_checkpoint,
+            Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
+            verify_checkpoint,
         },
         client::Client,
         config::{check_lr, default_table, defaults},

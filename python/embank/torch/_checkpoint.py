@@ -25,7 +25,7 @@ from torch import nn
 from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
-from embank.torch._job import drain_declared_jobs, refuse_declared_jobs
+from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, table_modules
@@ -89,8 +89,11 @@ def save(
 
     tables = [table for module in table_modules(models) for table in module.tables]
     timeout = tables[0].client._options["timeout"]
-    drain_declared_jobs(tables)  # Before the lock, which each of their trainers takes in turn.
-    with ExitStack() as lock:
+    with ranks.in_step(), ExitStack() as lock:
+        # Before the lock, which each of their trainers takes in turn.
+        ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
+        if ranks.size == 1 and is_in_step_with_others(tables):
+            lock.enter_context(_save_folder.leaving_together(Path(folder), timeout))
         ranks.on_first(lambda: lock.enter_context(_save_folder.locked(Path(folder), timeout)))
         reference = save_tables(models, tables_url or _own_tables(folder), group=group)
         on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
@@ -138,7 +141,14 @@ def resume(
     """
     if tables not in ("roll back", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
-    models, ranks = _models_of(state), Ranks(group)
+    with (ranks := Ranks(group)).in_step():
+        return _resume(folder, state, tables, ranks)
+
+
+def _resume(
+    folder: str | os.PathLike[str], state: Mapping[str, Any], tables: str, ranks: Ranks
+) -> dict[str, Any] | None:
+    models, group = _models_of(state), ranks.group
     path = Path(folder) / _DENSE_FILE
     contents = ranks.on_first(lambda: _save_folder.read_checked(path))
     if contents is None:

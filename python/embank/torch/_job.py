@@ -6,16 +6,13 @@ counts each rank's calls of ``step()``.
 
 from __future__ import annotations
 
-import json
 import uuid
 import warnings
-from collections import Counter, deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
-
-import torch.distributed as dist
 
 import embank
 from embank import Job, Table
@@ -43,7 +40,6 @@ class Membership:
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
-        self._claims: deque[str] = deque()  # The keys in the store of this rank's latest steps.
         ranks.on_all(self._check_tables)
         self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
 
@@ -62,7 +58,7 @@ class Membership:
         """Takes note of the tables that step so many rows at once.
 
         Ends the job and raises, on every rank, if a ``trained`` one would not fit in a step even alone. Which
-        tables step together shows only in :meth:`check_step`.
+        tables step together shows only in a step, which then raises.
         """
 
         def check() -> None:
@@ -71,36 +67,14 @@ class Membership:
             except ValueError:
                 self._all_rows = rows
                 for table in trained:
-                    self._check_together([table])
+                    self._check_rows({table: rows[table]})
+                self._have_steps_checked(self.job)
 
         try:
             self.ranks.on_all(check)
         except BaseException:
             self.job.close()
             raise
-
-    def check_step(self, tables: Sequence[Table]) -> None:
-        """Raises if ``step_all_rows`` would have a step of these tables end the job.
-
-        A host's ranks may step different tables. So each adds its own to the step's list in the store, unless
-        they do not fit with those that are there. None waits for another, as ``Join`` requires.
-        """
-        own = {table.name for table in tables if table in self._all_rows}
-        if not own:
-            return
-        job = self.open_job()
-        if job.trainers == 1:
-            return self._check_together(it for it in tables if it.name in own)
-        if (key := self._key_of_step()) not in self._claims:
-            self._claims.append(key)
-        if len(self._claims) > 2:  # A rank is at most one step ahead of its host's others.
-            dist.distributed_c10d._get_default_store().delete_key(self._claims.popleft())
-        self._claim(key, own)
-
-    def withdraw_step(self) -> None:
-        """Takes this rank's tables off the list of a step that is still open: it may try others next."""
-        if self._claims and not self.job.closed and (key := self._key_of_step()) in self._claims:
-            self._claim(key, set())
 
     def open_job(self) -> Job:
         if self.job.closed and not self._tables[0].client.closed:
@@ -113,32 +87,13 @@ class Membership:
     def is_shared(self, table: Table) -> bool:
         return self._users[table.name] > 1
 
-    def _key_of_step(self) -> str:
-        return f"{self.job.name}-{self.job.host}-{self.job.next_step}"
-
-    def _claim(self, key: str, own: set[str]) -> None:
-        store, seen = dist.distributed_c10d._get_default_store(), ""
-        while True:
-            claims = json.loads(seen or "{}") | {str(self.job.trainer): sorted(own)}
-            if own:
-                names = own.union(*claims.values())
-                self._check_together(it for it in self._all_rows if it.name in names)
-            wanted = json.dumps(claims, sort_keys=True)
-            if (seen := store.compare_set(key, seen, wanted).decode()) == wanted:
-                return
-
-    def _check_together(self, tables: Iterable[Table]) -> None:
-        self._check_rows({table: self._all_rows[table] for table in tables})
-
     def _check_rows(self, rows: Mapping[Table, int]) -> None:
-        tables = [(table._open(), rows.get(table, 0)) for table in self._tables]
-        try:
-            self.job._native.check_dense_step(tables)
-        except ValueError as error:
-            raise ValueError(
-                f"the tables are too large for step_all_rows in this job: {error}. Convert fewer of them "
-                "with step_all_rows, or use a cluster with more shards."
-            ) from None
+        self.job._native.check_dense_step([(table._open(), rows.get(table, 0)) for table in self._tables])
+
+    def _have_steps_checked(self, job: Job) -> None:
+        """A host's ranks may step different tables, and only their cache sees those together."""
+        if self._all_rows:
+            job._native.steps_all_rows([(table._open(), rows) for table, rows in self._all_rows.items()])
 
     def _check_tables(self) -> None:
         if len({table.client for table in self._tables}) > 1:
@@ -180,6 +135,7 @@ class Membership:
                     first_step=max(it.first_step for it in offers),
                 )
                 declared.append(job)
+                self._have_steps_checked(job)
             except embank.CannotShare as error:
                 why_not.append(str(error))
 
@@ -230,6 +186,12 @@ def drain_declared_jobs(tables: Sequence[Table]) -> None:
             job.drain()
 
 
+def is_in_step_with_others(tables: Sequence[Table]) -> bool:
+    """Whether a job that the user has declared has other trainers, whose steps wait for this one's."""
+    jobs = (job for table in tables if (job := table.job) and job not in _OF_OPTIMIZERS)
+    return any(job.synchronous and job.hosts * job.trainers > 1 for job in jobs)
+
+
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:
     """A restored table is a new one, which would be outside the job."""
     for table in tables:
@@ -266,7 +228,7 @@ def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool =
                 if not may_lose:
                     raise
 
-    ranks.on_all(drain_all)
+    ranks.on_all(drain_all, is_long=True)
     reached = max(ranks.gather(max((job.next_step for job in jobs), default=0)))
     ranks.on_all(close_all)
     return reached

@@ -406,13 +406,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             )
         for module in self._table_modules:
             module._calls.forget()
-        try:
-            for client in self._clients:
-                self._push_to(client, divisor)
-        except BaseException:
-            if self._membership:
-                self._membership.withdraw_step()
-            raise
+        for client in self._clients:
+            self._push_to(client, divisor)
 
     def _job_on(self, client: Client) -> Job | None:
         if self._membership:
@@ -427,8 +422,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
-        if self._membership:
-            self._membership.check_step(tables)
         _shutting_out.before_step(it for it in tables if it.name in self._loadable)
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))

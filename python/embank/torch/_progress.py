@@ -32,10 +32,10 @@ def note_another_save_advanced() -> None:
 @contextmanager
 def reporting(tell: Callable[[], object]) -> Iterator[None]:
     """Calls ``tell`` on another thread whenever the block has got further, and never once it is over."""
-    is_over, heard = threading.Event(), _heard.count
+    is_over, heard, own = threading.Event(), _heard.count, _native.Advances()
 
     def advances() -> int:
-        return _native.transfer_advances() + heard[0]
+        return own.count() + heard[0]
 
     def report(before: int) -> None:
         with suppress(Exception):  # The block's own thread meets whatever is wrong.

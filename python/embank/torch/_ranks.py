@@ -2,21 +2,22 @@
 
 from __future__ import annotations
 
-import signal
-import threading
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext
+import pickle
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, TypeVar
 
 import torch
 import torch.distributed as dist
 
-from embank.torch import _progress
+from embank.torch import _interrupts, _progress
 
 T = TypeVar("T")
 
 _STILL_AT_WORK = "still at work"
+# The other ranks need this one in a drain, and would wait for their timeout if it left a sound one.
+_STUCK_AFTER_S = 2.0
 
 
 class Ranks:
@@ -55,61 +56,56 @@ class Ranks:
         def keep_result() -> None:
             if self.is_first:
                 with _progress.reporting(tell_the_others):
-                    result[0] = action()
+                    result[0] = _interrupts.let_in(action)
 
-        # The others are waiting, and would take whatever rank 0 gathers next for its answer.
-        held: list[BaseException] = []
-        with nullcontext() if self.is_first else _holding_interrupts(held):
-            self._share_failure(keep_result, BaseException, held)
+        with self.in_step():
+            self._share_failure(keep_result, BaseException)
             dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
 
-    def on_all(self, action: Callable[[], None]) -> None:
-        """Runs ``action`` on every rank, and returns once all have finished."""
+    def on_all(self, action: Callable[[], None], *, is_long: bool = False) -> None:
+        """Runs ``action`` on every rank, and returns once all have finished.
+
+        Even :meth:`in_step` an interrupt ends one that ``is_long`` if it seems stuck.
+        """
         if not dist.is_initialized():
             return action()
+        if is_long and _interrupts.is_holding():
+            return self._share_failure(
+                partial(_interrupts.let_in, action, after_s=_STUCK_AFTER_S), BaseException
+            )
         self._share_failure(action, Exception)
 
-    def _share_failure(
-        self, action: Callable[[], None], kind: type[BaseException], held: Sequence[BaseException] = ()
-    ) -> None:
+    @contextmanager
+    def in_step(self) -> Iterator[None]:
+        """No signal takes one rank out of the block alone. All raise what its handler has raised.
+
+        They do so at once if it ends a long action or comes before rank 0's, and otherwise after the block.
+        """
+        if not dist.is_initialized() or _interrupts.is_holding():
+            yield
+            return
+        with _interrupts.holding():
+            yield
+            self._share_failure(_interrupts.raise_held, BaseException)
+
+    def _share_failure(self, action: Callable[[], None], kind: type[BaseException]) -> None:
         own: BaseException | None = None
         try:
             action()
         except kind as error:
             own = error
-        failures: list[Any] = self.gather(own)
+        failures: list[Any] = self.gather(sent := None if own is None else self._portable(own))
         while failures[0] == _STILL_AT_WORK:
-            failures = self.gather(held[0] if held else own)
+            failures = self.gather(sent)
         for failure in (own, *failures):
             if failure is not None:
                 raise failure
 
-
-@contextmanager
-def _holding_interrupts(held: list[BaseException]) -> Iterator[None]:
-    """Keeps what the handlers of SIGINT and SIGTERM raise in ``held``, and raises it after the block.
-
-    To gather objects takes two collectives, and gloo aborts the process if a rank leaves between them.
-    """
-
-    def hold(handler: Callable[..., object], *arguments: object) -> None:
+    def _portable(self, error: BaseException) -> BaseException:
+        """Pickle cannot take a local class, nor bring back one whose constructor wants other arguments."""
         try:
-            handler(*arguments)
-        except BaseException as error:
-            held.append(error)
-
-    def put_back(number: int, ours: object, handler: Any) -> None:
-        if signal.getsignal(number) is ours:  # A handler may have named its successor.
-            signal.signal(number, handler)
-
-    with ExitStack() as handlers:
-        if threading.current_thread() is threading.main_thread():
-            for number in signal.SIGINT, signal.SIGTERM:
-                if callable(handler := signal.getsignal(number)):
-                    ours = partial(hold, handler)
-                    handlers.callback(put_back, number, ours, handler)
-                    signal.signal(number, ours)
-        yield
-    if held:
-        raise held[0]
+            pickle.loads(pickle.dumps(error))
+        except Exception:
+            return RuntimeError(f"rank {self.rank} has raised {error!r}")
+        return error

@@ -20,6 +20,7 @@ import embank
 from embank.torch import _progress
 
 _LOCK_FILE = "save.lock"
+_QUEUE_FILE = "queue.lock"
 _FOLDER_FLAG = 0x10
 _UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
 
@@ -34,26 +35,36 @@ def locked(folder: Path, timeout: float) -> Iterator[None]:
     for parent in folder.resolve().parents:  # Whoever made these folders, a power cut must not take them.
         with suppress(PermissionError):
             _sync_folder(parent)
-    deadline = time.monotonic() + timeout
     with (folder / _LOCK_FILE).open("ab") as file:
-        touched = os.fstat(file.fileno()).st_mtime_ns
-        while not _try_to_lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB):
-            if (now := os.fstat(file.fileno()).st_mtime_ns) != touched:
-                touched, deadline = now, time.monotonic() + timeout
-                _progress.note_another_save_advanced()
-            elif time.monotonic() > deadline:
-                raise embank.CheckpointLocked(
-                    f"another process is saving to {folder}. Try again once it has finished, or give each "
-                    "job a folder of its own.",
-                    url=str(folder),
-                    holder="unknown",
-                )
-            time.sleep(0.02)
+        if not _wait_for_lock(file, fcntl.LOCK_EX, file, timeout):
+            raise embank.CheckpointLocked(
+                f"another process is saving to {folder}. Try again once it has finished, or give each "
+                "job a folder of its own.",
+                url=str(folder),
+                holder="unknown",
+            )
         try:
             with _progress.reporting(lambda: os.utime(file.fileno())):
                 yield
         finally:
             _try_to_lock(file, fcntl.LOCK_UN)  # Closing is not enough if a child was forked meanwhile.
+
+
+@contextmanager
+def leaving_together(folder: Path, timeout: float) -> Iterator[None]:
+    """After the block, waits for the other saves that are in theirs, for as long as those get further.
+
+    A job's trainers that have no process group save in turn, and the first one's next step would time out.
+    """
+    folder.mkdir(parents=True, exist_ok=True)
+    with (folder / _QUEUE_FILE).open("a+b") as queue, (folder / _LOCK_FILE).open("ab") as lock:
+        _wait_for_lock(queue, fcntl.LOCK_SH, lock, timeout)
+        try:
+            yield
+            _try_to_lock(queue, fcntl.LOCK_UN)
+            _wait_for_lock(queue, fcntl.LOCK_EX, lock, timeout)
+        finally:
+            _try_to_lock(queue, fcntl.LOCK_UN)
 
 
 def replace_file(path: Path, write: Callable[[IO[bytes]], object], check: Callable[[Path], object]) -> None:
@@ -103,6 +114,18 @@ def read_checked(path: Path) -> bytes | None:
     if problem:
         raise embank.FileDamaged(f"{path} is damaged: {problem}. Resume from another save.", path=str(path))
     return contents
+
+
+def _wait_for_lock(file: IO[bytes], kind: int, touched_file: IO[bytes], timeout: float) -> bool:
+    touched, deadline = os.fstat(touched_file.fileno()).st_mtime_ns, time.monotonic() + timeout
+    while not _try_to_lock(file, kind | fcntl.LOCK_NB):
+        if (now := os.fstat(touched_file.fileno()).st_mtime_ns) != touched:
+            touched, deadline = now, time.monotonic() + timeout
+            _progress.note_another_save_advanced()
+        elif time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return True
 
 
 def _try_to_lock(file: IO[bytes], operation: int) -> bool:

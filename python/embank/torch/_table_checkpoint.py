@@ -46,18 +46,21 @@ def save_tables(
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
         location = os.path.abspath(location)
-    drain_declared_jobs(tables)
     # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
     own: set[tuple[str, int, int]] = set()
-    ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
-    needed = sorted(set().union(*ranks.gather(own)))
-    with between_jobs(modules):
-        ranks.on_all(lambda: client.flush(tables))
-        checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed))
-        ranks.on_all(lambda: refuse_if_shut_out(tables))
-    assert checkpoint is not None
-    # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
-    details = _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, [it[0] for it in needed], ranks))
+    with ranks.in_step():
+        ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
+        ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
+        needed = sorted(set().union(*ranks.gather(own)))
+        with between_jobs(modules):
+            ranks.on_all(lambda: client.flush(tables), is_long=True)
+            checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed))
+            ranks.on_all(lambda: refuse_if_shut_out(tables))
+        assert checkpoint is not None
+        # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
+        details = (
+            _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, [it[0] for it in needed], ranks))
+        )
     return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": first_step_of(modules)}
 
 
@@ -80,10 +83,6 @@ def restore_tables(
     modules, ranks = table_modules(model), Ranks(group)
     tables = _tables_of(modules)
     client, url, wanted = tables[0].client, saved["url"], saved["checkpoint"]
-    names = _names_on_any_rank(tables, ranks)
-    found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
-    if missing := names - found.keys():
-        raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
     changes: dict[str, dict[str, Any]] = {}
     _, has_moments, moments = saved["details"].partition(_MOMENTS)
 
@@ -105,16 +104,21 @@ def restore_tables(
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
             past_of(table).note_restore(set(moments.split()) if has_moments else None)
 
-    ranks.on_all(check)
-    named: dict[str, dict[str, Any]] = {name: {} for name in sorted(names)}
-    for theirs in ranks.gather(changes):
-        for name, settings in theirs.items():
-            named[name] |= settings
-    with between_jobs(modules, rolls_back=True):
-        ranks.on_first(restore)
-        ranks.on_all(keep_named_rates)
-        ranks.on_all(lambda: reopen(modules, saved))
-    _handed_out.guard()
+    with ranks.in_step():
+        names = _names_on_any_rank(tables, ranks)
+        found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
+        if missing := names - found.keys():
+            raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
+        ranks.on_all(check)
+        named: dict[str, dict[str, Any]] = {name: {} for name in sorted(names)}
+        for theirs in ranks.gather(changes):
+            for name, settings in theirs.items():
+                named[name] |= settings
+        with between_jobs(modules, rolls_back=True):
+            ranks.on_first(restore)
+            ranks.on_all(keep_named_rates)
+            ranks.on_all(lambda: reopen(modules, saved))
+        _handed_out.guard()
 
 
 def find_checkpoint(saved: Mapping[str, Any]) -> dict[str, TableInfo]:

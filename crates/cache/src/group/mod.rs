@@ -35,6 +35,8 @@ pub struct Group {
     config: HostConfig,
     tables: Tables,
     steps: Steps,
+    /// See [`Call::StepsAllRows`].
+    all_rows: BTreeMap<Handle, u64>,
     turns: Turns,
     batches: Batches,
     fetches: Fetches,
@@ -68,6 +70,7 @@ impl Group {
         Self {
             tables: Tables::default(),
             steps: Steps::new(&config),
+            all_rows: BTreeMap::new(),
             turns: Turns::new(config.shards),
             batches: Batches::new(&config),
             fetches: Fetches::default(),
@@ -270,6 +273,10 @@ impl Group {
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 self.out.send(Order::Rejoin(tables.clone()));
             }
+            Call::StepsAllRows(tables) => {
+                tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
+                self.all_rows.extend(tables.iter().copied());
+            }
             Call::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
@@ -424,6 +431,7 @@ impl Group {
             return Poll::Pending;
         }
         self.steps.check_rates(rank, &tables, gradients)?;
+        self.check_all_rows(gradients)?;
         if !consent() {
             return Poll::Ready(Err(Error::Interrupted));
         }
@@ -518,6 +526,19 @@ impl Group {
             self.end_job_with(Time::default(), reason);
         }
         tables.into_iter().for_each(|table| self.forget_batches(table));
+    }
+
+    fn check_all_rows(&self, gradients: &[Gradients]) -> Result<()> {
+        let own = || gradients.iter().map(|it| it.table).filter(|it| self.all_rows.contains_key(it));
+        if own().all(|table| self.steps.has_gradients_for(table)) {
+            return Ok(());
+        }
+        let is_stepped = |table| own().any(|it| it == table) || self.steps.has_gradients_for(table);
+        let tables = self.tables.handles().into_iter().map(|table| {
+            let rows = self.all_rows.get(&table).filter(|_| is_stepped(table));
+            Ok((&self.tables.get(table)?.info, rows.copied().unwrap_or(0)))
+        });
+        Ok(crate::check_dense_step(&self.config, &tables.collect::<Result<Vec<_>>>()?)?)
     }
 
     fn drop_table(&mut self, table: Handle) {

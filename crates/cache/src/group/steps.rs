@@ -11,7 +11,7 @@ use crate::arena::Values;
 use crate::batch::SplitBatch;
 use crate::call::Gradients;
 use crate::command::{JointStep, TableGradients};
-use crate::config::{HostConfig, Rank, Table};
+use crate::config::{Handle, HostConfig, Rank, Table};
 
 /// A message names this many hosts or trainers at most.
 const MAX_NAMED: usize = 8;
@@ -80,6 +80,11 @@ impl Steps {
 
     pub fn has_handovers(&self) -> bool {
         self.trainers.iter().any(|it| it.handed_over.is_some())
+    }
+
+    /// Whether any trainer has handed over some for the next step.
+    pub fn has_gradients_for(&self, table: Handle) -> bool {
+        self.trainers.iter().flat_map(|it| it.handed_over.iter().flatten()).any(|it| it.table.handle == table)
     }
 
     pub fn check_open(&self) -> Result<()> {

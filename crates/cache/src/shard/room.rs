@@ -35,7 +35,8 @@ pub fn check_dense_step(config: &HostConfig, tables: &[(&TableInfo, u64)]) -> Re
     for (rows, bytes) in loads.into_iter().filter(|&(rows, _)| rows > 0) {
         require!(
             room.holds(rows, bytes + slack),
-            "each step would send one shard {} KiB, but one of {} hosts may send it only {} KiB",
+            "the tables are too large for step_all_rows in this job: each step would send one shard {} KiB, but one of {} \
+             hosts may send it only {} KiB. Convert fewer of them with step_all_rows, or use a cluster with more shards.",
             (bytes + slack).div_ceil(1024),
             job.hosts,
             room.row_bytes / 1024
