@@ -21,3 +21,5 @@ In `tests/pytorch/test_state_dicts.py`, `test_a_program_is_not_exported_without_
 
 It kept the example's rows as constants, and so gave them for any ids. It is refused in the same way:
 `test_a_graph_is_not_traced_with_the_rows_of_its_example`.
+
+`make_fx(pre_dispatch=True)` keeps its tracer elsewhere, and still baked in the example's rows. It is refused too (`test_a_graph_is_not_traced_with_the_rows_of_its_example`).

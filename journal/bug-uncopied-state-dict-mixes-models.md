@@ -26,6 +26,9 @@ NumPy array is read, so while there is one the rows are read after every step, w
 a tensor that was born of a subclass, so while rows are behind, their tensor swaps its insides with such a one. A parameter that shares
 their memory, as after `load_state_dict(assign=True)`, follows as an array does.
 
+`other.data = rows` and `to_dlpack(rows)` ask nobody, and took the old rows. The swapped insides are now sparse and empty, so PyTorch raises for both, and for `torch.FloatTensor(rows)`.
+`rows.detach()` serves in their place. Memory that was lent through DLPack, or kept as a storage, before the step is noticed by its counts of references, and follows as an array does.
+
 ## What it cost
 
 A CRC and a copy of the rows in `state_dict()`, and another CRC at the next step if it is still there.
@@ -34,3 +37,4 @@ A CRC and a copy of the rows in `state_dict()`, and another CRC at the next step
 
 In `tests/pytorch/test_state_dicts.py`, `test_a_state_that_was_not_copied_does_not_pair_old_rows_with_new_dense_weights`.
 The two after it are for files. `test_a_late_copy_of_a_state_is_of_one_model` and those after it are for late copies, `test_a_late_copy_by_the_constructor_is_of_one_model` among them.
+`test_rows_that_were_lent_through_dlpack_follow_training` and the three after it are for the last paragraph.

@@ -37,3 +37,9 @@ trusted as before. It costs a save one call to every shard for each table.
 
 The test is `test_restored_tables_do_not_vouch_for_the_state_of_another_moment`. The two before it are Lightning's order. One of them used
 three more steps in place of a drain, which is this very bug, and now has updates that come with no step.
+
+## A second attempt
+
+Only the process that had loaded rows knew that they had no state. If every row had taken one step, a load gave them the saved versions too, and the next attempt took them
+for restored ones. Rows that match on another table now count only if a shard says that it was trained or restored, which the workers' token may now ask.
+The test is `test_nor_by_a_second_attempt_that_finds_the_rows_which_the_first_has_loaded`.

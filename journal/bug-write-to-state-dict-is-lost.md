@@ -16,12 +16,14 @@ The weight keeps the memory of the rows that it has handed out, until nobody els
 `state_dict()` has the written rows, as in PyTorch, so `model.load_state_dict(model.state_dict())` completes the write. They are not written
 by themselves, since in a job all ranks must do that together.
 
-A lookup sees a write through `data` or NumPy only if it is the first since the dict was taken, or the dict is gone. A step always does.
+A lookup at first trusted the tensor's count of writes, so evaluation passed over a write through `data` or NumPy. Every lookup now compares the checksum.
+Pickling the model, which also lost the write, raises too.
 
 ## What it cost
 
-The rows of a state dict stay in memory until the next lookup, and take one or two more CRCs.
+The rows of a state dict stay in memory until the next lookup, and take one or two more CRCs. While a state dict that was not copied is kept and no step is taken,
+as in evaluation, every lookup takes a CRC of its rows.
 
 ## The test
 
-In `tests/pytorch/test_state_dicts.py`, `test_what_is_written_to_a_states_rows_is_not_lost_in_silence` and the two after it.
+In `tests/pytorch/test_state_dicts.py`, `test_what_is_written_to_a_states_rows_is_not_lost_in_silence` and the three after it.

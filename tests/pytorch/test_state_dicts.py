@@ -15,6 +15,7 @@ from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from operator import methodcaller
 
+import numpy as np
 import pytest
 import safetensors.torch
 import torch
@@ -163,6 +164,17 @@ def test_no_step_is_taken_without_the_rows_own_state(client, new_cluster, steps,
     with accept_current_rows():
         second[1].load_state_dict(states[1])
     train(*second)
+
+
+def test_nor_by_a_second_attempt_that_finds_the_rows_which_the_first_has_loaded(client, new_cluster):
+    train(*(first := start(client)), steps=1)
+    states = kept(*first)
+    for _ in range(2):
+        with embank.connect(new_cluster.address) as attempt:
+            for it, state in zip(second := start(attempt), states, strict=True):
+                it.load_state_dict(state)
+            with pytest.raises(RowsMismatch, match="Adagrad state"):
+                train(*second)
 
 
 @pytest.mark.parametrize("how", ["same table", "restored", "no state", "no step yet"])
@@ -419,6 +431,45 @@ def test_a_parameter_that_shares_a_states_rows_follows_training(client):
     assert torch.equal(other(IDS), last)
 
 
+@pytest.mark.parametrize("lend", [torch.from_dlpack, np.from_dlpack], ids=["torch", "numpy"])
+def test_rows_that_were_lent_through_dlpack_follow_training(client, lend):
+    model, optimizer = start(client)
+    lent = lend(model.state_dict()["0.weight"])
+    with pytest.warns(RuntimeWarning, match="shares its memory"):
+        train(model, optimizer)
+    assert lent.tolist() == model.state_dict()["0.weight"].tolist()
+
+
+@pytest.mark.parametrize("keeps_state", [False, True])
+def test_so_does_a_storage_that_was_kept(client, keeps_state):
+    model, optimizer = start(client)
+    storage = (state := model.state_dict())["0.weight"].untyped_storage()
+    state = state if keeps_state else None
+    with pytest.warns(RuntimeWarning, match="shares its memory"):
+        train(model, optimizer)
+    assert torch.equal(torch.empty(0).set_(storage), model.state_dict()["0.weight"].flatten())
+
+
+def test_a_view_of_a_states_rows_follows_training_with_no_warning(client):
+    model, optimizer = start(client)
+    view = model.state_dict()["0.weight"][3:5]
+    for _ in range(2):
+        train(model, optimizer)
+        assert view.shape == (2, 4) and not view.is_sparse
+        assert torch.equal(view, model.state_dict()["0.weight"][3:5])
+
+
+def test_rows_that_have_fallen_behind_are_not_taken_unseen(client):
+    (model, optimizer), other = start(client), plain(seed=1)
+    rows = model.state_dict()["0.weight"]
+    train(model, optimizer)
+    for take in partial(setattr, other[0].weight, "data"), torch.utils.dlpack.to_dlpack:
+        with pytest.raises(RuntimeError):
+            take(rows)
+    other[0].weight.data = rows.detach()
+    assert torch.equal(other[0](IDS), model[0](IDS))
+
+
 def write_key_by_key(model, values, _folder):
     for key, it in values.items():
         model.state_dict()[key].copy_(it)
@@ -444,11 +495,21 @@ def test_what_is_written_to_a_states_rows_is_not_lost_in_silence(client, tmp_pat
     write(model, other.state_dict(), tmp_path / "written")
     loss.backward()
     saving = partial(embank.torch.save, tmp_path / "saved", {"model": model})
-    for use in optimizer.step, partial(model, IDS), saving, partial(embank.torch.revert, model):
+    uses = [partial(use, model) for use in (embank.torch.revert, pickle.dumps)]
+    for use in optimizer.step, partial(model, IDS), saving, *uses:
         with pytest.raises(WeightError, match="written to the rows"):
             use()
     model.load_state_dict(model.state_dict())
     assert torch.equal(model(IDS), other(IDS))
+
+
+def test_evaluation_does_not_pass_over_a_write_through_data_either(client):
+    model = start(client)[0].eval()
+    state = model.state_dict()
+    model(IDS)
+    state["0.weight"].data.mul_(2)
+    with pytest.raises(WeightError, match="written to the rows"):
+        model(IDS)
 
 
 def test_a_state_may_be_edited_and_loaded_at_any_time(client):
@@ -849,6 +910,7 @@ def test_a_program_is_not_exported_without_its_rows(client, strict):
     torch.export.export(embank.torch.revert(model), (IDS,), strict=strict)
 
 
-def test_a_graph_is_not_traced_with_the_rows_of_its_example(client):
+@pytest.mark.parametrize("pre_dispatch", [False, True])
+def test_a_graph_is_not_traced_with_the_rows_of_its_example(client, pre_dispatch):
     with pytest.raises(WeightError, match="revert"):
-        make_fx(start(client)[0])(IDS)
+        make_fx(start(client)[0], pre_dispatch=pre_dispatch)(IDS)

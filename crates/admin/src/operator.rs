@@ -91,6 +91,22 @@ impl Operator {
         Ok(false)
     }
 
+    /// Whether the table called `name` has had any update but those that set rows. A restore brings its updates along.
+    pub fn is_trained(&self, name: &str) -> Result<bool> {
+        let (table, routes) = (self.table(name)?.id, self.control.routes()?);
+        for shard in (0..routes.primaries.len() as u32).map(ShardId) {
+            match self
+                .control
+                .call_primary(shard, ServerCall::IsTrained { cluster: routes.cluster, shard, table })?
+            {
+                ServerAnswer::Trained(true) => return Ok(true),
+                ServerAnswer::Trained(false) => {}
+                other => return Err(unexpected(other)),
+            }
+        }
+        Ok(false)
+    }
+
     /// Has every shard refuse the gradients that jobs now have for the table called `name`, unless those jobs train on.
     pub fn fence(&self, name: &str) -> Result<()> {
         self.log_fence(name, |cluster, shard, table| ServerCall::Fence { cluster, shard, table })

@@ -113,6 +113,11 @@ impl Client {
         detached(py, || Operator::of(client).is_held(name, own_job))
     }
 
+    fn is_trained(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
+        let client = self.0.get()?;
+        detached(py, || Operator::of(client).is_trained(name))
+    }
+
     fn fence(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         let client = self.0.get()?;
         detached(py, || Operator::of(client).fence(name))

@@ -157,7 +157,7 @@ impl ServerCall {
     pub fn role(&self) -> Role {
         match self {
             Self::TableStats { .. } | Self::IsHeld { .. } | Self::LastLoad { .. } => Role::Counter,
-            Self::Fence { .. } | Self::ShutOut { .. } => Role::Counter,
+            Self::Fence { .. } | Self::ShutOut { .. } | Self::IsTrained { .. } => Role::Counter,
             _ => Role::Operator,
         }
     }

@@ -72,6 +72,7 @@ class Converted(TableModule):
         super().reset_parameters()
 
     def __getstate__(self) -> dict[str, Any]:
+        refuse_writes(self._weight)
         return super().__getstate__() | {"_weight": self._weight.recipe}
 
     # `set_state_dict` would ask for that key even of a small table, so `_save_to_state_dict` writes it.
@@ -154,7 +155,7 @@ class Converted(TableModule):
             super()._fetch(call, training)
 
     def _before_lookup(self, training: bool) -> None:
-        refuse_writes(self._weight, is_thorough=False)
+        refuse_writes(self._weight)
         self._before_read(training)
 
     def _before_read(self, training: bool) -> None:

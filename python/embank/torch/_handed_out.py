@@ -12,12 +12,13 @@ from __future__ import annotations
 
 import ctypes
 import gc
+import sys
 import threading
 import warnings
 import zlib
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, ref
 
 import torch
@@ -31,6 +32,8 @@ from embank.torch._past import Past, past_of
 from embank.torch._sharded import is_sharded
 from embank.torch._weight import Weight
 
+T = TypeVar("T")
+
 
 @dataclass
 class _HandedOut:
@@ -43,10 +46,6 @@ class _HandedOut:
     weight: ref[Weight]
     tensors: list[ref[Tensor]]
     """The one that was given out, and those that are known to share its memory."""
-    counter: Tensor
-    """It shares their count of writes, and not their memory."""
-    writes_seen: int | None = None
-    """That count when they were last found to be as they were read."""
     is_guarded: bool = False
     """Whether they have been told that it is behind."""
     has_warned: bool = False
@@ -61,7 +60,8 @@ class Behind(Tensor):
     """A state dict's rows, whose table has changed since. Any use makes it a plain tensor again.
 
     Constructors such as ``torch.tensor`` ask no subclass, and are seen only by the dispatcher. That calls a
-    tensor only if it was born of a subclass, so meanwhile this one has the insides of such a tensor.
+    tensor only if it was born of a subclass, so meanwhile this one has the insides of such a tensor. They are
+    sparse and empty, so that PyTorch raises for what takes the memory unseen, as ``other.data = rows`` does.
     """
 
     @classmethod
@@ -71,6 +71,8 @@ class Behind(Tensor):
         is_write = getattr(function, "__name__", "") == "__set__"
         if is_write or not is_about_layout(name) or name in ("data_ptr", "untyped_storage"):
             _use((args, kwargs))
+        else:
+            args = tuple(map(_insides, args))
         with torch._C.DisableTorchFunctionSubclass():
             return function(*args, **kwargs)
 
@@ -90,7 +92,8 @@ def _use(arguments: object) -> None:
 def _make_behind(tensor: Tensor) -> None:
     if type(tensor) is not Tensor:
         return
-    plain = vars(tensor)["_plain"] = Tensor._make_subclass(Behind, tensor, tensor.requires_grad)
+    hollow = torch.empty(tensor.shape, dtype=tensor.dtype, device=tensor.device, layout=torch.sparse_coo)
+    plain = vars(tensor)["_plain"] = Tensor._make_subclass(Behind, hollow, tensor.requires_grad)
     tensor.__class__ = Behind
     torch._C._swap_tensor_impl(tensor, plain)
     plain.__class__ = Tensor  # type: ignore[assignment]
@@ -106,10 +109,11 @@ def _make_plain(tensor: Tensor) -> None:
 
 def as_it_is(rows: Tensor) -> Tensor:
     """Detaches ``rows``, without bringing them up to date."""
-    if not isinstance(rows, Behind):
-        return rows.detach()
-    with torch._C.DisableTorchFunctionSubclass(), torch._C._DisableTorchDispatch():
-        return rows.detach()
+    return _insides(rows).detach()
+
+
+def _insides(rows: T) -> T:
+    return _insides(vars(rows)["_plain"]) if isinstance(rows, Behind) else rows
 
 
 def hand_out(weight: Weight, rows: Tensor) -> Tensor:
@@ -118,11 +122,9 @@ def hand_out(weight: Weight, rows: Tensor) -> Tensor:
         return rows
     with torch.inference_mode(False):
         rows = rows.clone()  # PyTorch marks memory of its own once NumPy has been given it.
-        counter = rows.detach()
-        counter.data = rows.new_empty(0)
     past, storage = past_of(weight.table), rows.untyped_storage()
     _HANDED_OUT[storage] = _HandedOut(
-        weight.table.name, past, past.changes, _checksum(storage), ref(weight), [ref(rows)], counter
+        weight.table.name, past, past.changes, _checksum(storage), ref(weight), [ref(rows)]
     )
     with _LOCK:
         if (written := written_rows(weight)) is not None and written.nbytes() == storage.nbytes():
@@ -132,27 +134,21 @@ def hand_out(weight: Weight, rows: Tensor) -> Tensor:
     return rows
 
 
-def written_rows(weight: Weight, *, is_thorough: bool = True) -> UntypedStorage | None:
-    """Rows of a state dict that were written to, and not loaded since. Forgets those that cannot be any more.
-
-    Only if it ``is_thorough`` does it look again for writes through ``data`` or NumPy.
-    """
+def written_rows(weight: Weight) -> UntypedStorage | None:
+    """Rows of a state dict that were written to and not loaded since. Forgets those that no longer can be."""
     with _LOCK:
         for storage in weight.watched[::-1]:
             given = _HANDED_OUT[storage]
             is_last_look = given.is_guarded or torch._C._storage_Use_Count(storage._cdata) == 1
-            writes = given.counter._version
-            if is_thorough or is_last_look or writes != given.writes_seen:
-                given.writes_seen = writes if given.checksum == _checksum(storage) else None
-            if given.writes_seen is None:
+            if given.checksum != _checksum(storage):
                 return storage
             if is_last_look:
                 weight.watched.remove(storage)
     return None
 
 
-def refuse_writes(weight: Weight, *, is_thorough: bool = True) -> None:
-    if weight.watched and written_rows(weight, is_thorough=is_thorough) is not None:
+def refuse_writes(weight: Weight) -> None:
+    if weight.watched and written_rows(weight) is not None:
         raise WeightError(
             f"something has written to the rows of {weight.table.name!r} in a state dict. In PyTorch that "
             "changes the model, but these rows are on the cluster. Call load_state_dict() with that dict, "
@@ -189,11 +185,19 @@ def guard() -> None:
         given.is_guarded = given.changes != given.past.changes
         if has_fallen_behind(storage):
             tensors = _tensors_on(storage, given)
+            # The storage itself may have been kept. A new one shows how many references that leaves aside.
+            usual, watched = (
+                UntypedStorage(device="cpu"),
+                getattr(given.weight(), "watched", []).count(storage),
+            )
+            _its_tensor = torch.empty(0, device="cpu").set_(usual) if tensors else None
+            is_kept = sys.getrefcount(storage) > sys.getrefcount(usual) + watched
+            is_lent = is_kept or _is_lent(storage, tensors)
             for tensor in tensors:
                 _make_behind(tensor)
             # An array keeps a tensor of its own.
             has_array = not storage.resizable() and any(it is not given.tensors[0]() for it in tensors)
-            if has_array or any(type(it) is nn.Parameter for it in tensors):
+            if has_array or is_lent or any(type(it) is nn.Parameter for it in tensors):
                 _follow_at_once(storage, given)
 
 
@@ -235,7 +239,6 @@ def has_fallen_behind(storage: UntypedStorage) -> bool:
 
 def _note_current(storage: UntypedStorage, given: _HandedOut) -> None:
     given.changes, given.checksum, given.is_guarded = given.past.changes, _checksum(storage), False
-    given.writes_seen = None
     _watch(storage, given.weight())
     for tensor in (it for known in given.tensors if type(it := known()) is Behind):
         _make_plain(tensor)
@@ -250,6 +253,13 @@ def _tensors_on(storage: UntypedStorage, given: _HandedOut) -> list[Tensor]:
             tensors = [it for it in found if torch._C._has_storage(it) and _is_on(it, storage)]
         given.tensors[1:] = [ref(it) for it in tensors if it is not given.tensors[0]()]
     return tensors
+
+
+def _is_lent(storage: UntypedStorage, tensors: list[Tensor]) -> bool:
+    """Whether something that is no tensor of Python's has the memory, as through DLPack."""
+    plain = [it for it in tensors if type(it) is not Behind]
+    holders = sum(it._use_count() - (it._base is not None) for it in plain)  # A view holds its base.
+    return torch._C._storage_Use_Count(storage._cdata) > len(plain) + 1 or holders > len(plain)
 
 
 def _is_on(tensor: Tensor, storage: UntypedStorage) -> bool:

@@ -118,6 +118,8 @@ def _look_for_awaited(table: Table) -> Fingerprint | None:
     has_not_stepped = saved.origin == now.origin and _updates(saved) == _updates(now)
     # A load can give rows the very values and versions that steps gave them, but never their state.
     is_restored = _fingerprint.is_same(saved, now) and not past.overwritten(now)
+    if is_restored and not has_not_stepped and _updates(now):  # That load may have been an earlier attempt's.
+        is_restored = table.client._connect().is_trained(table.name)
     if has_not_stepped or is_restored or (was_fresh and _is_fresh(table, now)):
         past.awaited = None
         return None

@@ -244,7 +244,10 @@ class TableModule(nn.Module):
 
     def _refuse_export(self) -> None:
         """A program that is written to a file would hold no rows, or only those of its example's ids."""
-        is_in_make_fx = not torch.compiler.is_compiling() and torch._C._get_dispatch_mode(_PROXY) is not None
+        is_in_make_fx = not torch.compiler.is_compiling() and (
+            torch._C._get_dispatch_mode(_PROXY) is not None
+            or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None
+        )
         if _is_exporting() or is_in_make_fx or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
             raise WeightError(
                 f"an exported or traced program would not hold the rows of {self._gradients.names}. Give the "
