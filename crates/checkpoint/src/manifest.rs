@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
 use embank_wire::{
@@ -103,6 +104,9 @@ pub struct SavedShard {
     /// The same for [`RoundHistory::peak_rate`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peak_rates: BTreeMap<u32, f32>,
+    /// The same for [`RoundHistory::has_short_leases`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub short_leases: BTreeMap<u32, bool>,
 }
 
 impl SavedShard {
@@ -111,6 +115,8 @@ impl SavedShard {
         let (id, common) = (table.id.0, &table.round_history);
         self.rounds.extend((own.rounds != common.rounds).then_some((id, own.rounds)));
         self.peak_rates.extend((own.peak_rate != common.peak_rate).then_some((id, own.peak_rate)));
+        let are_short = own.has_short_leases;
+        self.short_leases.extend((are_short != common.has_short_leases).then_some((id, are_short)));
     }
 
     /// What its leases of a table's rows followed from.
@@ -119,6 +125,7 @@ impl SavedShard {
         RoundHistory {
             rounds: self.rounds.get(&id).copied().unwrap_or(common.rounds),
             peak_rate: self.peak_rates.get(&id).copied().unwrap_or(common.peak_rate),
+            has_short_leases: self.short_leases.get(&id).copied().unwrap_or(common.has_short_leases),
             ..common.clone()
         }
     }
@@ -319,16 +326,26 @@ pub fn ids(location: &Location) -> Result<Vec<u64>> {
 ///
 /// No call has returned that checkpoint, and it does not count as one. Its number stays taken.
 pub fn is_void(location: &Location, id: u64, notes: &[String]) -> Result<bool> {
+    match late_text(location, id, notes)?.map(|text| Checkpoint::parse(&text)) {
+        Some(Ok(checkpoint)) => Ok(!checkpoint.has_its_files(location)?),
+        _ => Ok(false),
+    }
+}
+
+/// Whether manifest `id` came after a prune had begun, and was never confirmed. That prune may have stalled, and may
+/// take its files at any time. So no checkpoint builds on it, and none is removed for its sake.
+pub fn is_late(location: &Location, id: u64, notes: &[String]) -> Result<bool> {
+    late_text(location, id, notes).map(|text| text.is_some())
+}
+
+fn late_text(location: &Location, id: u64, notes: &[String]) -> Result<Option<Bytes>> {
     if !notes.iter().any(|note| is_note_of(note, id)) {
-        return Ok(false);
+        return Ok(None);
     }
     let text = location.read_small(&name(id))?;
     // The writer's note alone proves nothing: S3 may take a repeat of it after its removal.
     let is_late = ["", LATE].iter().all(|ending| notes.contains(&(note(id, &text) + ending)));
-    match Checkpoint::parse(&text) {
-        Ok(checkpoint) if is_late => Ok(!checkpoint.has_its_files(location)?),
-        _ => Ok(false),
-    }
+    Ok(is_late.then_some(text))
 }
 
 /// Notes which manifests are yet to come, for a prune that holds the lock and has not listed the checkpoints yet.
@@ -439,7 +456,10 @@ mod tests {
     fn a_shard_keeps_its_own_count_of_rounds_and_peak_rate_only_where_they_differ() {
         let table = with_tables(1, Vec::new()).tables.remove(0);
         let common = table.round_history.clone();
-        for own in [common.clone(), RoundHistory { rounds: 7, peak_rate: 0.3, ..common.clone() }] {
+        for own in [
+            common.clone(),
+            RoundHistory { rounds: 7, peak_rate: 0.3, has_short_leases: true, ..common.clone() },
+        ] {
             let mut shard = SavedShard::default();
             shard.set_round_history(&table, &own);
             let text = serde_json::to_string(&shard).unwrap();

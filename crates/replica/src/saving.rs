@@ -58,8 +58,10 @@ pub(crate) struct Pacer {
     /// At any time since the latest flush began.
     was_disk_low: bool,
     pub is_overdue: bool,
-    /// From a drop on a disk that has been low, until its flush and its compactions are all on the disk.
-    pub is_clearing_drop: bool,
+    /// The latest turn found nothing to save, nothing on its way to the disk, and no flush to wait for.
+    is_idle: bool,
+    /// From a drop or a new retention, until no table has more rows than it may keep.
+    pub is_removing: bool,
 }
 
 impl Pacer {
@@ -78,7 +80,8 @@ impl Pacer {
             is_disk_low: false,
             was_disk_low: false,
             is_overdue: false,
-            is_clearing_drop: false,
+            is_idle: false,
+            is_removing: false,
         }
     }
 
@@ -109,13 +112,17 @@ impl Pacer {
             out.disk(Command::EndLogFile);
             // A flush that is under way has to end first.
             (self.flush_for_drop, self.freed_by_flush) = (Some(log.tip()), u64::MAX);
-            self.is_clearing_drop = true;
         }
     }
 
     /// See [`Saver::growth_bytes`].
     pub fn growth_bytes(&self, shard: &Shard) -> u64 {
         self.saver.growth_bytes(shard)
+    }
+
+    /// See [`crate::Replica::compaction_bytes`].
+    pub fn compaction_bytes(&self, shard: &Shard) -> u64 {
+        if self.is_idle && !self.is_removing { 0 } else { self.saver.batch_bytes(shard, false) }
     }
 
     /// See [`Saver::shrink_at_once`].
@@ -128,10 +135,8 @@ impl Pacer {
         if !self.is_disk_low {
             return queue.handle_no_room(now, None);
         }
-        // A manifest that is queued may be the one that gives room back.
-        let ends_soon = queue.sent.manifest.is_some() || queue.gathered.manifest.is_some();
-        let more_bytes = self.saver.make_room(shard, self.freed_by_flush);
-        queue.handle_no_room(now, if ends_soon { Some(0) } else { more_bytes });
+        queue
+            .handle_no_room(now, queue.bytes_ahead_of_room(self.saver.make_room(shard, self.freed_by_flush)));
     }
 
     /// Takes the steps that are due now that so many bytes are `logged`. Returns when the next may be.
@@ -145,7 +150,8 @@ impl Pacer {
         queue: &mut SaveQueue,
     ) -> Option<Time> {
         let is_disk_low = !headroom.disk;
-        self.is_disk_low = is_disk_low;
+        (self.is_disk_low, self.is_idle) = (is_disk_low, false);
+        self.is_removing = self.is_removing && shard.swept_tables().any(|table| shard.is_over_limit(table));
         let interval = match is_disk_low {
             true => config.min_log_bytes / LOW_DISK_PART,
             false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
@@ -189,7 +195,7 @@ impl Pacer {
                 return Some(self.next_block);
             }
             let Some(step) = self.saver.step(shard, is_disk_low) else {
-                self.is_clearing_drop &= self.flush_for_drop.is_some() || queue.bytes() > 0;
+                self.is_idle = self.flush_for_drop.is_none() && queue.bytes() == 0;
                 return None;
             };
             match step {
@@ -198,7 +204,10 @@ impl Pacer {
                     self.saved_since_flush += block.len() as u64;
                     queue.add_block(extent, block);
                 }
-                SaveStep::Manifest(manifest) => queue.add_manifest(manifest),
+                SaveStep::Manifest(manifest) => {
+                    queue.add_manifest(manifest);
+                    queue.gathered_frees = self.saver.has_freed();
+                }
                 SaveStep::Nothing => {}
             }
         }
@@ -218,6 +227,9 @@ pub(crate) struct SaveQueue {
     /// If `sent` may use the disk's reserve next time: how many bytes must follow it before any room comes back.
     bytes_until_room: Option<u64>,
     gathered: Save,
+    /// Whether each of the two ends with a manifest that gives room back.
+    sent_frees: bool,
+    gathered_frees: bool,
 }
 
 impl SaveQueue {
@@ -250,6 +262,7 @@ impl SaveQueue {
     pub fn poll(&mut self, now: Time, log: &mut Log, out: &mut Outbox) -> Option<Command> {
         if parts_of(&self.sent) == 0 && parts_of(&self.gathered) > 0 {
             self.sent = std::mem::take(&mut self.gathered);
+            self.sent_frees = std::mem::take(&mut self.gathered_frees);
         } else {
             self.retry_at.take_if(|at| *at <= now)?;
         }
@@ -269,10 +282,18 @@ impl SaveQueue {
         manifest.map(|manifest| manifest.position)
     }
 
-    /// The command goes out again at once if it can make room after `more_bytes` than are queued, and else after a while.
-    fn handle_no_room(&mut self, now: Time, more_bytes: Option<u64>) {
+    /// How many bytes must follow `sent` before any room comes back, given how many the saver has yet to hand over until then.
+    fn bytes_ahead_of_room(&self, unqueued_bytes: Option<u64>) -> Option<u64> {
         let gathered_bytes: u64 = self.gathered.blocks.iter().map(|(_, block)| block.len() as u64).sum();
-        let more_bytes = more_bytes.map(|bytes| gathered_bytes + bytes);
+        match () {
+            () if self.sent_frees => Some(0),
+            () if self.gathered_frees => Some(gathered_bytes),
+            () => unqueued_bytes.map(|bytes| gathered_bytes + bytes),
+        }
+    }
+
+    /// The command goes out again at once if it can make room after `more_bytes`, and else after a while.
+    fn handle_no_room(&mut self, now: Time, more_bytes: Option<u64>) {
         // Each try of the reserve follows a plain one, so that it goes by a fresh estimate.
         self.bytes_until_room = more_bytes.filter(|_| self.bytes_until_room.is_none());
         let delay = if self.bytes_until_room.is_some() { Duration::ZERO } else { RETRY_DELAY };

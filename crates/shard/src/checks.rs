@@ -58,18 +58,20 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
-            LogEntry::Fence(table) | LogEntry::ShutOut(table) => self.table(*table).map(drop),
+            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) | LogEntry::ShutOut(table) => {
+                self.table(*table).map(drop)
+            }
         }
     }
 
     /// Says whether `push` may be applied, or with a tag, be part of a round.
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
-        for TablePush { table, rows } in &push.tables {
+        for block @ TablePush { table, rows } in &push.tables {
             let stored = self.table(*table)?.1;
-            let (fence, before) = (stored.push_stats.fenced_at, stored.push_stats.shut_out_before);
-            if (1..before.0).contains(&rows.trains_since.0) {
-                return Err(Refusal::ShutOut { table: *table, before });
-            } else if (1..fence.0).contains(&rows.heard.0) {
+            if is_shut_out(stored, block) {
+                return Err(Refusal::ShutOut { table: *table, before: stored.push_stats.shut_out_before });
+            } else if is_fenced(stored, block) {
+                let fence = stored.push_stats.fenced_at;
                 return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
             }
             rows.check(&stored.spec).map_err(invalid)?;
@@ -94,6 +96,13 @@ impl Shard {
     /// Pushes for `table` are refused from hosts that began to train it before this position.
     pub fn shut_out_before(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
         Ok(self.table(table)?.1.push_stats.shut_out_before)
+    }
+
+    /// Whether a fence stops any of a push's rows. One may have come since the push passed its checks.
+    pub fn fences_off(&self, push: &Push) -> bool {
+        push.tables.iter().any(|block| {
+            self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block) || is_shut_out(it, block))
+        })
     }
 
     pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
@@ -150,6 +159,14 @@ impl Shard {
             None => Ok(()),
         }
     }
+}
+
+fn is_fenced(table: &ShardTable, block: &TablePush) -> bool {
+    (1..table.push_stats.fenced_at.0).contains(&block.rows.heard.0)
+}
+
+fn is_shut_out(table: &ShardTable, block: &TablePush) -> bool {
+    (1..table.push_stats.shut_out_before.0).contains(&block.rows.trains_since.0)
 }
 
 pub(crate) fn invalid(why: impl ToString) -> Refusal {

@@ -1,6 +1,7 @@
 //! Rounds on a primary and its backup, with hosts that are played by hand.
 
 mod faults;
+mod fences;
 mod free;
 mod retention;
 mod sizes;
@@ -58,6 +59,7 @@ fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
         loading: false,
         retention: Default::default(),
         is_imported: false,
+        starts_with_short_leases: false,
     }
 }
 
