@@ -18,7 +18,7 @@ from harness.certificates import Authority
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
 from harness.wire_tap import WireTap
-from known_issues import expect, known_issue, patiently, tried_thrice
+from known_issues import patiently, tried_thrice
 
 IDS = np.arange(100)
 FOREVER, AN_HOUR = embank.Retention(), embank.Retention(ttl=3600)
@@ -425,6 +425,26 @@ def test_every_coordinator_says_so_when_etcd_is_too_full_for_a_failover(
             list(threads.map(always_warns, cluster.coordinators))
 
 
+def test_every_coordinator_says_that_etcd_is_full_before_a_server_fails_and_logs_it_once(
+    tmp_path: Path,
+) -> None:
+    etcd = Etcd(tmp_path / "etcd")
+    etcd._command.append(f"--quota-backend-bytes={4 << 20}")
+    with etcd, Cluster(tmp_path, servers=2, shards=1, etcd=etcd, coordinators=2) as cluster:
+        wait_until(
+            lambda: b"space" in etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).stderr,
+            "it is full",
+        )
+        for coordinator in cluster.coordinators:
+            with embank.connect(coordinator.address) as client:
+                wait_until(lambda: "space" in (client.status()["trouble"] or ""), "the cause is found")
+                client.tables()  # This reads the map, which works and must not pass for the end of it.
+            assert (
+                "can change the map again" not in coordinator.log.read_text().partition("space exceeded")[2]
+            )
+        assert "Failover cannot happen" in cluster.run("status")
+
+
 def test_one_coordinator_with_a_bad_certificate_shuts_nobody_out(tmp_path: Path) -> None:
     def node_env(authority: Authority) -> dict[str, str]:
         certificate, key = authority.issue("node")
@@ -825,7 +845,6 @@ def test_accept_loss_asks_for_all_that_it_was_given_and_more(tmp_path: Path) -> 
         assert "EMPTY" in cluster.run("accept-loss", 0, "--without", f"{one},{other}")
 
 
-@known_issue("A change that was given up just before etcd fails keeps trainers from declaring that table")
 def test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up(tmp_path: Path) -> None:
     with (
         Etcd(tmp_path / "etcd") as etcd,
@@ -847,10 +866,7 @@ def test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up(tmp_path:
         assert total(cluster.address) == len(IDS)
         add_one(cluster.address)
         with patiently(lambda: embank.connect(cluster.address, timeout=3)) as client:
-            try:
-                open_table(client, retention=FOREVER)
-            except embank.Unavailable as error:
-                expect(False, error)
+            open_table(client, retention=FOREVER)
 
 
 def test_a_drop_in_an_outage_is_stored_and_names_the_server_that_it_waits_for(tmp_path: Path) -> None:
