@@ -187,7 +187,7 @@ def guard() -> None:
             tensors = _tensors_on(storage, given)
             # The storage itself may have been kept. A new one shows how many references that leaves aside.
             usual, watched = (
-                UntypedStorage(device="cpu"),
+                UntypedStorage(device="cpu"),  # type: ignore[no-untyped-call]
                 getattr(given.weight(), "watched", []).count(storage),
             )
             _its_tensor = torch.empty(0, device="cpu").set_(usual) if tensors else None

@@ -33,7 +33,7 @@ def is_holding() -> bool:
 @contextmanager
 def holding() -> Iterator[None]:
     """The handlers still run at once. What they have raised is raised after the block, at the latest."""
-    _state.held = held = []
+    _state.held = held = list[BaseException]()
     try:
         with ExitStack() as handlers:
             is_main = threading.current_thread() is threading.main_thread()

@@ -246,7 +246,7 @@ class TableModule(nn.Module):
         """A program that is written to a file would hold no rows, or only those of its example's ids."""
         is_in_make_fx = not torch.compiler.is_compiling() and (
             torch._C._get_dispatch_mode(_PROXY) is not None
-            or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None
+            or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None  # type: ignore[no-untyped-call]
         )
         if _is_exporting() or is_in_make_fx or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
             raise WeightError(
