@@ -250,6 +250,7 @@ impl Server {
             loading: false,
             retention: Default::default(),
             is_imported: false,
+            starts_with_short_leases: false,
         };
         self.change_map(|map| {
             map.catalog.last_table = id;
