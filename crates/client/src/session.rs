@@ -68,6 +68,8 @@ pub enum Operation {
     Counts(Option<Handle>),
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
+    Rejoin(Vec<Handle>),
+    StepsAllRows(Vec<(Handle, u64)>),
 }
 
 impl Operation {
@@ -92,6 +94,8 @@ impl Operation {
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Flush(tables) => Call::Flush(tables),
             Self::Evict(tables) => Call::Evict(tables),
+            Self::Rejoin(tables) => Call::Rejoin(tables),
+            Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
             Self::Settle => Call::Settle,
             Self::Abandon { table, successor } => Call::Abandon { table, successor },
             Self::Close => Call::Leave,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::deletion::Deletion;
+use crate::given_up::GivenUpJob;
 use crate::round::Round;
 
 /// Room for what surrounds an entry.
@@ -49,6 +50,10 @@ pub enum LogEntry {
     Fence(TableId),
     /// A table with fixed leases has exceeded its `max_rows`. See [`embank_wire::transfer::RoundHistory::has_short_leases`].
     ShortenLeases(TableId),
+    /// Rows are about to expire that would have stayed if this job had not been taken for dead. It changes no row.
+    GiveUp(GivenUpJob),
+    /// No gradient may land any more of a host that began to train the table before its latest fence. It changes no row.
+    ShutOut(TableId),
 }
 
 impl LogEntry {
