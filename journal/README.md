@@ -267,6 +267,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Python was never told that a checkpoint was damaged](bug-python-never-saw-checkpoint-warnings.md)
 - [A save rested for training while all ranks waited for it](bug-checkpoint-rests-for-an-idle-shard.md)
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
+- [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
@@ -279,3 +280,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Evaluating inside a loop over `prefetch` changed the bits of training](bug-evaluation-changes-the-bits.md)
 - [An agent filled 2 GiB of memory for a call that it then refused](bug-agent-fills-memory-for-a-refusal.md)
 - [`make fuzz-row_file` stopped at its first input](bug-row-file-fuzzer-never-ran.md)
+- [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)

@@ -40,6 +40,8 @@ mod sweeper;
 mod timing;
 mod writes;
 
+use std::time::Duration;
+
 use embank_placement::{ClusterMap, ClusterSettings, GivenUp, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
 use embank_rows::TableId;
@@ -167,7 +169,9 @@ impl Replica {
         core.note_given_up(map.given_up.get(&core.out.shard).copied());
 
         let (is_primary, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
-        let follows = is_backup || placement.learner.is_some_and(|learner| learner.member == core.me);
+        let learner = placement.learner.filter(|learner| learner.member == core.me);
+        let (follows, is_awaited) =
+            (is_backup || learner.is_some(), is_backup || learner.is_some_and(|it| it.is_awaited));
         let mut service = None;
         match std::mem::replace(&mut self.role, Role::Idle) {
             Role::Primary(primary, kept) if primary.epoch == pair.epoch => {
@@ -203,9 +207,10 @@ impl Replica {
                 service.handle_map(map, &mut core.out);
             }
             Role::Idle if follows => {
-                self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_backup))
+                self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_awaited))
             }
-            Role::Idle | Role::Follower(_) => {}
+            Role::Follower(follower) => follower.is_awaited = is_awaited,
+            Role::Idle => {}
         }
         if placement.log_only_backup() == Some(core.me) {
             core.state.abandon_copy(&mut core.out);
@@ -308,6 +313,13 @@ impl Replica {
                 }
             }
             other => core.state.handle_extents(now, other, &core.config, &mut core.out),
+        }
+    }
+
+    /// Says what the `wall` clock reads `now`. On a machine that was resumed from a snapshot, it may be the only one to leap.
+    pub fn note_wall_clock(&mut self, now: Time, wall: Duration) {
+        if let Role::Primary(primary, _) = &mut self.role {
+            primary.note_wall_clock(now, wall);
         }
     }
 

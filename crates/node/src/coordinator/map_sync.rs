@@ -11,7 +11,7 @@ use anyhow::Result;
 use embank_placement::{Change, ClusterMap, Decision};
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Cause, Error, ServerId, Time};
+use embank_wire::{Cause, Error, Routes, ServerId, Time};
 use tokio::sync::oneshot;
 
 use super::Coordinator;
@@ -169,7 +169,12 @@ impl MapSync {
         asked: Time,
         plan: &impl Fn(&ClusterMap) -> Option<Change>,
     ) -> Result<Option<Option<Arc<ClusterMap>>>, Error> {
-        let Decision { next, is_made } = match plan(self.store.map()) {
+        // A store that is full can be read, but no intent can be removed from it.
+        let is_full = self.coordinator.write_trouble.lock().is_some();
+        let holds = |change: &Change| {
+            is_full && self.coordinator.placement.lock().confirm_unchanged(host::now(), change)
+        };
+        let Decision { next, is_made } = match plan(self.store.map()).filter(|change| !holds(change)) {
             Some(change) => self.coordinator.placement.lock().change_asked_at(host::now(), asked, &change)?,
             None => Decision { next: None, is_made: true },
         };
@@ -258,8 +263,7 @@ impl MapSync {
         self.coordinator.map.send_replace(map.clone());
         let routes = map.routes();
         self.coordinator.routes.send_if_modified(|old| {
-            let is_news = (old.cluster, old.history, &old.addresses, &old.primaries)
-                != (routes.cluster, routes.history, &routes.addresses, &routes.primaries);
+            let is_news = Routes { revision: routes.revision, ..Routes::clone(old) } != routes;
             *old = Arc::new(routes);
             is_news
         });
