@@ -1,12 +1,13 @@
-# A disk with no byte free stopped its shards' reads after two seconds
+# A shard stopped answering reads two seconds after its primary's disk filled
 
-**How it showed.** On a busy machine, `test_a_disk_that_something_else_fills_to_the_last_byte` now and then waited in vain for a read. The coordinator had begun a new epoch of the shard, which never became active.
+**How it showed.** On a slow machine `test_a_disk_that_something_else_fills_to_the_last_byte` waited two minutes for a read. It usually reads within two seconds of the disk filling, and so had passed.
+The runbook says that a full server goes on answering reads, and that a shard whose rows fit nowhere else stays where it is.
 
-**The cause.** A server whose disk stays full hands its shards on. With no other server to take its place, the coordinator made the backup the primary and the full server the backup.
-That lets no write through, since either holder's disk refuses it. And an epoch begins with an entry in both logs, for which there was no room. A sync that had waited for room for eight failure timeouts led to the same swap.
+**The cause.** A disk that stays full for two seconds is relieved. With no other server that had room, the cheapest pair was the same two holders with their roles swapped. That freed nothing, but it began an epoch,
+and a new epoch serves only once both holders have logged its first entry. A log that was waiting for room never did. After 8 s that wait also counted as a stalled disk, with the same result.
 
-**The fix.** A full disk, stalled or not, now costs a pair the same in either role, so the pair stays as it is unless the full server can leave it.
+**The fix.** A pair's cost counts its full disks, whatever their roles, so a swap is no cheaper than staying. A log that waits on a full disk does not count as stalled.
 
-**What it cost.** Nothing. A primary that fails while its backup's disk has no byte free still cannot be replaced until there is room, since the backup has to log the new epoch.
+**What it cost.** A full server that nobody can relieve keeps its primaries.
 
-**The test.** `a_full_disks_shards_stay_as_they_are_…` in `crates/placement/tests/decisions.rs`, and `test_and_reads_go_on_though_it_stays_so` in `tests/cluster/test_full.py`.
+**The tests.** `a_full_disk_that_nobody_can_relieve_begins_no_epoch` in `crates/placement/tests/decisions.rs`, and `test_reads_go_on_while_a_log_waits_for_room_that_no_other_server_has` in `tests/cluster/test_full.py`.

@@ -135,7 +135,8 @@ impl Monitor {
             self.note_complaints(map, report.member, replica);
         }
         self.slow_disks.handle_report(self.now, &report);
-        let disk_stalled = report.replicas.iter().any(|replica| replica.disk_stalled);
+        // A log that waits for room is on a full disk, which has its own rule.
+        let disk_stalled = !report.disk_full && report.replicas.iter().any(|replica| replica.disk_stalled);
         self.servers.insert(
             report.member.server,
             LastReport {
@@ -358,19 +359,13 @@ impl Monitor {
 
     /// Whether it reports, but is leaving or hung, its disk has stalled, or maps do not reach it.
     pub fn is_failing(&self, member: Member) -> bool {
-        self.is_failing_whatever_its_room(member)
-            || (self.report(member).is_some() && self.servers[&member.server].disk_stalled)
-    }
-
-    /// The same, unless it may only be waiting for room on its disk.
-    pub fn is_failing_whatever_its_room(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
             // If it hears the answers to its pings, the map is only slow in coming.
             let map_timeouts = if self.now < heard.pinged + self.timeout { EXCUSED_TIMEOUTS } else { 1 };
             report.leaving
                 || report.hung
-                || (heard.disk_stalled && !report.disk_full)
+                || heard.disk_stalled
                 || heard.at >= heard.informed + self.timeout * map_timeouts
         })
     }

@@ -87,12 +87,11 @@ struct Cost {
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
     primary_failing: bool,
-    /// A disk that is stalled because it is full counts the same in either role, as it does below.
-    failing: usize,
+    backup_failing: bool,
     /// It would take the log, so that writes go on, but no rows.
     backup_lacks_room: bool,
-    /// Writes are refused, but that is no reason to give up a whole copy of the rows. Nor is it one to swap roles:
-    /// the new epoch would need room in both logs, and the shard would answer no reads until there is some.
+    /// Writes are refused, but that is no reason to give up a whole copy of the rows. Nor to swap roles: that
+    /// frees nothing, and reads would wait for the full disk to take the new epoch's first entry.
     full_disks: usize,
     no_backup: bool,
     primary_loading: bool,
@@ -127,6 +126,7 @@ fn cheapest_pair(
     shard: ShardId,
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
+    let is_full = |member| monitor.report(member).is_some_and(|report| report.disk_full);
     let cost = |primary: Member, backup: Option<Member>| {
         let log = monitor.replica(primary, shard);
         let rows = log.map_or(RowsHeld::Ready, |report| report.rows);
@@ -151,17 +151,13 @@ fn cheapest_pair(
                     && !map.placement(shard).has_had_two_copies()
             }
         };
-        let members = || backup.into_iter().chain([primary]);
         is_possible.then(|| Cost {
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
-            primary_failing: monitor.is_failing_whatever_its_room(primary),
-            failing: members().filter(|&member| monitor.is_failing(member)).count(),
+            primary_failing: monitor.is_failing(primary),
+            backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
-            full_disks: members()
-                .filter_map(|member| monitor.report(member))
-                .filter(|it| it.disk_full)
-                .count(),
+            full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
             broken_links: monitor.broken_links_of(primary)

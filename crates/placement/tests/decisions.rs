@@ -22,10 +22,10 @@ struct Cluster {
     learners: usize,
     /// The servers whose syncs are always late.
     slow: BTreeSet<u32>,
+    /// Those whose logs have waited for the disk for too long.
+    stalled: BTreeSet<u32>,
     /// What is free on the disks that are not ample.
     disk_bytes: BTreeMap<u32, u64>,
-    /// The servers whose syncs do not end.
-    stalled: BTreeSet<u32>,
     max_replicas: BTreeMap<u32, u32>,
 }
 
@@ -43,8 +43,8 @@ impl Cluster {
             now: Time(0),
             learners: 0,
             slow: BTreeSet::new(),
-            disk_bytes: BTreeMap::new(),
             stalled: BTreeSet::new(),
+            disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
         };
         cluster.run(5);
@@ -308,21 +308,18 @@ fn a_full_disk_hands_over_its_shards_only_where_there_is_room_for_their_rows() {
     assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (0, true));
 }
 
-/// A new epoch begins with an entry in both logs, so on a disk with no byte free it would stop the shard's reads.
+/// A new epoch serves no reads until both holders have written to their logs, which a full disk may never do.
 #[test]
-fn a_full_disks_shards_stay_as_they_are_unless_they_can_leave_it() {
-    let mut cluster = Cluster::new(2, 2, 1);
-    let before = cluster.map().shards.clone();
-    cluster.disk_bytes.insert(0, 0);
-    cluster.run(10);
-    assert_eq!(cluster.map().shards, before);
-    cluster.stalled.insert(0);
-    cluster.run(10);
-    assert_eq!(cluster.map().shards, before);
-
-    cluster.servers.insert(2, 2);
-    cluster.run(10);
-    assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (0, true));
+fn a_full_disk_that_nobody_can_relieve_begins_no_epoch() {
+    for (servers, is_stalled) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut cluster = Cluster::new(6, servers, 1);
+        let before = cluster.map().shards.clone();
+        cluster.disk_bytes.extend([(0, 0), (1, SHARD_BYTES), (2, SHARD_BYTES)]);
+        cluster.stalled.extend(is_stalled.then_some(0));
+        cluster.slow.extend(is_stalled.then_some(0));
+        cluster.run(20);
+        assert_eq!(cluster.map().shards, before, "{servers} servers, stalled: {is_stalled}");
+    }
 }
 
 #[test]

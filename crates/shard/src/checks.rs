@@ -63,7 +63,9 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
-            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
+            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) | LogEntry::ShutOut(table) => {
+                self.table(*table).map(drop)
+            }
         }
     }
 
@@ -71,7 +73,9 @@ impl Shard {
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
         for block @ TablePush { table, rows } in &push.tables {
             let stored = self.table(*table)?.1;
-            if is_fenced(stored, block) {
+            if is_shut_out(stored, block) {
+                return Err(Refusal::ShutOut { table: *table, before: stored.push_stats.shut_out_before });
+            } else if is_fenced(stored, block) {
                 let fence = stored.push_stats.fenced_at;
                 return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
             }
@@ -97,9 +101,16 @@ impl Shard {
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
     }
 
+    /// Pushes for `table` are refused from hosts that began to train it before this position.
+    pub fn shut_out_before(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
+        Ok(self.table(table)?.1.push_stats.shut_out_before)
+    }
+
     /// Whether a fence stops any of a push's rows. One may have come since the push passed its checks.
     pub fn fences_off(&self, push: &Push) -> bool {
-        push.tables.iter().any(|block| self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block)))
+        push.tables.iter().any(|block| {
+            self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block) || is_shut_out(it, block))
+        })
     }
 
     pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
@@ -160,6 +171,10 @@ impl Shard {
 
 fn is_fenced(table: &ShardTable, block: &TablePush) -> bool {
     (1..table.push_stats.fenced_at.0).contains(&block.rows.heard.0)
+}
+
+fn is_shut_out(table: &ShardTable, block: &TablePush) -> bool {
+    (1..table.push_stats.shut_out_before.0).contains(&block.rows.trains_since.0)
 }
 
 pub(crate) fn invalid(why: impl ToString) -> Refusal {

@@ -52,6 +52,8 @@ pub enum LogEntry {
     ShortenLeases(TableId),
     /// Rows are about to expire that would have stayed if this job had not been taken for dead. It changes no row.
     GiveUp(GivenUpJob),
+    /// No gradient may land any more of a host that began to train the table before its latest fence. It changes no row.
+    ShutOut(TableId),
 }
 
 impl LogEntry {
