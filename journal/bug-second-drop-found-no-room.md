@@ -1,6 +1,6 @@
 # A drop made no room on a disk that had filled again soon after an earlier drop
 
-**How it showed.** `test_and_though_another_tables_new_rows_in_the_log_outgrow_the_reserve` failed in its second turn, about one run in fifteen on idle cores and never on busy ones.
+**How it showed.** `test_and_though_another_tables_new_rows_in_the_log_outgrow_the_reserve` failed in its second turn. A copy of it failed in 2 of 126 runs, since it takes a machine that is quick.
 The stuck server had no byte free and held no room, so it could not even store the map with the drop.
 
 **The cause.** [The last fix](bug-full-disk-stayed-full.md) had a replica ask for the held room until its drop was cleared, in case its own compaction filled the disk. Writes resumed before that,
