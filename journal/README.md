@@ -280,3 +280,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Evaluating inside a loop over `prefetch` changed the bits of training](bug-evaluation-changes-the-bits.md)
 - [An agent filled 2 GiB of memory for a call that it then refused](bug-agent-fills-memory-for-a-refusal.md)
 - [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)
+- [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)

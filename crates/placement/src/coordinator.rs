@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::ShardId;
@@ -34,6 +35,8 @@ const REVISIONS_SKIPPED: u64 = 1000;
 
 /// How many failure timeouts may pass before the map's record of what is committed is brought up to date.
 const COMMITTED_TIMEOUTS: u32 = 60;
+/// However long they are, no more than this may pass.
+const MAX_COMMITTED_AGE: Duration = Duration::from_secs(60);
 
 /// How many accepted losses the map remembers, for calls that are repeated.
 const MAX_ACCEPTED_LOSSES: usize = 64;
@@ -75,7 +78,7 @@ impl Coordinator {
             id,
             intents,
             monitor: Monitor::new(map.settings.failure_timeout, now),
-            committed_due: now + map.settings.failure_timeout * COMMITTED_TIMEOUTS,
+            committed_due: now + (map.settings.failure_timeout * COMMITTED_TIMEOUTS).min(MAX_COMMITTED_AGE),
             map,
             spare_copies: SpareCopies::default(),
             amended_at: now,
@@ -499,7 +502,8 @@ impl Coordinator {
 
     fn record_committed(&mut self, now: Time, next: &mut ClusterMap) {
         if now >= self.committed_due || *next != *self.map {
-            self.committed_due = now + next.settings.failure_timeout * COMMITTED_TIMEOUTS;
+            self.committed_due =
+                now + (next.settings.failure_timeout * COMMITTED_TIMEOUTS).min(MAX_COMMITTED_AGE);
             next.committed =
                 next.placements().map(|(shard, _)| self.monitor.known_committed(next, shard)).collect();
         }

@@ -297,6 +297,45 @@ fn disks_that_are_a_minute_old_are_noticed_by_a_new_coordinator_even_if_the_part
     );
 }
 
+/// Puts both holders' disks back by over a minute, under a new coordinator. Returns whether the shard stays down.
+fn are_old_disks_noticed(adjust: impl Fn(&mut Plan), is_coordinator_up: bool) -> bool {
+    let mut plan = Plan::calm(0, 2, 1);
+    plan.think *= 4;
+    adjust(&mut plan);
+    let mut world = World::new(plan);
+    wait(&mut world, World::is_fully_replicated);
+    world.run_for(seconds(3.0));
+    (0..2).for_each(|server| world.inject(Fault::CopyDisk(server)));
+    if !is_coordinator_up {
+        world.inject(Fault::Kill(Coordinator(0)));
+    }
+    assert!(trains(&mut world, 65.0));
+    world.expect_loss();
+    // No trainer that has seen the lost updates is left.
+    (0..world.steps().len()).for_each(|worker| world.inject(Fault::Pause(Worker(worker))));
+    world.inject(Fault::Kill(Coordinator(0)));
+    (0..2).for_each(|server| world.inject(Fault::Harm(server, DiskFault::RollBack)));
+    [Coordinator(0), Server(0), Server(1)].into_iter().for_each(|host| world.inject(Fault::Start(host)));
+    let is_serving = |world: &World| (0..2).any(|it| world.replica(it, 0).is_some_and(|it| it.is_serving()));
+    !world.run_until(seconds(60.0), is_serving) && world.is_lost(0)
+}
+
+#[test]
+fn disks_that_are_a_minute_old_are_noticed_whatever_the_failure_timeout() {
+    assert!(are_old_disks_noticed(|plan| plan.settings.failure_timeout = seconds(3.0), true));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: Two old disks can hide the loss of all updates since the coordinators or etcd went down"
+)]
+fn disks_that_are_a_minute_old_are_noticed_after_an_outage_of_the_coordinator() {
+    assert!(
+        are_old_disks_noticed(as_is, false),
+        "known issue: Two old disks can hide the loss of all updates since the coordinators or etcd went down"
+    );
+}
+
 #[test]
 fn a_loss_can_be_accepted_whatever_is_left_of_the_only_copy() {
     for damage_disk in [DiskFault::Wipe, DiskFault::CorruptRows] {
