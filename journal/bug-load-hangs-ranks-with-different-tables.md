@@ -18,3 +18,10 @@ In `tests/pytorch/test_state_dicts.py`, `test_ranks_with_different_numbers_of_ta
 
 **A corner, fixed later.** A rank that had a shared table in two modules, as with tied weights, came to two meetings for it, and hung if another rank had it in one. One call of `load_state_dict()` now gives a table the same rows only once.
 The test is `test_ranks_load_a_table_that_they_use_in_different_numbers_of_modules` in `tests/pytorch/test_best_model.py`.
+
+**Another.** Ranks that had their shared tables in different orders each wrote each table, so the last to come to it won, and took the others' writes for a stranger's.
+Now a rank leaves a table alone that an earlier rank has written in this call, and each takes part in the load of all its tables that a meeting writes.
+The test is `test_the_first_ranks_rows_count_if_ranks_load_tables_in_other_orders`, in the same file.
+
+**What stays open.** Ranks that share different numbers of tables are refused. One meeting for the whole load would mend that, but PyTorch tells a converted module neither when a load begins nor when it ends.
+No fix was tried. The last test of that file is expected to fail.

@@ -11,3 +11,6 @@
 **A fault of that fix.** The kernel ends an agent with the PID namespace of the trainer that started it. When that trainer's container finished first, the others got `UpdatesLost`, even after a drain, although nothing was lost.
 `embank.torch` now lets only the ranks of one PID namespace share a cache. For a job that you declare, a drain now tells each trainer that none of its updates is in doubt, so it closes without an error.
 The tests are `test_ranks_in_different_containers_...` in `tests/jobs/test_sharing.py` and `test_no_update_is_in_doubt_...` in `tests/jobs/test_silent_agent.py`.
+
+**What stays open.** In a job that you declare and do not drain, the other trainers still lose their agent with that container, and are told so. No process can leave its PID namespace, so the others would have to start
+a new agent and hand it what the old one held. That was not tried. The last test in `tests/jobs/test_declaring.py` is expected to fail.

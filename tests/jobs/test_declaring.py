@@ -8,12 +8,13 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from trainers import IDS, agent_of, open_table, shared_memory, step
+from trainers import EXACT_WIRE, IDS, agent_of, open_table, shared_memory, step
 
 import embank
 from harness import Cluster
 from harness.process import pause
 from harness.signals import Alarm, handler_at, raise_alarm
+from known_issues import expect, known_issue
 
 
 def test_a_declaration_that_a_signal_cuts_short_anywhere_can_be_made_again(join, connect, name):
@@ -95,3 +96,30 @@ def test_a_trainer_in_another_pid_namespace_joins_its_hosts_agent_and_is_missed(
                 table.job.step()
     table.flush()
     assert (table.read([1])[0] == 2).all()
+
+
+@known_issue("A host's agent ends with the container of the trainer that started it")
+def test_an_agent_outlives_the_container_of_the_trainer_that_started_it(cluster, connect, name):
+    first = f"""if True:
+        import embank, sys
+        with embank.connect({cluster.address!r}, cache=embank.CacheConfig(**{EXACT_WIRE!r})) as client:
+            table = client.table({name!r})
+            client.job({name!r}, [table], trainer=0, trainers=2).step([(table, [1], [[-1, -1]])])
+            print(flush=True)
+            sys.stdin.read()
+    """
+    table = open_table(connect(), name)
+    command = ["unshare", "--map-current-user", "--pid", "--fork", sys.executable, "-c", first]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as container:
+        assert container.stdout.readline() == "\n"
+        table.client.job(name, [table], trainer=1, trainers=2)
+        step(table, ids=[1])
+    assert container.returncode == 0
+    assert (open_table(connect(), name).read([1])[0] == 2).all()
+    errors = []
+    for call in table.flush, table.job.close:
+        try:
+            call()
+        except (embank.UpdatesLost, embank.AgentLost) as error:
+            errors.append(error)
+    expect(not errors, errors)

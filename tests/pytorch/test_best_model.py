@@ -12,6 +12,7 @@ from torch.nn.parallel import DistributedDataParallel
 import embank
 import embank.torch
 from embank.torch import Optimizer, convert
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -186,3 +187,55 @@ def with_a_tie_on_the_first_rank(table, rank):
 
 def test_ranks_load_a_table_that_they_use_in_different_numbers_of_modules(client, tmp_path):
     assert on_ranks(2, with_a_tie_on_the_first_rank, client.table("unused", 1), tmp_path) == [True, True]
+
+
+def with_tables_in_other_orders(table, rank):
+    def plain(seed):
+        torch.manual_seed(seed)
+        modules = [(name, nn.Embedding(ROWS, 4)) for name in "ab"]
+        return nn.ModuleDict(modules[::-1] if rank else modules)
+
+    model = convert(plain(0), table.client, if_exists="keep")
+    optimizer = Optimizer(model)
+
+    def step():
+        sum(it(IDS).sum() for it in model.values()).backward()
+        optimizer.step()
+
+    step()
+    model.load_state_dict(plain(1 + rank).state_dict())
+    with torch.no_grad():
+        served = {name: it(IDS) for name, it in model.items()}
+    is_right = all(torch.equal(served[name], it.weight) for name, it in plain(1).items())
+    optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+    step()
+    model["a"].table.job.drain()
+    stats = [it.table.stats() for it in model.values()]
+    return is_right, [(it.foreign_writes, it.updates_refused) for it in stats]
+
+
+def test_the_first_ranks_rows_count_if_ranks_load_tables_in_other_orders(client, tmp_path):
+    found = on_ranks(2, with_tables_in_other_orders, client.table("unused", 1), tmp_path)
+    assert found == [(True, [(0, 0)] * 2)] * 2
+
+
+def with_a_table_that_the_last_rank_lacks(table, rank):
+    torch.manual_seed(0)
+    model = nn.ModuleList(nn.Embedding(ROWS, 4) for _ in range(2 if rank < 2 else 1))
+    best = copy.deepcopy(model.state_dict())
+    optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
+    sum(it(IDS).sum() for it in model).backward()
+    optimizer.step()
+    try:
+        model.load_state_dict(best)
+    except ValueError as refusal:
+        assert "different numbers of tables" in str(refusal)
+        return False
+    torch.testing.assert_close(model.state_dict(), best, rtol=0, atol=0)
+    return True
+
+
+@known_issue("load_state_dict() refuses ranks that share different numbers of tables")
+def test_ranks_that_share_different_numbers_of_tables_load_their_states(client, tmp_path):
+    loaded = on_ranks(3, with_a_table_that_the_last_rank_lacks, client.table("unused", 1), tmp_path)
+    expect(all(loaded), loaded)

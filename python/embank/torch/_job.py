@@ -36,7 +36,7 @@ class Membership:
     """Whether all ranks have the same number of tables that are not theirs alone."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
-        self.ranks, self._tables, self._synchronous = ranks, tables, synchronous
+        self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
@@ -77,7 +77,7 @@ class Membership:
             raise
 
     def open_job(self) -> Job:
-        if self.job.closed and not self._tables[0].client.closed:
+        if self.job.closed and not self.tables[0].client.closed:
             raise RuntimeError(
                 "this optimizer's job is over. A table is in one job at a time, so a later "
                 "embank.torch.Optimizer over the same table takes it over. Use one for all of its modules."
@@ -88,7 +88,7 @@ class Membership:
         return self._users[table.name] > 1
 
     def _check_rows(self, rows: Mapping[Table, int]) -> None:
-        self.job._native.check_dense_step([(table._open(), rows.get(table, 0)) for table in self._tables])
+        self.job._native.check_dense_step([(table._open(), rows.get(table, 0)) for table in self.tables])
 
     def _have_steps_checked(self, job: Job) -> None:
         """A host's ranks may step different tables, and only their cache sees those together."""
@@ -96,17 +96,17 @@ class Membership:
             job._native.steps_all_rows([(table._open(), rows) for table, rows in self._all_rows.items()])
 
     def _check_tables(self) -> None:
-        if len({table.client for table in self._tables}) > 1:
+        if len({table.client for table in self.tables}) > 1:
             raise ValueError(
                 "in a process group, an optimizer's tables make one job, and so must be opened on one "
                 "client. Give each client's modules an embank.torch.Optimizer of their own."
             )
-        check_that_ranks_share(self._tables[0].client)
+        check_that_ranks_share(self.tables[0].client)
 
     def _try_to_declare(self, first_step: int) -> str | None:
         """Returns the reason, on every rank, if some could not share a cache."""
-        client, ranks = self._tables[0].client, self.ranks
-        tables = frozenset(table.name for table in self._tables)
+        client, ranks = self.tables[0].client, self.ranks
+        tables = frozenset(table.name for table in self.tables)
         identity = cache_identity(client.cache) if self._may_share else ranks.rank
         offers = ranks.gather(_Offer(ranks.rank, uuid.uuid4().hex, (identity, tables), first_step))
         users = self._users = Counter(table for offer in offers for table in offer.cache[1])
@@ -122,11 +122,11 @@ class Membership:
         why_not: list[str] = []
 
         def declare() -> None:
-            found.update(table._open().identity() for table in self._tables)
+            found.update(table._open().identity() for table in self.tables)
             try:
                 job = client.job(
                     f"torch-{members[0].job_name}",
-                    self._tables,
+                    self.tables,
                     host=hosts.index(own.cache),
                     hosts=len(hosts),
                     trainer=trainers.index(own.rank),

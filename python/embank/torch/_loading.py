@@ -5,7 +5,9 @@ from __future__ import annotations
 import hashlib
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
 from types import FrameType
 from weakref import WeakKeyDictionary, ref
 
@@ -25,6 +27,8 @@ from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
 _LAST_LOADS: WeakKeyDictionary[Table, tuple[object, ref[Tensor]]] = WeakKeyDictionary()
+_WRITERS: WeakKeyDictionary[Membership, tuple[object, dict[str, int]]] = WeakKeyDictionary()
+"""The latest call of ``load_state_dict``, and the rank that has written each table during it."""
 
 
 def fingerprint_as_weight(weight: Weight) -> Tensor:
@@ -75,7 +79,7 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     # No host may still hold a gradient, which would land on the new rows, nor keep a copy of the old ones.
     if gradients.membership and not gradients.membership.job.closed:
         # Another rank may have the table in fewer modules, and would not come to a second meeting.
-        written = 0 if is_repeated else _load_on_ranks(weight, rows, gradients.membership)
+        written = 0 if is_repeated else _load_on_ranks(weight, rows, gradients.membership, call)
     elif (
         (job := table.job)
         and job.hosts * job.trainers > 1
@@ -100,7 +104,7 @@ def _is_repeated(table: Table, given: Tensor, call: object) -> bool:
     )
 
 
-def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
+def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership, call: object) -> int:
     table, ranks, job = weight.table, membership.ranks, membership.job
     if not membership.is_shared(table):
         # The other ranks have other tables, and perhaps not as many, so they cannot be met for each.
@@ -115,7 +119,10 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
             "embank.torch.save and resume."
         )
     ranks.on_all(job.drain)
-    is_first = ranks.gather(table.name).index(table.name) == ranks.rank
+    # Ranks may come to their tables in different orders, so others of this rank's may be written now too.
+    names = ranks.gather(table.name)
+    others = [it for it in membership.tables if it.name in names and it.name != table.name]
+    is_first = _writers(membership, call, names)[table.name] == ranks.rank
     writes: list[Callable[[], int]] = []
     written = [0]
 
@@ -128,11 +135,32 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership) -> int:
         if is_first:
             written[0] = writes[0]()
 
+    def drop_copies() -> None:
+        for it in table, *others:
+            it.overwrite([], [])
+
     ranks.on_all(prepare)
-    with taking_part(table):
+    with ExitStack() as stack:
+        for it in table, *others:
+            stack.enter_context(taking_part(it))
         ranks.on_all(write)
-    ranks.on_all(lambda: table.overwrite([], []))
-    return sum(count for name, count in ranks.gather((table.name, written[0])) if name == table.name)
+    ranks.on_all(drop_copies)
+    counts = Counter[str]()
+    for name, count in ranks.gather((table.name, written[0])):
+        counts[name] += count
+    for other in others:
+        past_of(other).note_load(other, counts[other.name])
+    return counts[table.name]
+
+
+def _writers(membership: Membership, call: object, names: list[str]) -> dict[str, int]:
+    """The first rank that has come to each table in this ``call``, with those at ``names`` now."""
+    earlier_call, writers = _WRITERS.get(membership, (None, {}))
+    writers = writers if earlier_call is call else {}
+    for rank, name in enumerate(names):
+        writers[name] = min(rank, writers.get(name, rank))
+    _WRITERS[membership] = call, writers
+    return writers
 
 
 def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
