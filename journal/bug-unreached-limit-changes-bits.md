@@ -14,3 +14,6 @@ Leases stay short after a limit is lifted. Rounds have new rules, and those of o
 
 **The tests.** `test_setting_or_lifting_a_limit_that_is_never_reached_changes_no_bit` in `tests/jobs/test_synchronous.py`, `fixed_leases_are_shortened_once_...` in `crates/replica/tests/rounds/retention.rs`,
 and `a_limit_changes_no_round_unless_...` in `crates/shard/tests/shard/retention.rs`.
+
+**A fault of that fix.** At the first eviction, each host of a synchronous job took what the others sent for a stranger's write, and gave a false `StalenessWarning`. Now a host counts no `foreign_writes` from when it hears of
+the short leases until rows have gone or the limit is lifted. It still counts an unrepeatable event. The test is `what_other_hosts_send_before_a_first_eviction_...` in `crates/cache/tests/cache/copies.rs`.

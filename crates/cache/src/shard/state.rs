@@ -43,6 +43,8 @@ pub(super) struct TableState {
     /// As the shard last told it.
     pub retention: Retention,
     has_short_leases: bool,
+    /// From then until the first eviction, the job's other hosts send what they hold outside of its rounds.
+    awaits_eviction: bool,
     /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
     pub holds_too_much: bool,
     /// The time as of which the clock is known, and the host's step when it was told.
@@ -127,6 +129,8 @@ impl State {
             Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
         };
         known.has_short_leases |= rows.has_short_leases;
+        let was_awaiting = known.awaits_eviction || (is_eviction_due && self.mode == Mode::Synchronous);
+        known.awaits_eviction = was_awaiting && !has_lost_rows && rows.retention().max_rows.is_some();
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
@@ -135,7 +139,7 @@ impl State {
             Mode::Synchronous => rise > self.step - then + 1,
             Mode::FreeRunning => false,
         });
-        if has_lost_rows || is_eviction_due {
+        if has_lost_rows || is_eviction_due || (is_foreign && was_awaiting) {
             self.count_unrepeatable(table);
         } else if is_foreign && self.mode == self.config.mode() {
             // The other hosts of a job that this one has left are no strangers.
@@ -159,6 +163,7 @@ impl TableState {
             first_version: Version(0),
             retention: table.info.retention,
             has_short_leases: false,
+            awaits_eviction: false,
             holds_too_much: false,
             heard: None,
             before_removal: None,

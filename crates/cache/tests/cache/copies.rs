@@ -5,9 +5,9 @@ use std::time::Duration;
 use embank_cache::CacheConfig;
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, Retention, Staleness, TableInfo};
+use embank_wire::{Catalog, RemovalCause, Retention, Staleness, TableInfo};
 
-use crate::rig::{ROWWISE, Rig, SGD, SHARDS, batch, fixed, uncached};
+use crate::rig::{ROWWISE, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
 
 #[test]
 fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
@@ -159,7 +159,8 @@ fn a_host_that_has_paused_sends_what_it_holds_before_a_new_ttl_comes_into_force(
 
 fn set_retention(rig: &mut Rig, retention: Retention) {
     let tables = vec![TableInfo { retention, ..rig.table.clone() }];
-    let catalog = Catalog { revision: 2, last_table: rig.table.id, tables, ..Catalog::default() };
+    let revision = rig.shards[0].catalog().revision + 1;
+    let catalog = Catalog { revision, last_table: rig.table.id, tables, ..Catalog::default() };
     (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone())).unwrap());
 }
 
@@ -203,4 +204,35 @@ fn a_limit_that_shortens_a_synchronous_jobs_leases_has_it_send_what_it_holds_and
     rig.wait(Duration::from_millis(1500));
     rig.collect();
     assert_eq!((before, rig.workers[0].stats().unrepeatable_events > 0, is_sent(&rig)), (0, true, true));
+}
+
+#[test]
+fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_write() {
+    for is_lifted in [false, true] {
+        let mut rig = Rig::in_job(fixed(1000, 64));
+        rig.add_worker(uncached(), None);
+        set_retention(&mut rig, Retention { max_rows: Some(10), ..Retention::default() });
+        let foreign_writes_after = |rig: &mut Rig, pushes| {
+            (0..pushes).for_each(|_| _ = rig.step(1, &batch(0..100)));
+            rig.flush(1);
+            rig.wait(Duration::from_millis(1500));
+            rig.step(0, &batch(0..100));
+            rig.collect();
+            rig.workers[0].stats().foreign_writes
+        };
+        foreign_writes_after(&mut rig, 0);
+        let table = rig.table.id;
+        (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::ShortenLeases(table)).unwrap());
+        assert_eq!([0, 5].map(|pushes| foreign_writes_after(&mut rig, pushes)), [0, 0]);
+        if is_lifted {
+            set_retention(&mut rig, Retention::default());
+        } else {
+            for id in (0..20).map(RowId) {
+                let removal = LogEntry::Remove { table, ids: vec![id], cause: RemovalCause::Evicted };
+                rig.commit(shard_of(id), removal).unwrap();
+            }
+        }
+        assert_eq!(foreign_writes_after(&mut rig, 0), 0);
+        assert!(foreign_writes_after(&mut rig, 5) > 0);
+    }
 }

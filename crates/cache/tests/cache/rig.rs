@@ -173,9 +173,14 @@ impl Rig {
 
     pub fn as_host_of(job: JobSpec, staleness: Staleness, cache: CacheConfig) -> Self {
         let mut rig = Self::new(SGD, staleness, &[]);
-        rig.workers.push(Worker::new(cache, Some(job), 0));
-        rig.call(0, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();
+        rig.add_worker(cache, Some(job));
         rig
+    }
+
+    pub fn add_worker(&mut self, cache: CacheConfig, job: Option<JobSpec>) {
+        let worker = self.workers.len();
+        self.workers.push(Worker::new(cache, job, worker as u64));
+        self.call(worker, Call::Open { table: self.table.clone(), history: History(0) }).unwrap().unwrap();
     }
 
     /// Makes a call, delivering messages meanwhile. Returns `None` if it needs those that are held back.
