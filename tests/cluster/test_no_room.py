@@ -8,9 +8,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 
 import embank
 from harness import NO_CACHE, Cluster, Load, wait_until
+from known_issues import counting_table, expect, known_issue, ones, within
 
 
 def fill_to(cluster: Cluster, percent: int) -> None:
@@ -96,7 +98,10 @@ def test_a_drain_that_finds_no_room_says_so_and_moves_nothing(tmp_path: Path) ->
         assert_no_server_filled(cluster)
 
 
-def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(tmp_path: Path) -> None:
+@pytest.mark.parametrize("was_draining", [False, True])
+def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(
+    tmp_path: Path, was_draining: bool
+) -> None:
     """The primary's disk was full meanwhile. Had it let its log go, the holder's rows would be replaced."""
     flags = ["--copy-rate", "64KiB", "--disk-reserve", "16MiB"]
     cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=flags)
@@ -120,6 +125,8 @@ def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(tmp_p
         small = cluster.new_server()
         small.args += ["--memory", "16MiB"]
         cluster.id_of(small.start())
+        if was_draining:
+            cluster.run("drain", cluster.id_of(holder), "--no-wait")
         holder.kill()
         wait_until_degraded()
         disk = Path(f"/proc/{primary.pid}/root{primary.data}")
@@ -143,3 +150,44 @@ def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(tmp_p
         primary.kill()
         wait_until(lambda: cluster.holders()[:1] == [holder], "the old holder takes over")
         assert set(table.read(ids[::100])[0].flat) == {11}
+
+
+@known_issue("A degraded shard's log fills its primary's disk until the dead server is forgotten")
+def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=["--disk-reserve", "96MiB"])
+    primary, holder = cluster.servers
+    primary.data.mkdir()
+    mount = 'mount -t tmpfs -o size=600m small "$0" && exec "$@"'
+    primary.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(primary.data)]
+    ids = np.arange(10_000)
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = counting_table(client, dim=256)
+
+        def add(count: int) -> None:
+            for _ in range(count):
+                table.update(ids, -ones(len(ids), 256))
+                client.flush()
+
+        add(1)
+        small = cluster.new_server()
+        small.args += ["--memory", "8MiB"]
+        cluster.id_of(small.start())
+        dead = cluster.id_of(holder)
+        holder.kill()
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "degraded", "the shard is degraded")
+        add(20)
+        disk = Path(f"/proc/{primary.pid}/root{primary.data}")
+        with (disk / "clutter").open("wb") as clutter:
+            os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (40 << 20))
+        wait_until(lambda: "the disk is full" in primary.log.read_text(), "the disk is full")
+
+        def has_room() -> bool:
+            return "there is room again" in primary.log.read_text()
+
+        made_room = within(2, has_room)
+        assert f"embank forget {cluster.address} {dead}" in cluster.run("status")
+        cluster.run("forget", dead)
+        wait_until(has_room, "the log goes")
+        add(1)
+        assert set(table.read(ids[::100])[0].flat) == {22}
+    expect(made_room, "the primary kept its log, and refused writes")

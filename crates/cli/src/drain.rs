@@ -14,7 +14,8 @@ use crate::print_line;
 /// Move all shards off a server while training goes on, so that it can be removed
 ///
 /// Returns once the server holds nothing that is needed. The move goes on if this command is interrupted.
-/// A drained server that is dead, or is then stopped, is forgotten. Started again, it is back in service.
+/// A drained server that is dead, or is then stopped, is forgotten once all shards have two copies without it.
+/// Started again, it is back in service.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -59,7 +60,7 @@ fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
             .map(|entry| (entry.state, entry.replicas))
         {
             Some((ServerCondition::Drained, _)) if status.trouble.is_none() => break,
-            // A drained server is forgotten as soon as it is silent, even if it has the only second copy of a shard.
+            // An operator may have forgotten it, though it has the only second copy of a shard.
             None if status.redundant && status.trouble.is_none() => break,
             None => progress
                 .set_message("the server is gone: waiting until every shard has two copies without it"),

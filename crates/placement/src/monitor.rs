@@ -197,10 +197,14 @@ impl Monitor {
         map.servers.values_mut().for_each(|entry| entry.spare.clear());
         for report in self.reports() {
             let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
-            let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained)
-                || map.retired.contains(&report.member);
+            let Member { server, incarnation } = report.member;
+            let stays_drained = |entry: &ServerEntry| {
+                entry.drained && (entry.incarnation == incarnation || !is_retiring(map, server, entry))
+            };
+            let drained =
+                map.servers.get(&server).is_some_and(stays_drained) || map.retired.contains(&report.member);
             map.retired.retain(|retired| retired.server != report.member.server);
-            let (incarnation, contact) = (report.member.incarnation, report.contact.clone());
+            let contact = report.contact.clone();
             map.servers.insert(
                 report.member.server,
                 ServerEntry { incarnation, contact, state, drained, forgotten: false, spare: Vec::new() },
@@ -426,13 +430,24 @@ impl Monitor {
     }
 }
 
-/// Drops the servers that are drained, dead, and no longer named by any epoch.
+/// Whether a server is drained, dead, and no longer named by any epoch. Started again, it is back in service.
+fn is_retiring(map: &ClusterMap, server: ServerId, entry: &ServerEntry) -> bool {
+    let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
+    entry.drained
+        && entry.state == ServerState::Dead
+        && pairs.flat_map(Pair::members).all(|member| member.server != server)
+}
+
+/// Drops the retiring servers. One may have the only second copy of a shard's rows, so unless an operator has
+/// forgotten it, it stays until all shards have two others.
 fn forget_retired(map: &mut ClusterMap) {
-    let pairs = || map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
-    let is_named = |server| pairs().flat_map(Pair::members).any(|member| member.server == server);
-    let gone = map
-        .servers
-        .extract_if(.., |&id, entry| entry.drained && entry.state == ServerState::Dead && !is_named(id));
-    map.retired.extend(gone.map(|(server, entry)| Member { server, incarnation: entry.incarnation }));
+    let is_replicated = map.shards.iter().all(|placement| placement.fully_replicated);
+    let gone = (map.servers.iter())
+        .filter(|&(&server, entry)| is_retiring(map, server, entry) && (is_replicated || entry.forgotten))
+        .map(|(&server, entry)| Member { server, incarnation: entry.incarnation });
+    for member in Vec::from_iter(gone) {
+        map.servers.remove(&member.server);
+        map.retired.push(member);
+    }
     map.retired.drain(..map.retired.len().saturating_sub(MAX_RETIRED));
 }

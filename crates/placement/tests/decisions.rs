@@ -668,6 +668,27 @@ fn a_degraded_shards_log_is_kept_until_its_dead_holder_is_forgotten() {
 }
 
 #[test]
+fn and_though_that_holder_was_being_drained() {
+    for is_forgotten in [true, false] {
+        let mut cluster = Cluster::new(1, 4, 1);
+        let dead = cluster.map().shards[0].active.unwrap().backup.unwrap().server;
+        let idle = (0..4).filter(|&server| cluster.copies_on(server) == 0);
+        cluster.disk_bytes = idle.map(|server| (server, 1)).collect();
+        cluster.change(Change::Drain { server: dead, drained: true }).unwrap();
+        cluster.servers.remove(&dead.0);
+        cluster.run(5);
+        assert!(cluster.map().shards[0].keeps_log);
+        if is_forgotten {
+            cluster.change(Change::Forget { server: dead }).unwrap();
+        } else {
+            cluster.disk_bytes.clear();
+        }
+        cluster.run(5);
+        assert!(!cluster.map().shards[0].keeps_log && !cluster.map().servers.contains_key(&dead));
+    }
+}
+
+#[test]
 fn a_drop_waits_for_a_pair_that_is_only_unheard() {
     let mut cluster = Cluster::new(1, 5, 1);
     let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
