@@ -18,6 +18,7 @@ mod intents;
 mod lineage;
 mod lost_epochs;
 mod map;
+mod map_relay;
 mod monitor;
 mod reachability;
 mod repair;
@@ -26,10 +27,11 @@ mod reporter;
 mod server_maps;
 mod slow_disks;
 mod spare_copies;
+mod twins;
 
 pub use change::Change;
 pub use coordinator::{Coordinator, Decision};
-pub use intents::Intent;
+pub use intents::{Intent, NotedIntent};
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
@@ -38,3 +40,4 @@ pub use map::{
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;
 pub use slow_disks::SlowDisk;
+pub use twins::Twin;
