@@ -26,7 +26,7 @@ A backup that was replaced after a trim broke the chain in the same way.
 That is a known issue, shown by `test_a_degraded_shards_log_gives_way_to_writes`, which also checks that `embank forget` ends it.
 
 **A corner of that.** A holder that died while it was being drained left the map as soon as it was replaced, and so counted as forgotten. A drain that finds no room leads there.
-Now a drained server that is dead stays in the map until all shards have two copies without it, or an operator forgets it. Started again, it is in service, as before.
+Now such a server stays in the map until all shards have two copies without it, or an operator forgets it. Started again, it is in service, as before.
 
 **The test.** `test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back` in `tests/cluster/test_no_room.py`, `a_degraded_shards_log_is_kept_until_...` in
 `crates/placement/tests/decisions.rs`, and `a_degraded_shards_primary_keeps_its_log_...` in `pair.rs`.

@@ -76,6 +76,10 @@ def test_a_drain_does_not_end_when_its_server_falls_silent_in_mid_move(tmp_path:
             try:
                 wait_until(lambda: "draining" in cluster.run("status"), "the drain has begun")
                 leaving.pause()
+                wait_until(lambda: states(cluster) == ["degraded"], "the rows have nowhere to go")
+                with pytest.raises(subprocess.TimeoutExpired):
+                    drain.wait(1)
+                cluster.run("forget", command[-1])
                 wait_until(lambda: not cluster.describe(leaving), "the silent server is forgotten")
                 with pytest.raises(subprocess.TimeoutExpired):
                     drain.wait(1)

@@ -14,7 +14,7 @@ use crate::print_line;
 /// Move all shards off a server while training goes on, so that it can be removed
 ///
 /// Returns once the server holds nothing that is needed. The move goes on if this command is interrupted.
-/// A drained server that is dead, or is then stopped, is forgotten once all shards have two copies without it.
+/// A server that is dead already is forgotten. So is one that stops later, once all shards have two copies without it.
 /// Started again, it is back in service.
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -9,7 +9,7 @@ use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Stale
 use crate::map::{
     ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
 };
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, is_replaced};
 use crate::report::RowsHeld;
 use crate::twins::{Twin, stored};
 
@@ -195,12 +195,14 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Ca
         .map(|(id, _)| *id)
         .collect();
     let has_room = others.iter().any(|&other| map.are_apart(others[0], other));
+    // To drain a server that is dead and has been replaced is to give it up.
+    let is_given_up = map.servers.get(&server).is_some_and(|it| !it.drained && is_replaced(map, server, it));
     let entry =
         map.servers.get_mut(&server).ok_or_else(|| Cause::Other(format!("there is no server {server}")))?;
     ensure(has_room || !drained || entry.drained, || {
         format!("draining server {server} would leave fewer than two machines: add a server first")
     })?;
-    (entry.drained, entry.forgotten) = (drained, entry.forgotten && drained);
+    (entry.drained, entry.forgotten) = (drained, (entry.forgotten || is_given_up) && drained);
     Ok(())
 }
 

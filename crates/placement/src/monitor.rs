@@ -198,8 +198,9 @@ impl Monitor {
         for report in self.reports() {
             let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
             let Member { server, incarnation } = report.member;
+            // One that is started again after it was replaced is back in service, as is one that has retired.
             let stays_drained = |entry: &ServerEntry| {
-                entry.drained && (entry.incarnation == incarnation || !is_retiring(map, server, entry))
+                entry.drained && (entry.incarnation == incarnation || !is_replaced(map, server, entry))
             };
             let drained =
                 map.servers.get(&server).is_some_and(stays_drained) || map.retired.contains(&report.member);
@@ -430,20 +431,19 @@ impl Monitor {
     }
 }
 
-/// Whether a server is drained, dead, and no longer named by any epoch. Started again, it is back in service.
-fn is_retiring(map: &ClusterMap, server: ServerId, entry: &ServerEntry) -> bool {
+/// Whether a server is dead, and no longer named by any epoch.
+pub(crate) fn is_replaced(map: &ClusterMap, server: ServerId, entry: &ServerEntry) -> bool {
     let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
-    entry.drained
-        && entry.state == ServerState::Dead
-        && pairs.flat_map(Pair::members).all(|member| member.server != server)
+    entry.state == ServerState::Dead && pairs.flat_map(Pair::members).all(|member| member.server != server)
 }
 
-/// Drops the retiring servers. One may have the only second copy of a shard's rows, so unless an operator has
-/// forgotten it, it stays until all shards have two others.
+/// Drops the drained servers that are replaced. One may have the only second copy of a shard's rows, so unless an
+/// operator has given it up, it stays until all shards have two others.
 fn forget_retired(map: &mut ClusterMap) {
     let is_replicated = map.shards.iter().all(|placement| placement.fully_replicated);
     let gone = (map.servers.iter())
-        .filter(|&(&server, entry)| is_retiring(map, server, entry) && (is_replicated || entry.forgotten))
+        .filter(|(_, entry)| entry.drained && (is_replicated || entry.forgotten))
+        .filter(|&(&server, entry)| is_replaced(map, server, entry))
         .map(|(&server, entry)| Member { server, incarnation: entry.incarnation });
     for member in Vec::from_iter(gone) {
         map.servers.remove(&member.server);
