@@ -24,14 +24,18 @@ impl Shard {
     /// The last entry that was applied.
     pub fn landmark(&self) -> Landmark {
         let (history, position) = (self.catalog.history, self.applied());
-        let known = self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark });
+        let checksums = self.trail.checksums(position);
+        let known =
+            self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark, checksums });
         known.unwrap_or_default()
     }
 
     /// Refuses a worker that has `seen` an entry which this log lacks. If that is beyond the end, it may be a later
     /// primary's, unless this one `is_current`.
     pub fn check_seen(&self, seen: Landmark, is_current: bool) -> Result<(), Refusal> {
-        match seen.position > self.applied() || self.lineage().contradicts(seen) {
+        let is_other =
+            self.lineage().contradicts(seen) || self.trail.contradicts(seen.position, seen.checksums);
+        match seen.position > self.applied() || is_other {
             false => Ok(()),
             true if is_current || seen.position <= self.applied() => Err(Refusal::GoneBack),
             true => Err(Refusal::Busy),
@@ -46,6 +50,7 @@ impl Shard {
             | LogEntry::Mark(_)
             | LogEntry::Catalog(_)
             | LogEntry::Close { .. }
+            | LogEntry::GiveUp(_)
             | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
@@ -58,7 +63,9 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
-            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
+            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) | LogEntry::ShutOut(table) => {
+                self.table(*table).map(drop)
+            }
         }
     }
 
@@ -66,7 +73,9 @@ impl Shard {
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
         for block @ TablePush { table, rows } in &push.tables {
             let stored = self.table(*table)?.1;
-            if is_fenced(stored, block) {
+            if is_shut_out(stored, block) {
+                return Err(Refusal::ShutOut { table: *table, before: stored.push_stats.shut_out_before });
+            } else if is_fenced(stored, block) {
                 let fence = stored.push_stats.fenced_at;
                 return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
             }
@@ -74,6 +83,9 @@ impl Shard {
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };
+        if tag.was_cut_off {
+            self.check_return(tag.job)?;
+        }
         if tag.host >= tag.hosts {
             return Err(invalid(format_args!(
                 "there is no host {} in a job of {} hosts, which are numbered from 0",
@@ -89,9 +101,16 @@ impl Shard {
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
     }
 
+    /// Pushes for `table` are refused from hosts that began to train it before this position.
+    pub fn shut_out_before(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
+        Ok(self.table(table)?.1.push_stats.shut_out_before)
+    }
+
     /// Whether a fence stops any of a push's rows. One may have come since the push passed its checks.
     pub fn fences_off(&self, push: &Push) -> bool {
-        push.tables.iter().any(|block| self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block)))
+        push.tables.iter().any(|block| {
+            self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block) || is_shut_out(it, block))
+        })
     }
 
     pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
@@ -152,6 +171,10 @@ impl Shard {
 
 fn is_fenced(table: &ShardTable, block: &TablePush) -> bool {
     (1..table.push_stats.fenced_at.0).contains(&block.rows.heard.0)
+}
+
+fn is_shut_out(table: &ShardTable, block: &TablePush) -> bool {
+    (1..table.push_stats.shut_out_before.0).contains(&block.rows.trains_since.0)
 }
 
 pub(crate) fn invalid(why: impl ToString) -> Refusal {

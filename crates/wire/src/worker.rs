@@ -100,6 +100,8 @@ pub struct RoundTag {
     pub steps_to_drain: u32,
     /// In a last part: what the host will do next, if it knows. Unless all hosts do, every urgent row is peeked at.
     pub forecast: Option<Forecast>,
+    /// Whether a synchronous host has lost its connection while it held updates, and has had no round of its own since.
+    pub was_cut_off: bool,
 }
 
 /// A host's part in a round.
@@ -387,6 +389,13 @@ pub enum Refusal {
     )]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     Fenced { table: TableId, fence: LogIndex, position: LogIndex },
+    /// Give up on that table's rows from training that began `before` this position, and send the rest again.
+    #[error(
+        "another process has loaded a state dict into the table since this one began to train it. To train on from \
+         those rows, make a new optimizer or call reopen() on the table"
+    )]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    ShutOut { table: TableId, before: LogIndex },
 }
 
 impl Refusal {
@@ -402,7 +411,7 @@ impl Refusal {
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
-            Self::Fenced { .. } => Cause::Conflict(self.to_string()).into(),
+            Self::Fenced { .. } | Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }

@@ -131,6 +131,7 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
                 let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
                 if let Some(known) = state.tables.get_mut(&handle) {
                     known.own_clock += rise;
+                    known.training.note_position(state.position);
                 }
                 state.reports.counts(handle).updates_acknowledged += updates;
                 continue;
@@ -187,6 +188,7 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut
         is_exact: state.config.cache.max_read_delay.is_zero(),
         steps_to_drain: plan.step.steps_to_drain,
         forecast: None,
+        was_cut_off: false,
     });
     state.stream.pushes.add(state.now, push);
 }
