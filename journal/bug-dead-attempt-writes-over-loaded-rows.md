@@ -52,6 +52,9 @@ The load did not wait for it either if, as after a failover, the primary had see
 A round is now checked again just before it is logged. If a fence would stop any of its parts, its hosts are asked to send theirs again. That costs a lookup for each table in a part.
 The tests are in `crates/replica/tests/rounds/fences.rs`.
 
+What it cost: a living job sends such a round again. Fences every 10 ms, on a table that it trains, kept its round open for as long as they came, and it then went on to the same bits.
+Loads cannot come so: one that finds the rows changed shuts that job out.
+
 ## A host that was paused, and a step that a survivor takes alone
 
 Both still landed on the loaded rows. A process that was stopped during the load, and closed when it woke, had met no outage. One with

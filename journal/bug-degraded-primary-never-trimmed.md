@@ -30,3 +30,9 @@ Now such a server stays in the map until all shards have two copies without it, 
 
 **The test.** `test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back` in `tests/cluster/test_no_room.py`, `a_degraded_shards_log_is_kept_until_...` in
 `crates/placement/tests/decisions.rs`, and `a_degraded_shards_primary_keeps_its_log_...` in `pair.rs`.
+
+## A reserve that one push can exceed
+
+With `--disk-reserve 16MiB`, pushes of 20 MB and a disk of 220 MB, which is less than [the guide](../docs/deployment.md) asks for, the primary refused writes until some disk was freed.
+A healthy shard does the same. One push took the reserve, and what was left was less than the extent that the flush had to write before the log could go.
+[The storage notes](../docs/storage.md) say that it waits then. With the default reserve the same load went on, on a disk of 460 MB.
