@@ -198,10 +198,15 @@ impl Monitor {
         map.servers.values_mut().for_each(|entry| entry.spare.clear());
         for report in self.reports() {
             let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
-            let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained)
-                || map.retired.contains(&report.member);
+            let Member { server, incarnation } = report.member;
+            // One that is started again after it was replaced is back in service, as is one that has retired.
+            let stays_drained = |entry: &ServerEntry| {
+                entry.drained && (entry.incarnation == incarnation || !is_replaced(map, server, entry))
+            };
+            let drained =
+                map.servers.get(&server).is_some_and(stays_drained) || map.retired.contains(&report.member);
             map.retired.retain(|retired| retired.server != report.member.server);
-            let (incarnation, contact) = (report.member.incarnation, report.contact.clone());
+            let contact = report.contact.clone();
             map.servers.insert(
                 report.member.server,
                 ServerEntry { incarnation, contact, state, drained, forgotten: false, spare: Vec::new() },
@@ -427,13 +432,23 @@ impl Monitor {
     }
 }
 
-/// Drops the servers that are drained, dead, and no longer named by any epoch.
+/// Whether a server is dead, and no longer named by any epoch.
+pub(crate) fn is_replaced(map: &ClusterMap, server: ServerId, entry: &ServerEntry) -> bool {
+    let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
+    entry.state == ServerState::Dead && pairs.flat_map(Pair::members).all(|member| member.server != server)
+}
+
+/// Drops the drained servers that are replaced. One may have the only second copy of a shard's rows, so unless an
+/// operator has given it up, it stays until all shards have two others.
 fn forget_retired(map: &mut ClusterMap) {
-    let pairs = || map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
-    let is_named = |server| pairs().flat_map(Pair::members).any(|member| member.server == server);
-    let gone = map
-        .servers
-        .extract_if(.., |&id, entry| entry.drained && entry.state == ServerState::Dead && !is_named(id));
-    map.retired.extend(gone.map(|(server, entry)| Member { server, incarnation: entry.incarnation }));
+    let is_replicated = map.shards.iter().all(|placement| placement.fully_replicated);
+    let gone = (map.servers.iter())
+        .filter(|(_, entry)| entry.drained && (is_replicated || entry.forgotten))
+        .filter(|&(&server, entry)| is_replaced(map, server, entry))
+        .map(|(&server, entry)| Member { server, incarnation: entry.incarnation });
+    for member in Vec::from_iter(gone) {
+        map.servers.remove(&member.server);
+        map.retired.push(member);
+    }
     map.retired.drain(..map.retired.len().saturating_sub(MAX_RETIRED));
 }
