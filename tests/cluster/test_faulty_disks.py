@@ -8,6 +8,7 @@ import pytest
 import embank
 from harness import NO_CACHE, Cluster, Load, wait_until
 from harness.disk import FaultyDisk
+from harness.process import PATIENCE_S
 
 
 @pytest.mark.parametrize("kind", ["log-*", "extent-*", "manifest"])
@@ -56,14 +57,23 @@ def test_a_file_that_cannot_be_read_at_a_restart_is_replaced_from_the_other_serv
         assert (values == updates).all() and (versions == updates).all()
 
 
-def test_a_slow_disk_is_named_in_the_status_and_relieved_of_its_shards(tmp_path: Path) -> None:
+def test_a_slow_disk_is_named_in_the_status_and_relieved_of_its_shards(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     cluster = Cluster(tmp_path, servers=4, shards=8)
     slow = cluster.servers[0]
     disk = FaultyDisk(slow)
-    with cluster, Load(cluster.address) as load:
+    with (
+        cluster,
+        Load(cluster.address) as load,
+        embank.connect(cluster.address, timeout=PATIENCE_S) as client,
+    ):
+        # The advice stands for about 14 s, and the disk is tried again after 30. On a busy machine
+        # a command can take that long to start.
+        monkeypatch.setattr(cluster, "status", client.status)
         disk.slow_down()
         advice = f"Server {cluster.id_of(slow)} has a slow disk"
-        wait_until(lambda: advice in cluster.run("status"), "the status names the server")
+        wait_until(lambda: advice in str(cluster.status()["warnings"]), "the status names the server")
 
         def is_emptied() -> bool:
             status = cluster.status()
