@@ -127,11 +127,17 @@ fn cheapest_pair(
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
     let is_full = |member| monitor.report(member).is_some_and(|report| report.disk_full);
+    // Its copy is about to go, and the shard would wait for many slow syncs while it opens another.
+    let is_deleting_slowly = |member| {
+        let placement = map.placement(shard);
+        monitor.is_avoided(member) && placement.fully_replicated && placement.members().all(|it| it != member)
+    };
     let cost = |primary: Member, backup: Option<Member>| {
         let log = monitor.replica(primary, shard);
         let rows = log.map_or(RowsHeld::Ready, |report| report.rows);
         let base = log.map(|report| report.base).unwrap_or_default();
-        let copy = backup.and_then(|backup| monitor.replica(backup, shard));
+        let has_useful_copy = |&it: &Member| rows != RowsHeld::Ready || !is_deleting_slowly(it);
+        let copy = backup.filter(has_useful_copy).and_then(|backup| monitor.replica(backup, shard));
         let backup_needs = match copy.filter(|copy| copy.tip >= base && copy.tip.index.0 > 0) {
             Some(copy) if copy.rows == RowsHeld::Missing => Needs::Rows,
             Some(copy) if log.is_none_or(|log| map.has_rows_for(copy, log)) => Needs::Log,

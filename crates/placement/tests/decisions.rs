@@ -27,6 +27,8 @@ struct Cluster {
     /// What is free on the disks that are not ample.
     disk_bytes: BTreeMap<u32, u64>,
     max_replicas: BTreeMap<u32, u32>,
+    /// The replicas that a server has yet to close, though the map has no more use for them.
+    closing: BTreeMap<u32, Vec<ReplicaReport>>,
 }
 
 fn member(server: u32) -> Member {
@@ -46,6 +48,7 @@ impl Cluster {
             stalled: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
+            closing: BTreeMap::new(),
         };
         cluster.run(5);
         cluster
@@ -111,7 +114,7 @@ impl Cluster {
             free: Space { disk_bytes, max_replicas: self.max_replicas.get(&server).copied(), ..Space::AMPLE },
             hung: false,
             clean_start: false,
-            replicas: replicas.collect(),
+            replicas: replicas.chain(self.closing.get(&server).into_iter().flatten().cloned()).collect(),
         }
     }
 
@@ -224,6 +227,21 @@ fn a_slow_disk_is_emptied_by_planned_moves_and_gets_its_share_back_once_it_recov
     cluster.slow.clear();
     cluster.run(20);
     assert_eq!((cluster.spread(2), cluster.coordinator.slow_disks()), ((5, 5), vec![]));
+}
+
+#[test]
+fn a_failover_does_not_pick_a_slow_disk_for_the_copies_that_it_is_about_to_delete() {
+    for dead in 1..5 {
+        let mut cluster = Cluster::new(10, 5, 1);
+        let replicas = cluster.report(0).replicas;
+        cluster.slow.insert(0);
+        cluster.run(27);
+        assert_eq!(cluster.copies_on(0), 0);
+        cluster.closing.insert(0, replicas);
+        cluster.servers.remove(&dead);
+        cluster.run(2);
+        assert!(cluster.copies_on(0) == 0 && cluster.map().is_redundant(), "server {dead} died");
+    }
 }
 
 #[test]
