@@ -37,6 +37,19 @@ It is now given up when it is refused, for one of a single extent's size, or for
 Step 4 needs an extent to fit in a fifth of the reserve, as it does with two shards or more and the reserve that [the deployment guide](../docs/deployment.md) asks for.
 With less, shards that all have to compact can still wait for each other until some disk is freed. Step 1 needs a server that has had the time to take its room, which it adjusts every 50 ms.
 
+**The limits, as measured** on the model in `shared_disk.rs`, with extents of 16 MiB:
+
+| Reserve | Shards | The disk is filled | Stuck |
+|---|---|---|---|
+| 43 MiB a shard, of which three quarters are two extents | 1, 2 | down to the reserve | 0 of 800 |
+| 16 MiB | 1 | down to the reserve | 8 of 400 |
+| 80 MiB or more, or five extents | 1 to 4 | to the last byte | 0 of 2,200 |
+| 43 or 64 MiB | 1 | to the last byte | 4 of 400 |
+| 16 MiB | 1, 4 | to the last byte | 56 of 400 |
+
+So it takes less than two extents of room for each shard, with which [a server waits](../docs/storage.md) by design.
+A program that fills the disk in the second or third state gets the room, which is a [known issue](../README.md#known-issues).
+
 **What it cost.** After a removal from a full disk, writes resume later if it frees little: up to 16 MiB more must be free for each shard that is still saving, or a 48th of its rows.
 A shard that finds the last quarter in use tries again after a second. No format changed.
 

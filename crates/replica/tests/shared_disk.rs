@@ -386,3 +386,31 @@ fn many_shards_that_all_have_to_compact_do_not_each_stop_halfway() {
         server.remove_one(tables);
     });
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: A program that fills the disk during a removal leaves no room for the next"
+)]
+fn a_drop_makes_room_after_the_disk_filled_during_an_earlier_one() {
+    let mut server = Server::new(0, 1);
+    let tables = [1, 100, 400].map(|pushes| (server.add_table(), ROWS_A_PUSH * pushes));
+    server.train(&tables, 400);
+    let drop_table = |server: &mut Server, at| server.change_map(|map| drop(map.catalog.tables.remove(at)));
+    // Writes are still taken, but a compaction might stop them.
+    server.look_at_disk();
+    server.disk_bytes -= server.free_bytes() - RESERVE_BYTES;
+    server.look_at_disk();
+    server.disk_bytes += BLOCK_BYTES;
+    server.look_at_disk();
+    assert!(server.has_room && server.held_bytes > 0);
+    drop_table(&mut server, 0);
+    server.await_catalog();
+    for _ in 0..100 {
+        server.fill(0);
+    }
+
+    drop_table(&mut server, 1);
+    (0..2000).for_each(|_| server.step());
+    let title = "A program that fills the disk during a removal leaves no room for the next";
+    assert!(server.free_bytes() > 0, "known issue: {title}");
+}
