@@ -1,5 +1,6 @@
 """A job of several hosts gives the same bits, with leases and the default wire, whatever its ranks do."""
 
+import itertools
 import random
 import time
 from functools import partial
@@ -204,3 +205,53 @@ def test_evaluation_changes_neither_what_is_prefetched_nor_a_bit(client, tmp_pat
         assert len(announced) > 60
         assert [name for name, it in results.items() if it[0] != rows] == []
         assert [name for name, it in results.items() if it[1] != announced] == []
+
+
+@torch.no_grad()
+def evaluate_on_the_training_loader(model, loader, step):
+    if step == 0:
+        for ids, _ in loader:
+            model(ids)
+
+
+def leave_one_module_in_eval_mode(model, loader, step):
+    model.users.eval()
+
+
+def leave_the_model_in_eval_mode(model, loader, step):
+    model.eval()
+
+
+def train_for_two_epochs_with_each_evaluation(table, rank):
+    """Returns each run's rows. Odd steps use only one of the modules."""
+    results, data = {}, batches(rank)[:10]
+    evaluations = [
+        evaluate_nothing,
+        evaluate_on_the_training_loader,
+        leave_one_module_in_eval_mode,
+        leave_the_model_in_eval_mode,
+    ]
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as client:
+        for is_given, evaluate in itertools.product([False, True], evaluations):
+            model = embank.torch.convert(Towers(), client, optimizer=RULES["users"], if_exists="replace")
+            optimizer = embank.torch.Optimizer(model)
+            given = {model.users: lambda batch: batch[0][:, 0], model.items: lambda batch: batch[0][:, 1]}
+            loader = embank.torch.prefetch(data, given if is_given else model)
+            for _ in range(2):
+                for step, (ids, targets) in enumerate(loader):
+                    model.train()
+                    optimizer.zero_grad()
+                    output = model.items(ids[:, 1]).sum(1) if step % 2 else model(ids)
+                    (output - targets).square().mean().backward()
+                    optimizer.step()
+                    evaluate(model, loader, step)
+            optimizer.drain()
+            results[is_given, evaluate.__name__] = model.state_dict()["users.weight"].tolist()
+    return results
+
+
+def test_evaluation_changes_no_bit_on_the_training_loader_or_between_epochs(client, tmp_path):
+    for results in on_ranks(
+        2, train_for_two_epochs_with_each_evaluation, client.table("unused", 1), tmp_path
+    ):
+        assert [it for it, rows in results.items() if rows != results[it[0], "evaluate_nothing"]] == []

@@ -22,7 +22,7 @@ from torch import Tensor, nn
 from embank.torch._anchor import is_in_backward
 from embank.torch._lookup import ID_TYPES, Ids, fetch, ids_of, key_of
 from embank.torch._pooling import prepare
-from embank.torch._table_module import WATCHERS, Request, TableModule, begin_calls
+from embank.torch._table_module import Request, TableModule, Watch, begin_calls
 
 Path = tuple[Any, ...]
 """The keys that lead from a batch to one of its parts."""
@@ -67,15 +67,6 @@ class Guesser:
         parts = _Parts(batch)
         return [(it.module, ids) for it in self._recipes if (ids := it.ids(parts)) is not None]
 
-    def start_watching(self) -> None:
-        """Notes the calls that this thread makes from now on."""
-        WATCHERS.by_id[id(self)] = {it._key: it for it in self._modules}, []
-
-    def stop_watching(self, *, only_training: bool = False) -> list[Request]:
-        """The calls that were made since :meth:`start_watching`."""
-        modules, seen = WATCHERS.by_id.pop(id(self), ({}, []))
-        return [(modules[it], key) for it, key, training in seen if training or not only_training]
-
     def learn(self, batch: Any, seen: list[Request], guessed: list[Request]) -> None:
         """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
         if not seen or seen == guessed:
@@ -119,7 +110,8 @@ class FetchTogether:
             Guesser(modules),
             Guesser(modules),
         )
-        self._guessed: dict[int, tuple[Guesser, list[Request]]] = {}  # By thread, while it is in `forward`.
+        # By thread, while it is in `forward`.
+        self._guessed: dict[int, tuple[Guesser, list[Request], Watch]] = {}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """An earlier build pickled only one guesser."""
@@ -155,8 +147,7 @@ class FetchTogether:
         if not (guesses or trains):  # An evaluation needs guesses of its own only if training's are wrong.
             guesses = self._guesser.guess((args, kwargs))
         guessed = [(module, key_of(ids)) for module, ids in guesses]
-        self._guessed[get_ident()] = guesser, guessed
-        guesser.start_watching()
+        self._guessed[get_ident()] = guesser, guessed, Watch(self, self._modules)
         by_mode: dict[bool, list[Request]] = {True: [], False: []}
         for request in guessed:
             if not request[0]._calls.ready:
@@ -192,8 +183,9 @@ class FetchTogether:
                     call.forget_prepared()  # Its output and its `wait` refer back to it.
                     ready.remove(call)
         if (found := self._guessed.pop(get_ident(), None)) is not None:
-            guesser, guessed = found
-            guesser.learn((args, kwargs), guesser.stop_watching(), guessed)
+            guesser, guessed, watch = found
+            watch.stop()
+            guesser.learn((args, kwargs), watch.calls, guessed)
 
 
 class _Parts:

@@ -18,6 +18,7 @@ from embank.torch._table_module import (
     MAX_BATCHES_AHEAD,
     Request,
     TableModule,
+    Watch,
     announce,
     expect_calls,
     table_modules,
@@ -147,8 +148,11 @@ class _Prefetcher(Generic[T]):
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
-        # An evaluation at the end of a step may leave the model in `eval()` mode until the next one begins.
-        wanted = place.trained.union(it for it in self._modules if it._is_training_call())
+        # An evaluation may leave modules in `eval()` mode until the next step begins. So their present modes
+        # count only if the last batch was not trained on. In a job the first batch is not announced anyway.
+        if place.job is None and self._job():
+            return
+        wanted = place.training or {it for it in self._modules if it._is_training_call()}
         for ahead in (it for it in batches if not it.calls):
             inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
             given = [(module, module._ids_by_table(select(ahead.batch))) for module, select in inputs]
@@ -159,7 +163,7 @@ class _Prefetcher(Generic[T]):
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""
-        job = next((job for module in self._modules if (job := module.tables[0].job)), None)
+        job = self._job()
         is_new_job = place.advance(job)
         # In its first step a job that resumes has yet to learn where a batch keeps its ids. The job that
         # saved knows that, but must read its rows at the same moments, or the two would part ways.
@@ -173,6 +177,9 @@ class _Prefetcher(Generic[T]):
                 announce(ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
 
+    def _job(self) -> Job | None:
+        return next((job for module in self._modules if (job := module.tables[0].job)), None)
+
     def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]], place: _Place) -> Iterator[T]:
         sharing = [it for it in later if it.is_untouched.shares_a_part_with(ahead.is_untouched)]
         if not all(it.is_untouched for it in (ahead, *sharing)):
@@ -180,14 +187,17 @@ class _Prefetcher(Generic[T]):
                 "the loader, or other code, has overwritten a batch before it was used. To look ahead, "
                 "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
             )
-        self._guesser.start_watching()
+        watch = Watch(place, self._modules, only_training=True)  # An evaluation may use this loader too.
         try:
             yield ahead.batch
         finally:
-            seen = self._guesser.stop_watching(only_training=True)
-            place.trained = {module for module, _ in seen}
-            if not self._inputs:
-                self._guesser.learn(ahead.batch, seen, ahead.requests)
+            watch.stop()
+            place.training = watch.in_train_mode
+            if watch.calls and not self._inputs:
+                guessed = ahead.requests or [
+                    (it, key_of(ids)) for it, ids in self._guesser.guess(ahead.batch)
+                ]
+                self._guesser.learn(ahead.batch, watch.calls, guessed)
         # What the training loop has done to a part that later batches have too, it would do without us.
         for it in sharing:
             it.is_untouched = Untouched(it.batch)
@@ -214,8 +224,8 @@ class _Place:
     step: int = 0
     batches: int = 0
     """How many batches the step has had before this one."""
-    trained: set[TableModule] = field(default_factory=set)
-    """The modules that the last batch was trained on."""
+    training: set[TableModule] = field(default_factory=set)
+    """The modules that were in train mode while the last batch was trained on, if it was."""
 
     def advance(self, job: Job | None) -> bool:
         """Moves on to the next batch, and says whether that is the first in this job."""

@@ -217,9 +217,8 @@ class TableModule(nn.Module):
             elif call.wait:
                 call.wait()
             calls.remember(call, self.training, has_graph)
-            for modules, seen in list(WATCHERS.by_id.values()):
-                if self._key in modules:
-                    seen.append((self._key, call.key, training))
+            for watch in list(WATCHERS.by_id.values()):
+                watch.note(self, call.key, training)
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:
@@ -278,12 +277,33 @@ class TableModule(nn.Module):
                 )
 
 
+class Watch:
+    """The calls that one thread makes to some modules, from when this is made until it is stopped."""
+
+    def __init__(self, owner: object, modules: Sequence[TableModule], *, only_training: bool = False) -> None:
+        """It takes the place of any that `owner` has on this thread."""
+        self._modules, self._only_training = {it._key: it for it in modules}, only_training
+        self._watchers, self._owner = WATCHERS.by_id, id(owner)
+        self.calls: list[Request] = []
+        self.in_train_mode: set[TableModule] = set()
+        """The modules that were so at the first of the calls."""
+        self._watchers[self._owner] = self
+
+    def note(self, module: TableModule, key: Key, training: bool) -> None:
+        if module._key in self._modules and (training or not self._only_training):
+            if not self.calls:
+                self.in_train_mode = {it for it in self._modules.values() if it.training}
+            self.calls.append((module, key))
+
+    def stop(self) -> None:
+        self._watchers.pop(self._owner, None)
+
+
 class _Watchers(threading.local):
     """Those who are learning to guess this thread's calls."""
 
     def __init__(self) -> None:
-        self.by_id: dict[int, tuple[dict[int, TableModule], list[tuple[int, Key, bool]]]] = {}
-        """For each: its modules by their ``_key``, and each call's module, ids and whether it trains."""
+        self.by_id: dict[int, Watch] = {}
 
 
 WATCHERS = _Watchers()
