@@ -15,4 +15,5 @@ For an area, the agent asks only the shared memory.
 ## The test
 
 The input is `testing/fuzz/seeds/agent/area-beyond-the-memory`, on which `make fuzz-agent` fails at once without the fix.
-`a_buffer_that_must_be_mapped_is_refused_without_taking_memory_elsewhere` in `crates/cache/src/arena.rs` pins the new call.
+`a_buffer_that_must_be_mapped_is_refused_without_taking_memory_elsewhere` in `crates/cache/src/arena.rs` pins the new call,
+and `crates/client/tests/agent_memory.rs` measures what the agent takes for such a request. Both are part of `make test`.

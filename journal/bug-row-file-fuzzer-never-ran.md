@@ -14,4 +14,4 @@ The seed is now a real manifest with its checksums set to 0, and the row file of
 
 ## The test
 
-`make fuzz-row_file`, which checks the seed before each input. It is not part of `make test`.
+`make fuzz-row_file`, which checks the seed before each input. `make test` checks it in `the_fuzzers_seed_is_sound_but_for_its_checksum`, in `crates/checkpoint/src/manifest.rs`.

@@ -434,6 +434,16 @@ mod tests {
         }
     }
 
+    /// The fuzzers take every checksum for 0. One of them stops at once if it cannot parse this seed.
+    #[test]
+    fn the_fuzzers_seed_is_sound_but_for_its_checksum() {
+        let seed = include_str!("../../../testing/fuzz/seeds/manifest/checkpoint.json");
+        let envelope: Envelope = serde_json::from_str(seed).unwrap();
+        let checksum = frame::checksum(envelope.checkpoint.get().as_bytes());
+        let sealed = seed.replacen("\"checksum\": 0", &format!("\"checksum\": {checksum}"), 1);
+        Checkpoint::parse(sealed.as_bytes()).unwrap();
+    }
+
     #[test]
     fn a_manifest_is_published_only_if_it_can_be_read_and_the_largest_can() {
         let folder = tempfile::tempdir().unwrap();
