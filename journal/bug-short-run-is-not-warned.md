@@ -1,20 +1,22 @@
 # A short run is not warned that someone else writes its table
 
-This bug is open.
-
 ## How it showed
 
 A client took 28 more steps after another had written its table, and closed without a `StalenessWarning`. It kept its bounds, held nothing back, and counted the write in `foreign_writes`.
 
 ## The cause
 
-A handle looks at that count only at every 64th of its updates, and in `Job.drain`. So a handle that is opened anew for each update never does.
+A handle looked at that count only at every 64th of its updates, and in `Job.drain`. So a handle that is opened anew for each update never did.
 
-## Why it is open
+## The fix
 
-Looking once more at the end of `close` would do, since the counts can still be read then. That warning would come or not by timing wherever two clients write one table,
-so every test that looks at warnings or at a program's output has to be gone through first. No fix was tried. No row is wrong.
+The client counts the updates of each table, whichever handle takes them. Once it has closed, whether it was asked to or was dropped or the program ended, it looks once more at each table that it has trained.
+A filter that makes that warning an error costs no update, and does not replace an exception that is on its way up. A `close` that raises does not warn as well.
 
-## The test
+## What it cost
 
-`test_a_short_run_is_warned_of_an_outside_write` in `tests/jobs/test_mistakes.py`, which is expected to fail.
+Where two clients write one table, timing decides whether the last look finds anything. So `tests/conftest.py` hides that one warning, which has words of its own, from the tests that do not ask for it.
+
+## The tests
+
+`test_a_short_run_is_warned_of_an_outside_write` in `tests/jobs/test_mistakes.py`, and the four after it.

@@ -30,6 +30,7 @@ from embank._config import (
     Uniform,
 )
 from embank._errors import Error, TableNotFound
+from embank._harms import Harms
 from embank._job import Job, Updates
 from embank._stats import parse_shard_stats
 from embank._table import Output, Table
@@ -102,7 +103,7 @@ class Client:
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
-        self._warned_tables: set[str] = set()
+        self._harms = Harms()
         # For `embank.torch`: each small table's identity, and the position in a log at its first step.
         self._trains_since: dict[str, tuple[tuple[int, int], int]] = {}
         self._last_write = object()  # A new one after each write outside a job's steps.
@@ -494,6 +495,8 @@ class Client:
         finally:
             if connection.is_closed:
                 self._connection, self._jobs = None, {}
+        if not connection.native.is_forked():
+            self._harms.check_after_close(may_raise=cause is None)
 
     def _connect(self) -> _native.Client:
         return self._connected().native
@@ -506,7 +509,7 @@ class Client:
                     native = _native.Client(
                         self._address, token=self._token, command=_command(), **self._options
                     )
-                    connection = self._connection = Connection(native, self, self._on_close)
+                    connection = self._connection = Connection(native, self, self._harms, self._on_close)
                     if self._closed:  # By another thread, which found nothing to close.
                         self._close(None)
         if connection is None or self._closed:

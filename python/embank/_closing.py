@@ -13,6 +13,7 @@ from contextlib import suppress
 from typing import Any, TextIO
 
 from embank import _native
+from embank._harms import Harms
 from embank._step import OpenStep, close_and_report
 
 # Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
@@ -35,8 +36,10 @@ class Connection:
     the flush is over, so a close that a signal has kept from beginning is still made in the end.
     """
 
-    def __init__(self, native: _native.Client, owner: object, on_close: Callable[[], None] | None) -> None:
-        self.native = native
+    def __init__(
+        self, native: _native.Client, owner: object, harms: Harms, on_close: Callable[[], None] | None
+    ) -> None:
+        self.native, self.harms = native, harms
         self.open_steps: list[OpenStep] = []
         self._on_close = on_close
         self._is_released = self._is_closing = False
@@ -126,6 +129,8 @@ class Connection:
             if multiprocessing.parent_process():
                 _set_childs_exit_status()
             raise  # Python prints it and carries on.
+        if not self.native.is_forked():
+            self.harms.check_after_close(may_raise=True)
 
 
 class _AfterExitHandlers:

@@ -58,9 +58,10 @@ class Job:
             raise ValueError(f"first_step is negative or too large: {first_step}")
         if not synchronous and operator.index(hosts) > _MOST_FREE_RUNNING_HOSTS:
             for table in self.tables:
-                table._warn(
+                client._harms.warn(
+                    table.name,
                     f"its job has {hosts} hosts that run freely, which is not reliable above "
-                    f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host"
+                    f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host",
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
         self._drained_at = first_step
@@ -124,7 +125,7 @@ class Job:
         self._native.drain()
         self._drained_at = self.next_step
         for table in self.tables:
-            table._warn_of_harm()
+            self._client._harms.check(table.name, table._open())
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.

@@ -10,14 +10,12 @@ from numpy.typing import ArrayLike
 from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
-from embank._errors import StalenessWarning, TableDropped, warn
+from embank._errors import TableDropped
 from embank._stats import Stats, parse_shard_stats, parse_stats
 
 if TYPE_CHECKING:
     from embank._client import Client
     from embank._job import Job
-
-_UPDATES_BETWEEN_CHECKS = 64
 
 
 class Table:
@@ -39,7 +37,6 @@ class Table:
         self._named = client._named.setdefault(info.name, {})  # A roll-back must not undo these settings.
         self._named.update(named or {})
         self._opened: _native.Table | None = None
-        self._updates = 0
 
     @property
     def client(self) -> "Client":
@@ -239,30 +236,9 @@ class Table:
     def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":
         batch = as_batch(ids)
         flat = as_gradients(gradients, (*_shape(ids, batch), self.dim))
-        self._updates += 1
-        if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
-            self._warn_of_harm()  # First, because a filter may turn the warning into an error.
-        return self._open(), batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
-
-    def _warn_of_harm(self) -> None:
-        if self.name in self._client._warned_tables:
-            return
-        stats = parse_stats(self._open().stats(recent=True))  # A paused agent must not cost a second timeout.
-        if stats.foreign_writes:
-            self._warn(
-                "someone else is writing it too, and neither sees the other's latest steps. All workers that "
-                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
-            )
-        elif stats.oversized_rounds:
-            self._warn(
-                "a step had more gradients for one shard than fit in a round, so some rows stepped twice "
-                "and runs will not repeat. Use more shards, smaller batches or a smaller wire format"
-            )
-
-    def _warn(self, harm: str) -> None:
-        if self.name not in self._client._warned_tables:
-            self._client._warned_tables.add(self.name)
-            warn(f"staleness may hurt table {self.name!r}: {harm}. See docs/jobs.md.", StalenessWarning)
+        opened = self._open()
+        self._client._harms.note_update(self.name, opened)  # First: a filter may make a warning an error.
+        return opened, batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
 
     def _open(self) -> _native.Table:
         if self._opened is None:

@@ -9,7 +9,6 @@ import pytest
 from trainers import IDS, ONES, open_table, step
 
 import embank
-from known_issues import expect, known_issue
 
 
 def assert_saved(tables: list[embank.Table], updates: int) -> None:
@@ -216,7 +215,6 @@ def test_clients_that_train_one_table_without_a_job_are_each_warned_once(connect
     assert all(name in str(it.message) and "declare one job" in str(it.message) for it in caught)
 
 
-@known_issue("A short run is not warned that someone else writes its table")
 def test_a_short_run_is_warned_of_an_outside_write(connect, name):
     table, stranger = (open_table(connect(max_read_delay=0), name) for _ in range(2))
     with staleness_warnings() as caught:
@@ -227,7 +225,64 @@ def test_a_short_run_is_warned_of_an_outside_write(connect, name):
         table.flush()
         assert table.stats().foreign_writes
         table.client.close()
-    expect(caught, "there was no warning")
+    assert [it.filename for it in caught] == [__file__]
+
+
+def train_beside_a_stranger(table, stranger):
+    for _ in range(10):
+        table.update(IDS, table.lookup(IDS) * 0)
+        if table.job:
+            table.job.step()
+        stranger.update(IDS, -ONES)
+        stranger.flush()
+
+
+def test_a_client_that_opens_a_handle_for_each_update_is_warned_while_it_trains(connect, name):
+    client, stranger = connect(max_read_delay=0), open_table(connect(), name)
+    with staleness_warnings() as caught:
+        for _ in range(64):
+            table = open_table(client, name)
+            table.update(IDS, table.lookup(IDS) * 0)
+            if table.stats().foreign_writes == 0:
+                stranger.update(IDS, -ONES)
+                stranger.flush()
+    assert len(caught) == 1
+
+
+def test_a_short_job_that_never_drains_is_warned_and_a_reader_is_not(join, connect, name):
+    table, stranger = join(cache={"max_read_delay": 0}), open_table(connect(), name)
+    reader = open_table(connect(max_read_delay=0), name)
+    with staleness_warnings() as caught:
+        reader.lookup(IDS)
+        train_beside_a_stranger(table, stranger)
+        reader.lookup(IDS)
+        assert reader.stats().foreign_writes
+        reader.client.close()
+        assert not caught
+        table.job.close()
+        table.client.close()
+    assert len(caught) == 1
+
+
+def test_a_short_run_that_drops_its_client_is_warned(cluster, connect, name):
+    table = open_table(embank.connect(cluster.address, cache=embank.CacheConfig(max_read_delay=0)), name)
+    train_beside_a_stranger(table, open_table(connect(), name))
+    with staleness_warnings() as caught:
+        del table
+    assert len(caught) == 1
+
+
+@pytest.mark.parametrize("error", [embank.StalenessWarning, ZeroDivisionError])
+def test_a_closes_warning_that_is_raised_loses_no_update_and_hides_no_error(connect, name, error):
+    table, stranger = open_table(connect(max_read_delay=0), name), open_table(connect(), name)
+    train_beside_a_stranger(table, stranger)
+    with warnings.catch_warnings(), pytest.raises(error):
+        warnings.simplefilter("error", embank.StalenessWarning)
+        with table.client:
+            table.update(IDS, -ONES)
+            if error is ZeroDivisionError:
+                raise error
+    assert (stranger.read(IDS)[0] == 11).all()
 
 
 def test_a_job_whose_table_a_stranger_writes_is_warned_and_counts_it(join, connect, name):

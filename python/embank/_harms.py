@@ -1,0 +1,55 @@
+"""Warning, once for each table of a client, that it is trained in a way that may hurt the model."""
+
+from collections import Counter
+from contextlib import suppress
+
+from embank import _native
+from embank._errors import StalenessWarning, warn
+from embank._stats import parse_stats
+
+_UPDATES_BETWEEN_CHECKS = 64
+
+
+class Harms:
+    """It refers to no `Client` or `Table`, so that it can outlive them until their connection is closed."""
+
+    def __init__(self) -> None:
+        self._warned: set[str] = set()
+        self._updates: Counter[str] = Counter()
+        self._trained: dict[str, _native.Table] = {}
+
+    def note_update(self, name: str, table: _native.Table) -> None:
+        self._trained[name] = table
+        self._updates[name] += 1
+        if self._updates[name] % _UPDATES_BETWEEN_CHECKS == 0:
+            self.check(name, table)
+
+    def check_after_close(self, *, may_raise: bool) -> None:
+        """Cover the updates since the last check. Only if it `may_raise` can a filter make that an error."""
+        trained, self._trained = self._trained, {}
+        for name, table in list(trained.items()):
+            with suppress(*(() if may_raise else (StalenessWarning,))):
+                self.check(name, table, "may have hurt")
+
+    def check(self, name: str, table: _native.Table, verb: str = "may hurt") -> None:
+        if name in self._warned:
+            return
+        stats = parse_stats(table.stats(recent=True))  # A paused agent must not cost a second timeout.
+        if stats.foreign_writes:
+            harm = (
+                "someone else is writing it too, and neither sees the other's latest steps. All workers that "
+                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
+            )
+        elif stats.oversized_rounds:
+            harm = (
+                "a step had more gradients for one shard than fit in a round, so some rows stepped twice "
+                "and runs will not repeat. Use more shards, smaller batches or a smaller wire format"
+            )
+        else:
+            return
+        self.warn(name, harm, verb)
+
+    def warn(self, name: str, harm: str, verb: str = "may hurt") -> None:
+        if name not in self._warned:
+            self._warned.add(name)
+            warn(f"staleness {verb} table {name!r}: {harm}. See docs/jobs.md.", StalenessWarning)
