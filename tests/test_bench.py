@@ -12,6 +12,7 @@ import pytest
 import embank
 from embank.workloads import Stream
 from harness import Cluster, embank_command, free_port, run_embank, wait_until
+from known_issues import expect, known_issue
 
 SMALL = "--servers 2 --workers 3 --batch 64 --dim 8 --heldout 1k"
 
@@ -138,6 +139,29 @@ def test_a_trace_is_replayed_once_and_scored(tmp_path):
     figures = report(f"--trace {tmp_path} {SMALL}")
     assert figures["samples"] == 3000
     assert 0.4 < figures["heldout_log_loss"] < 0.7
+
+
+def write_clicks(folder, name, stream, samples):
+    """Eight fields of 5,000 ids, whose labels come from a factorisation machine."""
+    draw = np.random.default_rng([2, stream])
+    ids = draw.zipf(1.15, (samples, 8)) % 5000 + np.arange(8) * 5000
+    rows = 0.35 * np.random.default_rng(2).normal(size=(8 * 5000, 4))[ids]
+    pairs = 0.5 * (rows[..., 1:].sum(1) ** 2 - (rows[..., 1:] ** 2).sum(1)).sum(1)
+    labels = draw.random(samples) < 1 / (1 + np.exp(1 - rows[..., 0].sum(1) - pairs))
+    np.save(folder / f"{name}.ids.npy", ids.astype(np.uint64))
+    np.save(folder / f"{name}.labels.npy", labels.astype(np.float32))
+
+
+@known_issue("The defaults can cost 0.2% of log loss where the learning rate is far too low")
+def test_the_defaults_keep_to_the_aim_on_a_model_that_wants_a_higher_rate(tmp_path):
+    """Both runs repeat to the bit."""
+    for worker in range(4):
+        write_clicks(tmp_path, f"worker-{worker:05}", worker, 600 * 256)
+    write_clicks(tmp_path, "heldout", 99, 50_000)
+    flags = f"--trace {tmp_path} --servers 1 --shards 2 --durability memory --workers 4 --batch 256 --dim 16"
+    reference = json.loads(run(f"{flags} --lr 0.03125 --peer synchronous --json").stdout)
+    rise = report(f"{flags} --lr 0.03125 --barrier")["heldout_log_loss"] / reference["heldout_log_loss"] - 1
+    expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
 
 
 def test_a_bad_trace_file_is_named(tmp_path):
