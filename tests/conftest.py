@@ -24,6 +24,7 @@ def no_warning_at_close() -> Iterator[None]:
         _open_connections
     ):  # A client that is left over may be collected in any later test.
         connection.harms._trained.clear()
+        connection.harms._updates.clear()
 
 
 @pytest.fixture(scope="session")

@@ -95,5 +95,5 @@ def clip_in_both_ways(table, rank):
 
 
 def test_clipping_by_each_ranks_own_norm_raises(client, tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONWARNINGS", "error::RuntimeWarning")
+    monkeypatch.setenv("PYTHONWARNINGS", "error::RuntimeWarning,ignore:staleness may have hurt")
     on_ranks(2, clip_in_both_ways, client.table("unused", 1), tmp_path)

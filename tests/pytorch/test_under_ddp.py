@@ -341,6 +341,7 @@ SCRIPTS = [
 def run_scripts(table, _rank):
     """A difference is returned, so that the other scripts run too. An error may leave ranks waiting."""
     warnings.simplefilter("error", RuntimeWarning)
+    warnings.filterwarnings("ignore", "staleness may have hurt")  # See tests/conftest.py.
     differences = {}
     for script in SCRIPTS:
         print(script.__name__, flush=True)

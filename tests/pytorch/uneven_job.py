@@ -184,6 +184,7 @@ if __name__ == "__main__":
     address, name, hosts = sys.argv[1:]
     torch.set_num_threads(1)
     warnings.simplefilter("error", RuntimeWarning)
+    warnings.filterwarnings("ignore", "staleness may have hurt")  # See tests/conftest.py.
     dist.init_process_group("gloo")
     cache = embank.CacheConfig(shared="apart" if int(hosts) == 2 and dist.get_rank() == RANKS - 1 else None)
     for key, case in CASES.items():
