@@ -71,6 +71,8 @@ struct LastReport {
     had_disk_space: Time,
     /// Whether any of its replicas says so. A failover asks that for every shard.
     disk_stalled: bool,
+    /// Whether any of its logs has been waiting on a full disk.
+    waits_for_room: bool,
 }
 
 impl Monitor {
@@ -137,6 +139,8 @@ impl Monitor {
         self.slow_disks.handle_report(self.now, &report);
         // A log that waits for room is on a full disk, which has its own rule.
         let disk_stalled = !report.disk_full && report.replicas.iter().any(|replica| replica.disk_stalled);
+        let waits_for_room =
+            report.disk_full && report.replicas.iter().any(|it| it.sync_wait >= self.timeout);
         self.servers.insert(
             report.member.server,
             LastReport {
@@ -148,6 +152,7 @@ impl Monitor {
                 informed,
                 had_disk_space,
                 disk_stalled,
+                waits_for_room,
             },
         );
     }
@@ -373,6 +378,11 @@ impl Monitor {
                 || heard.disk_stalled
                 || heard.at >= heard.informed + self.timeout * map_timeouts
         })
+    }
+
+    /// Whether its disk is too full even for the log.
+    pub fn waits_for_room(&self, member: Member) -> bool {
+        self.report(member).is_some() && self.servers[&member.server].waits_for_room
     }
 
     /// Whether it should be given nothing. Servers that share a disk fill up together, so this is

@@ -88,6 +88,8 @@ struct Cost {
     primary_lacks_rows: bool,
     primary_failing: bool,
     backup_failing: bool,
+    /// It would not even serve reads, since a log that waits for room does not take a new epoch's first entry.
+    cannot_open: bool,
     /// It would take the log, so that writes go on, but no rows.
     backup_lacks_room: bool,
     /// Writes are refused, but that is no reason to give up a whole copy of the rows. Nor to swap roles: that
@@ -151,11 +153,14 @@ fn cheapest_pair(
                     && !map.placement(shard).has_had_two_copies()
             }
         };
+        let is_open =
+            (primary, backup) == (current.primary, current.backup) && map.placement(shard).is_settled();
         is_possible.then(|| Cost {
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
             primary_failing: monitor.is_failing(primary),
             backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
+            cannot_open: !is_open && [primary].into_iter().chain(backup).any(|it| monitor.waits_for_room(it)),
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
             full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
             no_backup: backup.is_none(),
