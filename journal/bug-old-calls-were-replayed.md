@@ -44,3 +44,4 @@ mode.
 `a_drop_that_was_given_up_does_not_make_later_opens_need_the_store`, in the same file.
 So is `without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_stored_or_yet_be`.
 `test_a_table_opens_without_etcd_though_a_change_of_it_was_given_up` shows that on real processes.
+`a_table_is_declared_without_the_store_though_a_change_of_it_died_with_its_coordinator` shows what remains, and is expected to fail.

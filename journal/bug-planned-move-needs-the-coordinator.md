@@ -21,6 +21,9 @@ that stays with the old primary, which has not heard and serves on. If no worker
 Two other ways were rejected. Letting a forming epoch commit by itself leaves a coordinator unable to tell whether the backup that left still has everything.
 Going from (A, B) to (B, C) in one switch lets A's lease outlast the restarts of B and C.
 
+At first an awaited learner that had failed was given up by a switch even while the holders were down. After a power cut and a lost map, that gave out an epoch that the learner's log already had,
+and so hid that the map was old. With the primary's disk gone too, the former backup took over without the latest updates. Such a learner now stays in the map until both holders run, or a repair replaces them.
+
 ## What it cost
 
 New fields in the map, in routes and in messages between servers. Moving a primary takes two epochs and three more changes of the map, though neither stall now includes a swap.
@@ -31,3 +34,4 @@ For the moment in which a learner is awaited, its failure stalls the shard as a 
 `training_goes_on_if_etcd_fails_in_the_middle_of_a_planned_move` and `training_goes_on_whoever_is_told_of_a_step_of_a_planned_move_before_the_coordinator_dies` in
 `testing/sim/tests/scenarios.rs`, and `test_training_goes_on_if_the_coordinator_dies_in_the_middle_of_a_drain` in `tests/cluster/test_moves.py`.
 For safety, the simulator's mode `moves`, which catches the planted `no-wait-for-learner`, and the model, which now has switches.
+`giving_up_an_awaited_learner_does_not_hide_an_epoch_that_only_its_log_remembers` is in `crates/placement/tests/decisions.rs`.

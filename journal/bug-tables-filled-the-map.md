@@ -25,3 +25,4 @@ The stored map has a new field, and may take 1.4 MiB during a restore. Thousands
 
 `tables_are_refused_while_the_map_still_has_room_for_a_failover` in `crates/placement/tests/decisions.rs`, and beside it `all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies` and
 `a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_failover`. `hidden_copies_of_tables_take_little_room_and_come_back_as_they_were` is in `crates/node/src/coordinator/map_store.rs`.
+`a_full_catalog_can_be_restored_over_tables_with_other_settings` shows what remains, and is expected to fail.

@@ -132,6 +132,10 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
     let (Some(pair), Some(learner)) = (placement.active, placement.learner) else { return };
     let Learner { member, replaces, is_awaited } = learner;
+    // Only a repair may give this shard its next epoch: after a lost map, that number may be in a log already.
+    if is_awaited && !pair.members().all(|holder| map.is_running(holder)) {
+        return;
+    }
     let primary_report = monitor.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
     let stays = pair.members().find(|holder| holder.server != replaces);
     if !map.is_running(member)

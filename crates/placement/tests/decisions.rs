@@ -56,16 +56,18 @@ impl Cluster {
     }
 
     fn run(&mut self, seconds: u32) {
-        for _ in 0..seconds * 10 {
-            self.now = self.now + Duration::from_millis(100);
-            let reports: Vec<Report> = self.servers.keys().map(|&server| self.report(server)).collect();
-            reports.into_iter().for_each(|report| self.coordinator.handle_report(self.now, report));
-            if let Some(next) = self.coordinator.decide(self.now) {
-                let pairs = next.shards.iter().zip(&self.map().shards);
-                self.learners +=
-                    pairs.filter(|(new, old)| new.learner.is_some() && old.learner.is_none()).count();
-                self.coordinator.handle_stored(self.now, Arc::new(next));
-            }
+        (0..seconds * 10).for_each(|_| self.tick());
+    }
+
+    fn tick(&mut self) {
+        self.now = self.now + Duration::from_millis(100);
+        let reports: Vec<Report> = self.servers.keys().map(|&server| self.report(server)).collect();
+        reports.into_iter().for_each(|report| self.coordinator.handle_report(self.now, report));
+        if let Some(next) = self.coordinator.decide(self.now) {
+            let pairs = next.shards.iter().zip(&self.map().shards);
+            self.learners +=
+                pairs.filter(|(new, old)| new.learner.is_some() && old.learner.is_none()).count();
+            self.coordinator.handle_stored(self.now, Arc::new(next));
         }
     }
 
@@ -323,6 +325,63 @@ fn a_full_disk_that_nobody_can_relieve_begins_no_epoch() {
 }
 
 #[test]
+fn no_epoch_is_begun_with_a_log_that_waits_for_room_though_a_third_server_has_some() {
+    for waiting in [&[0, 1][..], &[0], &[1]] {
+        let mut cluster = Cluster::new(1, 3, 1);
+        let before = cluster.map().shards.clone();
+        let holders = Vec::from_iter(before[0].members().map(|it| it.server.0));
+        cluster.disk_bytes.extend(holders.iter().map(|&server| (server, 0)));
+        cluster.slow.extend(waiting.iter().map(|&at| holders[at]));
+        cluster.run(20);
+        match *waiting {
+            [at] => assert_eq!(cluster.copies_on(holders[at]), 0, "the other holder can open an epoch"),
+            _ => assert_eq!(cluster.map().shards, before),
+        }
+    }
+}
+
+/// The learner's switch was in no saved map when the power went, and the store's map is lost.
+#[test]
+fn giving_up_an_awaited_learner_does_not_hide_an_epoch_that_only_its_log_remembers() {
+    let mut cluster = Cluster::new(1, 4, 1);
+    let pair = cluster.map().shards[0].active.unwrap();
+    let (primary, backup) = (pair.primary.server, pair.backup.unwrap().server);
+    cluster.change(Change::Drain { server: backup, drained: true }).unwrap();
+    while !cluster.map().shards[0].learner.is_some_and(|it| it.is_awaited) {
+        cluster.tick();
+    }
+    let learner = cluster.map().shards[0].learner.unwrap().member.server;
+    let mut reports = Vec::from_iter((0..4).map(|server| cluster.report(server)));
+    for report in &mut reports {
+        report.member.incarnation = Incarnation(2);
+        // The primary's disk is the one that is lost.
+        report.replicas.retain(|_| report.member.server != primary);
+        for replica in report.replicas.iter_mut().filter(|_| report.member.server == learner) {
+            replica.tip = Position { epoch: pair.epoch.next(), index: replica.tip.index.next() };
+        }
+    }
+    cluster.now = cluster.now + Duration::from_secs(10);
+    // The fourth server is slow to return, and the lost epoch is not put back without its word.
+    reports.sort_by_key(|report| ![primary, backup, learner].contains(&report.member.server));
+    for (returned, next_primary) in [(3, primary), (4, learner)] {
+        for _ in 0..100 {
+            cluster.now = cluster.now + Duration::from_millis(100);
+            for report in &reports[..returned] {
+                let (sequence, revision) = (cluster.now.0, cluster.map().revision);
+                cluster
+                    .coordinator
+                    .handle_report(cluster.now, Report { sequence, revision, ..report.clone() });
+            }
+            if let Some(next) = cluster.coordinator.decide(cluster.now) {
+                next.check_invariants();
+                cluster.coordinator.handle_stored(cluster.now, Arc::new(next));
+            }
+        }
+        assert_eq!(cluster.map().shards[0].newest().unwrap().primary.server, next_primary);
+    }
+}
+
+#[test]
 fn a_loss_is_accepted_only_when_nobody_can_vouch() {
     let mut cluster = Cluster::new(1, 5, 1);
     let accept = Change::AcceptLoss { shard: ShardId(0) };
@@ -403,6 +462,49 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
         next.tables.push(embank_wire::TableInfo { id: next.last_table, name, loading: true, ..table });
     }
     assert_eq!(cluster.change(Change::ReplaceCatalog(next)), Ok(true));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: Thousands of tables cannot be restored at once over ones with other settings"
+)]
+fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let init = Init::Normal { mean: 0.1, std: 0.1, seed: !1 };
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init };
+    let retention = Some(Retention { ttl: Some(1e8), max_rows: Some(1 << 62), ..Retention::default() });
+    let open = Change::OpenTable { name: "first".into(), spec, staleness: None, retention };
+    cluster.change(open).unwrap();
+    let template = cluster.map().catalog.tables[0].clone();
+    for batch in (0..12).rev().map(|power| 1 << power) {
+        let mut next = cluster.map().catalog.clone();
+        let ids = (1..=batch).map(|at| TableId(next.last_table.0 + at));
+        next.tables.extend(ids.map(|id| TableInfo {
+            id,
+            name: format!("{:x>128}", id.0),
+            ..template.clone()
+        }));
+        (next.revision, next.last_table) = (next.revision + 1, next.tables.last().unwrap().id);
+        let _ = cluster.change(Change::ReplaceCatalog(next));
+    }
+    let mut next = cluster.map().catalog.clone();
+    next.revision += 1;
+    for table in next.tables.clone() {
+        next.last_table.0 += 1;
+        next.tables.push(TableInfo {
+            id: next.last_table,
+            name: format!("{} (loading {:016x})", table.name, 0),
+            loading: true,
+            spec: TableSpec { optimizer: Optimizer::adam(0.1), ..spec },
+            staleness: Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true },
+            retention: Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() },
+            ..table
+        });
+    }
+    if let Err(why) = cluster.change(Change::ReplaceCatalog(next)) {
+        assert!(why.contains("restore a few at a time"), "{why}");
+        panic!("known issue: Thousands of tables cannot be restored at once over ones with other settings");
+    }
 }
 
 #[test]
@@ -834,6 +936,25 @@ fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_
             .unwrap();
         assert!(cluster.coordinator.confirm_unchanged(cluster.now, &old), "it has lost to another change");
     }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: A table cannot be declared without etcd if a change of it has an unknown outcome"
+)]
+fn a_table_is_declared_without_the_store_though_a_change_of_it_died_with_its_coordinator() {
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
+    let mut cluster = Cluster::new(1, 3, 1);
+    cluster.change(open.clone()).unwrap();
+    let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
+    let noted = cluster.coordinator.change_asked_at(now, now, &drop).unwrap().next.unwrap();
+    let mut standby = Coordinator::new(CoordinatorId(2), Arc::new(noted), now);
+    (0..3).for_each(|server| standby.handle_report(now, cluster.report(server)));
+    assert!(
+        standby.confirm_unchanged(now, &open),
+        "known issue: A table cannot be declared without etcd if a change of it has an unknown outcome"
+    );
 }
 
 #[test]
