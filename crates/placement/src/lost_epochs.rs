@@ -6,7 +6,7 @@
 use embank_rows::ShardId;
 
 use crate::map::{ClusterMap, Incarnation, Member, Pair, Placement};
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, is_replaced};
 
 /// Takes the servers with the two best logs for the holders of such an epoch, both of which have restarted since.
 ///
@@ -21,7 +21,10 @@ pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) -> bool {
     let is_heard = |server| monitor.reports().any(|report| report.member.server == server);
     if shards.is_empty()
         || map.is_blank()
-        || !map.servers.iter().all(|(&id, it)| it.forgotten || is_heard(id))
+        || !map
+            .servers
+            .iter()
+            .all(|(&id, it)| it.forgotten || is_heard(id) || (it.drained && is_replaced(map, id, it)))
     {
         return false;
     }
