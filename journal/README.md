@@ -282,3 +282,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`make fuzz-row_file` stopped at its first input](bug-row-file-fuzzer-never-ran.md)
 - [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
+- [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)

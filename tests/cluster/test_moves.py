@@ -2,6 +2,7 @@
 
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -61,3 +62,20 @@ def test_training_goes_on_if_the_coordinator_dies_in_the_middle_of_a_drain(tmp_p
         coordinator.start()
         assert "drained" in cluster.run("drain", leaving)
         assert (table.read(IDS)[0] == -2).all()
+
+
+def test_checkpoints_go_on_while_primaries_are_drained(tmp_path: Path) -> None:
+    """The routes that a checkpoint began with name the old primary, and its successor."""
+    rows = np.random.default_rng(0).random((20_000, 128), np.float32)
+    with (
+        Cluster(tmp_path, servers=6, shards=1) as cluster,
+        embank.connect(cluster.address, timeout=PATIENCE_S) as client,
+        ThreadPoolExecutor() as pool,
+    ):
+        client.import_table("ads", rows, optimizer=embank.Sgd(lr=1.0))
+        for _ in range(4):
+            drain = pool.submit(cluster.run, "drain", cluster.id_of(cluster.holders()[0]))
+            while not drain.done():
+                client.checkpoint(tmp_path / "saved", full=True, progress=False)
+                embank.prune_checkpoints(tmp_path / "saved", keep=1)
+            assert "drained" in drain.result()

@@ -341,7 +341,14 @@ impl ControlClient {
         match self.try_route(&routes, shard, call, so_far).await {
             // The routes stay like this for as long as the map's store is down.
             Err(Error::Unavailable(_)) if routes.pass_to_successor(shard) => {
-                self.try_route(&routes, shard, call, so_far).await
+                let answer = self.try_route(&routes, shard, call, so_far).await?;
+                // So that the next call, which may end what this one began, goes there too.
+                if let Some(known) =
+                    self.known_routes.lock().as_mut().filter(|it| it.revision == routes.revision)
+                {
+                    known.pass_to_successor(shard);
+                }
+                Ok(answer)
             }
             answer => answer,
         }

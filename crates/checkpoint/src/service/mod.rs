@@ -62,6 +62,16 @@ impl TransferService {
         primary: Arc<dyn PrimaryReplica>,
         transfer: TransferRequest,
     ) -> ServerAnswer {
+        // Old routes may lead here although the job was begun on a successor, so only the primary may say that it is gone.
+        let is_unknown = match &transfer {
+            TransferRequest::Take { job, .. }
+            | TransferRequest::Save { job, .. }
+            | TransferRequest::KeepAlive { job } => !self.jobs.lock().contains_key(job),
+            _ => false,
+        };
+        if is_unknown && primary.submit(LogEntry::Epoch) == Err(Refusal::NotPrimary) {
+            return refused(Refusal::NotPrimary).into();
+        }
         let needs_snapshot = matches!(transfer, TransferRequest::Take { .. } | TransferRequest::Save { .. });
         match self.carry_out(shard, primary, transfer) {
             Ok(answer) => ServerAnswer::Transfer(answer),
