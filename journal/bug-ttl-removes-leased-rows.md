@@ -21,7 +21,12 @@ So did one by a firewall that rejects packets, for Linux then reports the timeou
 Hosts that hang up and come back later than that, as behind a proxy that is down, lost such a row in silence, and trained on from its `init`. They are told now. A sweep that removes a row which it would have
 kept for a job that it takes for dead first logs that (`crates/shard/src/given_up.rs`), so a new primary knows it too. A host marks its parts once it has lost its connection while it held updates, and the shard refuses such a part from such a job, which ends the job.
 A job that had drained, that held nothing for that shard, or for whose sake no row would have stayed goes on. One that comes back during the sweep keeps its rows. The shard does not know which rows were held, so a job may be ended that has lost none of its own.
-Plain pushes are still taken, since refusing them would lose the held updates of all other rows too. So a job that only flushes or closes after its return is not told.
+
+At first a job that only flushed or closed after its return was not told, since plain pushes named no job. They do now, after such a cut (`PushedRows::held_by`). To refuse them for good would lose the held updates of all other rows too.
+So the host sends them again without the name, and reports them as of unknown fate.
+
+Two healthy jobs could be ended. One had flushed all that it held after a mere failover, and so no longer kept its rows from expiring: a host now forgets a cut once the shard has taken all that it held.
+The other had the name of a job that was given up, and lost a connection in its first step: a host now names a cut only once it has had a round of its own.
 
 **What stays open.** The row is still gone. Until the hosts return, the shard has seen exactly what it sees of a crashed job, whose rows must expire on time, leave the servers' memory and start afresh.
 `the_rows_of_a_job_that_has_crashed_...` and the expected failure `hosts_that_come_back_long_after_a_reset_...` give the shard the same inputs from first to last and want opposite results, so no rule passes both.
@@ -41,4 +46,4 @@ A job that was taken for dead and returns with held updates usually has to be st
 
 **The tests.** `test_rows_are_not_saved_as_idle_...` in `tests/checkpoints/test_retention_restored.py`, `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
 `a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the tests after it up to `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.
-`a_synchronous_host_says_that_it_was_cut_off_...` is in `outages.rs` beside that.
+`a_synchronous_host_says_that_it_was_cut_off_...` and the three tests after it are in `outages.rs` beside that.

@@ -198,9 +198,7 @@ impl Writes {
             if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
                 self.holders.note(connection, &part, shard);
             }
-            // Whether its job has been given up is not known until that entry is applied.
-            let is_early = part.tag.as_ref().is_some_and(|tag| tag.was_cut_off)
-                && core.state.applied() < Some(self.last_give_up.min(core.log.tip()));
+            let is_early = self.is_early(&part, core);
             match self.decide_push(caller, &part, core) {
                 Ok(Decision::Log) if is_early => caller.refuse(Refusal::Busy, &mut core.out),
                 Ok(Decision::Log) => {
@@ -219,6 +217,13 @@ impl Writes {
         if primary.has_lease(core) {
             self.rounds.send_notices(core);
         }
+    }
+
+    /// Whether a host that was cut off has to ask again, since its job may be given up by an entry that is not yet applied.
+    fn is_early(&self, push: &Push, core: &Core) -> bool {
+        let was_cut_off = push.tag.as_ref().is_some_and(|tag| tag.was_cut_off)
+            || push.tables.iter().any(|it| it.rows.held_by.is_some());
+        was_cut_off && core.state.applied() < Some(self.last_give_up.min(core.log.tip()))
     }
 
     fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
@@ -347,6 +352,7 @@ impl Writes {
         }
         let shard = shard_for(write.caller, core)?;
         match &write.entry {
+            LogEntry::Push(push) if self.is_early(push, core) => return Err(Refusal::Busy),
             LogEntry::Push(push) => {
                 is_repeated_push(push.sequence, self.writers[&push.writer].logged)?;
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?

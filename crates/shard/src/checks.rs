@@ -79,12 +79,13 @@ impl Shard {
                 let fence = stored.push_stats.fenced_at;
                 return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
             }
+            rows.held_by.map_or(Ok(()), |job| self.check_return(job)).map_err(Refusal::TakenForDead)?;
             rows.check(&stored.spec).map_err(invalid)?;
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };
         if tag.was_cut_off {
-            self.check_return(tag.job)?;
+            self.check_return(tag.job).map_err(invalid)?;
         }
         if tag.host >= tag.hosts {
             return Err(invalid(format_args!(

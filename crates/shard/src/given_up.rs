@@ -6,10 +6,9 @@
 use std::collections::VecDeque;
 
 use embank_rows::TableId;
-use embank_wire::{JobId, Refusal};
+use embank_wire::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::checks::invalid;
 use crate::shard::Shard;
 
 /// So many jobs are remembered. The oldest is forgotten first.
@@ -18,8 +17,10 @@ const MAX_JOBS: usize = 64;
 /// A job for whose held updates a table has not waited.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GivenUpJob {
-    pub(crate) job: JobId,
-    pub(crate) table: TableId,
+    /// The job that was taken for dead.
+    pub job: JobId,
+    /// The table whose rows have expired.
+    pub table: TableId,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,14 +41,14 @@ impl GivenUpJobs {
 
 impl Shard {
     /// Says whether a job may go on although a host of it has been cut off while it held updates.
-    pub(crate) fn check_return(&self, job: JobId) -> Result<(), Refusal> {
+    pub(crate) fn check_return(&self, job: JobId) -> Result<(), String> {
         let found = self.writers.given_up.0.iter().find(|it| it.job == job);
         let Some(table) = found.and_then(|it| self.catalog.table(it.table)) else { return Ok(()) };
-        Err(invalid(format_args!(
+        Err(format!(
             "this job had hung up on shard {} for so long that it was taken for dead, and rows of table {:?} have \
              since expired for which it may have held updates. Restore a checkpoint to get them back, or start a \
              new job to go on without them",
             self.config.shard, table.name
-        )))
+        ))
     }
 }

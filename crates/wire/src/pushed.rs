@@ -7,7 +7,7 @@ use embank_rows::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::LogIndex;
+use crate::cluster::{JobId, LogIndex};
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
 use crate::retention::Verdict;
@@ -104,6 +104,9 @@ pub struct PushedRows {
     /// Where the shard's log was when the host began to train the table. If another process has loaded the table since, the
     /// rows are refused with [`crate::Refusal::ShutOut`]. 0 passes.
     pub trains_since: LogIndex,
+    /// In a plain push: the synchronous job whose host held these rows when it lost its connection. If that job has been
+    /// given up meanwhile, they are refused with [`crate::Refusal::TakenForDead`].
+    pub held_by: Option<JobId>,
 }
 
 impl PushedRows {
@@ -419,6 +422,7 @@ impl PushedRowsBuilder {
             has_moves: false,
             heard: LogIndex(0),
             trains_since: LogIndex(0),
+            held_by: None,
         }
     }
 }

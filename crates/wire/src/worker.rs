@@ -396,6 +396,9 @@ pub enum Refusal {
     )]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     ShutOut { table: TableId, before: LogIndex },
+    /// Send all again without [`PushedRows::held_by`], and report that some of those updates may have found no row.
+    #[error("{0}")]
+    TakenForDead(String),
 }
 
 impl Refusal {
@@ -410,7 +413,7 @@ impl Refusal {
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
-            Self::Invalid(why) => Cause::Other(why).into(),
+            Self::Invalid(why) | Self::TakenForDead(why) => Cause::Other(why).into(),
             Self::Fenced { .. } | Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }

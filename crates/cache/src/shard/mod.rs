@@ -149,6 +149,8 @@ impl ShardCache {
             self.leaves_at = Some(now);
         }
         self.spoiled.extend(writing::settle(state));
+        let holds_updates = || self.plan.is_some() || state.tables.values().any(|known| known.dirty_rows > 0);
+        state.stream.pushes.forget_cut_unless(holds_updates);
         match news {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::{
-    Error, Forecast, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush,
-    Time, WriterId,
+    Error, Forecast, JobId, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject,
+    TablePush, Time, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -98,6 +98,12 @@ pub(crate) struct Pushes {
     /// How many pushes had been added when the host was last [cut off](RoundTag::was_cut_off), until a later one's round
     /// has closed. The acknowledgement of an earlier one may tell of a round from before the cut.
     cut_off_at: Option<u64>,
+    /// The host's synchronous job, once it has had a round here. Until then the shard only knows earlier jobs of that name.
+    job: Option<JobId>,
+    /// How many pushes had been added when the host left that job.
+    left_at: Option<u64>,
+    /// Why the shard has said that the job was taken for dead.
+    taken_for_dead: Option<Error>,
     backoff: Backoff,
     /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded shard would
     /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
@@ -164,6 +170,7 @@ impl Pushes {
 
     /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.
     pub fn leave_rounds(&mut self) {
+        self.left_at = Some(self.count());
         if self.queue.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
             self.handle_reset();
         }
@@ -201,6 +208,7 @@ impl Pushes {
     pub fn end_history(&mut self) {
         self.give_up(&Error::HistoryChanged);
         (self.retired, self.last_writer, self.heard, self.cut_off_at) = Default::default();
+        (self.job, self.taken_for_dead) = Default::default();
     }
 
     /// Notes that the connection has ended or been replaced, and whether the host `holds_updates` besides its pushes.
@@ -209,6 +217,20 @@ impl Pushes {
         if self.last_writer.is_some() && (has_updates || self.cut_off_at.is_some()) {
             self.cut_off_at = Some(self.count());
         }
+    }
+
+    /// Forgets a cut once the shard has taken all that was held then, so that no later expiry is laid to it.
+    pub fn forget_cut_unless(&mut self, holds_updates: impl FnOnce() -> bool) {
+        let is_delivered = || self.queue.iter().all(|push| push.blocks.is_empty()) && !holds_updates();
+        self.cut_off_at.take_if(|_| self.taken_for_dead.is_none() && is_delivered());
+    }
+
+    /// The job whose updates the plain push at this `place` may have, which were held while the host was cut off.
+    fn held_by(&self, place: usize) -> Option<JobId> {
+        let Outgoing { tag, blocks, .. } = &self.queue[place];
+        let is_of_job = self.left_at.is_none_or(|at| self.settled + (place as u64) < at);
+        let has_gradients = || blocks.iter().all(|it| !it.push.rows.is_overwrite());
+        self.job.filter(|_| self.cut_off_at.is_some() && tag.is_none() && is_of_job && has_gradients())
     }
 
     /// Whether the shard may still take a writer of this host's for open.
@@ -295,9 +317,14 @@ impl Pushes {
         self.acknowledged.0 += count as u64;
         if let Some(last_part) = self.queue.iter().take(count).rposition(Outgoing::is_synchronous) {
             self.heard.note_round_closed();
+            self.job = self.queue[last_part].tag.as_ref().map(|tag| tag.job);
             self.cut_off_at.take_if(|at| *at <= self.settled + last_part as u64);
         }
-        self.settle(count, &Fate::Acknowledged);
+        for _ in 0..count {
+            // Nobody knows which of its updates have found their rows.
+            let doubt = self.taken_for_dead.clone().filter(|_| self.held_by(0).is_some());
+            self.settle(1, &doubt.map_or(Fate::Acknowledged, Fate::Unknown));
+        }
         (self.window, self.full_since) = (self.window.map(|window| window + count), None);
         self.made_progress(now);
     }
@@ -366,6 +393,10 @@ impl Pushes {
                 );
                 false
             }
+            Refusal::TakenForDead(_) => {
+                self.taken_for_dead = Some(reason.clone());
+                false
+            }
             Refusal::Full(_) => {
                 now - *self.full_since.get_or_insert(now) >= full_timeout && !self.has_only_empty_parts()
             }
@@ -420,8 +451,9 @@ impl Pushes {
         let sequence = Sequence(self.acknowledged.0 + place as u64 + 1);
         let mut tables = Vec::from_iter(blocks.iter().map(|block| block.push.clone()));
         let heard = self.heard.position(self.queue[place].is_synchronous());
-        tables.iter_mut().for_each(|it| it.rows.heard = heard);
-        let was_cut_off = self.cut_off_at.is_some() && self.queue[place].is_synchronous();
+        let held_by = self.held_by(place).filter(|_| self.taken_for_dead.is_none());
+        tables.iter_mut().for_each(|it| (it.rows.heard, it.rows.held_by) = (heard, held_by));
+        let was_cut_off = self.cut_off_at.and(self.job).is_some() && self.queue[place].is_synchronous();
         let tag = tag.clone().map(|tag| RoundTag { was_cut_off, ..tag });
         RequestBody::Push(Push { writer, sequence, tag, tables })
     }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
+use embank_cache::{Arena, CacheConfig, Call, Gradients, JobSpec, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_shard::LogEntry;
+use embank_shard::{GivenUpJob, LogEntry};
 use embank_wire::{Error, Full, History, Lost, Mark, Push, Refusal, RequestBody, ServerId, Staleness};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
@@ -431,8 +431,69 @@ fn a_synchronous_host_says_that_it_was_cut_off_with_updates_until_its_next_round
         }
         rig.workers[0].partition.handle_link(shard, false);
         rig.workers[0].partition.handle_link(shard, true);
-        // What it held may have been sent meanwhile, outside any round.
-        rig.flush(0);
         assert_eq!([(); 2].map(|()| says_so(&mut rig)), [has_updates, false]);
     }
+}
+
+/// A synchronous host that has held an update of row 7 through the loss of its connection.
+fn cut_off_with_an_update() -> Rig {
+    let (mut rig, shard) = (Rig::in_job(fixed(1000, 64)), shard_of(RowId(7)));
+    rig.step(0, &batch([7]));
+    rig.wait(Duration::from_millis(100));
+    assert!(rig.workers[0].stats().dirty_rows > 0);
+    rig.workers[0].partition.handle_link(shard, false);
+    rig.workers[0].partition.handle_link(shard, true);
+    rig
+}
+
+fn give_up_job(rig: &mut Rig) {
+    let job = GivenUpJob { job: JobSpec::id_of("job"), table: rig.table.id };
+    rig.commit(shard_of(RowId(7)), LogEntry::GiveUp(job)).unwrap();
+}
+
+fn takes_steps(rig: &mut Rig) -> bool {
+    (0..3).all(|_| {
+        rig.wait(Duration::from_secs(1));
+        matches!(rig.call(0, Call::Step(Vec::new())), Some(Ok(_)))
+    })
+}
+
+#[test]
+fn a_job_that_was_taken_for_dead_and_only_flushes_or_closes_is_told_and_its_updates_are_applied() {
+    for call in [Call::Flush(None), Call::Leave] {
+        let mut rig = cut_off_with_an_update();
+        give_up_job(&mut rig);
+        let mut pending = PendingCall::new(rig.now, Rank(0), call);
+        assert!(rig.workers[0].group.poll(rig.now, &mut pending).is_pending());
+        rig.wait(Duration::from_secs(2));
+        let told = rig.workers[0].group.poll(rig.now, &mut pending);
+        let Poll::Ready(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1, reason }))) = told else {
+            panic!("{told:?}")
+        };
+        assert!(reason.to_string().contains("taken for dead"), "{reason}");
+        assert_eq!(rig.truth(RowId(7)).0[0].round(), 1.0);
+        assert!(!takes_steps(&mut rig));
+    }
+}
+
+#[test]
+fn a_job_that_has_flushed_since_its_cut_is_not_ended_for_rows_that_expire_later() {
+    let mut rig = cut_off_with_an_update();
+    rig.flush(0);
+    give_up_job(&mut rig);
+    assert!(takes_steps(&mut rig));
+}
+
+#[test]
+fn a_job_that_is_cut_off_in_its_first_step_is_not_taken_for_a_dead_one_of_its_name() {
+    let (mut rig, rows) = (Rig::in_job(fixed(1000, 64)), batch([7]));
+    give_up_job(&mut rig);
+    rig.holds_pushes = true;
+    rig.step(0, &rows);
+    rig.wait(Duration::from_millis(100));
+    rig.network.clear();
+    rig.workers[0].partition.handle_link(shard_of(RowId(7)), true);
+    rig.holds_pushes = false;
+    rig.wait(Duration::from_millis(100));
+    assert!(rig.workers[0].stats().dirty_rows > 0, "the job has ended");
 }

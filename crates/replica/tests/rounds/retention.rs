@@ -279,6 +279,33 @@ fn a_job_that_comes_back_in_the_middle_of_the_sweep_finds_its_row_or_is_told() {
 }
 
 #[test]
+fn so_does_a_job_that_only_flushes() {
+    let (mut probe, mut outcomes) = (Cluster::after_hang_up(0), BTreeSet::new());
+    while probe.rows() > 0 {
+        probe.wait(SECOND / 1000);
+    }
+    for (early_ms, is_slow) in (0..30).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, early) = (Cluster::after_hang_up(0), SECOND / 1000 * early_ms);
+        cluster.wait(probe.now - cluster.now - early);
+        let [host, _] = cluster.job(1);
+        if is_slow {
+            cluster.stalled_disk = Some(Vec::new());
+            cluster.wait(early);
+        }
+        let mut push = host.part(1, 190, Part::Last, 1.0);
+        push.tables[0].rows.held_by = push.tag.take().map(|tag| tag.job);
+        let told = refusals(cluster.push(host, push));
+        for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
+            cluster.run_on_disk(at, command);
+        }
+        cluster.wait(SECOND);
+        assert_eq!(cluster.row().1, if told.is_empty() { -2.0 } else { 0.0 }, "{early:?}, {is_slow}");
+        outcomes.insert(told.first().map(|it| matches!(it, Refusal::TakenForDead(_))));
+    }
+    assert_eq!(outcomes.len(), 3);
+}
+
+#[test]
 fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
     for is_drained in [true, false] {
         let (mut cluster, hosts) = Cluster::with_held_update();
