@@ -40,6 +40,9 @@ Sparing only the rows that moved within their last period would not do. A row th
 Other workers had a smaller form of the same fault. They held an update for up to half of `ttl`, so one that came late in a row's life could arrive after its end. They now hold it for a sixteenth,
 and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so rows are no later than they were.
 
+**That stays open for them after a long cut.** A job of one host that was cut off for 180 s under a `ttl` of 200 s lost 290 rows in silence, whose updates it held. No shard can keep those rows, since it has never heard of the updates.
+The worker could be told, and that has not been tried: its push would have to say how long ago it was made, and the shard whether it makes a row that may have expired since.
+
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
 After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if its machine went silent, or the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.
 A job that was taken for dead and returns with held updates usually has to be started again.

@@ -305,6 +305,24 @@ fn so_does_a_job_that_only_flushes() {
     assert_eq!(outcomes.len(), 3);
 }
 
+/// The worker makes its second update at 190 s. The shard sees just what it sees of one that is made at 250 s.
+#[test]
+#[should_panic(
+    expected = "known issue: Other workers are not told that a row expired while they were cut off"
+)]
+fn a_lone_worker_whose_update_was_cut_off_finds_its_row_or_is_told() {
+    let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
+    cluster.set_retention(Some(200.0), None);
+    cluster.update(7..8, 1);
+    cluster.wait(250 * SECOND);
+    cluster.update(7..8, 1);
+    assert_eq!(
+        cluster.row().1,
+        -2.0,
+        "known issue: Other workers are not told that a row expired while they were cut off"
+    );
+}
+
 #[test]
 fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
     for is_drained in [true, false] {
