@@ -92,6 +92,7 @@ mod tests {
             let needs = DiskNeeds { free_bytes, compaction_bytes, has_removal, ..DiskNeeds::default() };
             let left_bytes;
             (held_bytes, left_bytes) = room.adjust(held_bytes, needs);
+            assert!(left_bytes > 8 * MIB || [0, MIB + MIB / 2].contains(&held_bytes), "all or nothing");
             (held_bytes > MIB, left_bytes > 8 * MIB)
         })
     }

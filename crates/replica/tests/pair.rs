@@ -578,10 +578,17 @@ fn a_replica_counts_on_a_compaction_until_a_drop_is_cleared_though_the_disk_had_
     set_disk(&mut pair, false);
     assert_eq!(pair.replicas[0].0.stats().removals, 0, "another program would get the room");
 
-    // A second table has come and gone.
+    // A second table comes and goes.
     (catalog.revision, catalog.last_table) = (catalog.revision + 1, TableId(2));
+    let mut second = catalog.tables[0].clone();
+    (second.id, second.name) = (TableId(2), "second".into());
+    catalog.tables.push(second);
+    pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog.clone()));
+    catalog.tables.pop();
+    catalog.revision += 1;
     pair.replicas[0].0.submit(pair.now, 0, LogEntry::Catalog(catalog));
     assert_eq!([false, true, false].map(|disk| set_disk(&mut pair, disk)), [true; 3]);
+    assert_eq!(pair.replicas[0].0.stats().removals, 1, "the drop asks for the room, and only once");
     pair.replicas[0].1.fs_mut().set_capacity(None);
     assert!(!set_disk(&mut pair, false));
 }
