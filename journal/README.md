@@ -281,3 +281,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An agent filled 2 GiB of memory for a call that it then refused](bug-agent-fills-memory-for-a-refusal.md)
 - [`make fuzz-row_file` stopped at its first input](bug-row-file-fuzzer-never-ran.md)
 - [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)
+- [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)

@@ -79,7 +79,12 @@ A process that has no optimizer, and whose load changes no row, may be an evalua
 What it cost: **a sound trainer is now shut out by another process's load,** with an error that says how to go on. So hosts that run freely and all load a checkpoint must do so before any trains.
 A load takes two more commits on every shard. Each small table costs a call to one shard in its first step and in the step after a save, and a push is a few bytes longer for each table.
 
-Its limits: a host dates its training shard by shard, so a shard to which it had never sent that table's gradients takes it for new. A job that the user declares anew counts as a new trainer.
+Its limits: a host dates its training shard by shard, by that shard's next word, so one that is paused within that round trip passes there for new. A job that the user declares anew counts as a new trainer.
 
 The tests are `test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on` and `tests/pytorch/test_shutting_out.py`. Two earlier tests demanded that a trainer's updates land on rows
 that another had changed by a load, which is this bug. They now demand it of a load that changes no row.
+
+## A shard that had none of its gradients, and a slow first step
+
+Such a shard said nothing to the trainer until after the load, and so took it for new. A first step now asks it for a word, which is one empty read for each table.
+The tests are in `crates/cache/tests/cache/loads.rs`. Those of the log entry are beside the fence's, in the crates `shard` and `replica`.

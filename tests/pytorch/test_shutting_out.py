@@ -1,5 +1,6 @@
 """A load shuts out the table's trainers that took no part in it, and nobody else."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -132,6 +133,41 @@ def test_a_whole_job_that_trains_on_is_shut_out_but_not_from_its_other_tables(cl
         list(pool.map(step_in_vain, jobs))
     assert values(client) == {10}
     assert (client.table("other").read(IDS)[0] == 4).all()
+
+
+@pytest.mark.parametrize("order", ["load job optimizer", "job load optimizer", "load optimizer job"])
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("has_stepped", [False, True], ids=["after a lookup", "after a step"])
+def test_a_late_trainer_of_a_job_loads_the_same_rows(client, tmp_path, order, shares_cache, has_stepped):
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        place = {"host": number, "hosts": 2}
+        if shares_cache:
+            place = {"host": 0, "hosts": 1, "trainer": number, "trainers": 2}
+        calls = {
+            "load": partial(load, model, 10),
+            "job": partial(own.job, "run", model[0].tables, **place),
+            "optimizer": partial(Optimizer, model),
+        }
+        optimizer = {name: calls[name]() for name in order.split()}["optimizer"]
+        (-model(IDS).sum()).backward()
+        return model, optimizer
+
+    def go_on(model, optimizer):
+        add_one(model, optimizer)
+        save(tmp_path, {"model": model})
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        early = start(0)
+        if has_stepped:
+            early[1].step()
+            time.sleep(0.2)  # Time in which its part gets to the shards. All must hold if it does not.
+        late = start(1)
+        if not has_stepped:
+            early[1].step()
+        late[1].step()
+        list(pool.map(go_on, *zip(early, late, strict=True)))
+    assert values(client) == {14}
 
 
 def test_that_outlasts_the_servers_restart(tmp_path):

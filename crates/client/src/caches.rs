@@ -142,6 +142,8 @@ impl Caches {
         let session = start()?;
         let handles = infos.iter().zip(keys).map(|(info, &key)| self.open_in(&*session, info, key));
         let handles = handles.collect::<Result<Vec<_>>>()?;
+        // This trainer may have loaded the tables since the host's others looked at them.
+        session.call(&Operation::Rejoin(handles.clone()), &mut [], self.timeout())?;
         let mut state = self.state.lock();
         state.check_free(name, keys)?;
         for (key, handle) in keys.iter().zip(handles) {

@@ -75,7 +75,7 @@ pub enum Operation {
 impl Operation {
     /// Whether a trainer that asks for it has taken its place in the job, and is no longer only declaring it.
     pub(crate) fn takes_part(&self) -> bool {
-        !matches!(self, Self::Open { .. } | Self::Counts(_))
+        !matches!(self, Self::Open { .. } | Self::Counts(_) | Self::Rejoin(_) | Self::StepsAllRows(_))
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.

@@ -22,6 +22,8 @@ struct Holder {
     /// By this step it will have pushed all the gradients that it has had.
     drained_at: Step,
     step: Step,
+    /// The first in which it had any.
+    first_step: Step,
 }
 
 impl Holders {
@@ -30,7 +32,8 @@ impl Holders {
         let Some(tag) = part.tag.as_ref().filter(|tag| tag.part != Part::Free) else { return };
         let (job, writer, step) = (tag.job, part.writer, tag.step);
         if !tag.rates.is_empty() {
-            let new = || Holder { job, writer, tables: BTreeSet::new(), drained_at: step, step };
+            let new =
+                || Holder { job, writer, tables: BTreeSet::new(), drained_at: step, step, first_step: step };
             let holder = self.0.entry(connection).or_insert_with(new);
             holder.drained_at = holder.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
             let tables = tag.rates.iter().map(|rate| rate.0);
@@ -52,9 +55,20 @@ impl Holders {
         self.jobs(table, rounds).any(|job| Some(job) != own)
     }
 
-    /// The job of each such host.
+    /// The same, but for hosts whose first round is still open. It may be waiting for the loader, which has yet to declare
+    /// that job. If not, the load's fence stops them.
+    pub fn hold_up_load(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
+        let has_begun = |it: &Holder| it.step > it.first_step || rounds.staged(it.writer).is_none();
+        self.hosts(table, rounds).any(|it| Some(it.job) != own && has_begun(it))
+    }
+
+    /// The job of each host that holds any.
     pub fn jobs(&self, table: TableId, rounds: &Rounds) -> impl Iterator<Item = JobId> {
+        self.hosts(table, rounds).map(|it| it.job)
+    }
+
+    fn hosts(&self, table: TableId, rounds: &Rounds) -> impl Iterator<Item = &Holder> {
         let hosts = self.0.values().filter(move |it| it.tables.contains(&table));
-        hosts.filter(|it| it.step < it.drained_at || rounds.staged(it.writer).is_some()).map(|it| it.job)
+        hosts.filter(|it| it.step < it.drained_at || rounds.staged(it.writer).is_some())
     }
 }

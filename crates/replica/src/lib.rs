@@ -454,6 +454,12 @@ impl Replica {
         if let Role::Primary(_, service) = &self.role { Some(service.is_held(table, own)) } else { None }
     }
 
+    /// The same, leaving out a job whose first round is still open: the loader may be a late host of it.
+    pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
+        let Role::Primary(_, service) = &self.role else { return None };
+        Some(service.holds_up_load(table, own))
+    }
+
     /// The applied state, if the rows are in memory.
     pub fn shard(&self) -> Option<&Shard> {
         self.core.state.shard()

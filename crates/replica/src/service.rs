@@ -147,6 +147,10 @@ impl WorkerService {
         self.writes.holders.hold(table, own, &self.writes.rounds)
     }
 
+    pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> bool {
+        self.writes.holders.hold_up_load(table, own, &self.writes.rounds)
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.writes.held_bytes() + self.reads.held_bytes()
     }

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from embank import Conflict, Table
+from embank.torch._job import may_lack_a_trainer
 from embank.torch._past import past_of
 
 
@@ -34,10 +35,11 @@ def before_step(tables: Iterable[Table]) -> None:
     for table in tables:
         past, identity = past_of(table), table._open().identity()
         if _since(table) is None:
-            table.client._trains_since[table.name] = (
-                identity,
-                table.client._connect().last_load(identity[0])[1],
-            )
+            if not may_lack_a_trainer(table):  # Which may yet load the rows that this one has loaded.
+                table.client._trains_since[table.name] = (
+                    identity,
+                    table.client._connect().last_load(identity[0])[1],
+                )
         elif past.may_have_missed_load:
             refuse_if_shut_out([table])
         past.may_have_missed_load = False

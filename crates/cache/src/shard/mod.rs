@@ -141,6 +141,9 @@ impl ShardCache {
         (state.now, state.position) = (now, self.seen.position);
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
+        if std::mem::take(&mut state.stream.pushes.has_closed_round) {
+            state.tables.values_mut().for_each(|known| known.training.note_position(state.position));
+        }
         if state.stream.take_gone_back() || is_disowned {
             state.reports.add(Report::GoneBack(self.seen.history));
         }
@@ -152,7 +155,7 @@ impl ShardCache {
         match news {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
-                for section in &question.sections {
+                for section in question.sections.iter().filter(|_| state.mode != Mode::Synchronous) {
                     if let Some(known) = state.tables.get_mut(&section.table.handle) {
                         known.training.note_answer(now, question.number, answer.position);
                     }
@@ -300,9 +303,9 @@ impl ShardCache {
         for gradients in &step.tables {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
-                known.training.note_step(state.now);
             }
         }
+        training::note_step(&step, state);
         std::mem::take(&mut self.expected).settle(state);
         if state.mode == Mode::FreeRunning {
             plan::make_due(
@@ -411,7 +414,10 @@ impl ShardCache {
             Order::Step(step) if state.config.job.is_some() || step.touches(state.shard) => {
                 self.begin_step(step.clone())
             }
-            Order::Step(step) => self.reader.batches.release(&step.finished, state),
+            Order::Step(step) => {
+                training::note_step(step, state);
+                self.reader.batches.release(&step.finished, state)
+            }
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
             Order::Overwrite { ticket, batch, values } => {
                 writing::overwrite(batch, values.get(), state);

@@ -2,11 +2,17 @@
 //!
 //! A state dict begins a new history of the table. A trainer of the old one that was paused, stuck or cut off sends just
 //! what a sound one does, so all who took no part in the load are refused, until they open the table again.
+//!
+//! A synchronous job has begun only once a round has closed. Until then a host that is late may still load the same rows.
 
 use std::time::Duration;
 
 use embank_wire::{LogIndex, Time};
 
+use super::asking::{Occasion, Wanted};
+use super::state::State;
+use crate::command::JointStep;
+use crate::config::Mode;
 use crate::stream::ReadNumber;
 
 /// Older news does not date a first step, which may have come long after a load. The shard's next word does.
@@ -32,10 +38,13 @@ impl Training {
         self.since.unwrap_or_default()
     }
 
-    pub fn note_step(&mut self, now: Time) {
-        if !std::mem::replace(&mut self.has_begun, true) {
+    /// Returns whether this is a first step that only the shard's next word can date.
+    fn note_step(&mut self, now: Time) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_begun, true);
+        if is_first {
             self.since = self.news.filter(|&(_, then)| now <= then + RECENT).map(|(position, _)| position);
         }
+        is_first && self.since.is_none()
     }
 
     pub fn note_answer(&mut self, now: Time, read: ReadNumber, position: LogIndex) {
@@ -49,5 +58,23 @@ impl Training {
         if self.has_begun {
             self.since.get_or_insert(position);
         }
+    }
+}
+
+/// Asks the shard for a word if a table's first step needs one. It might otherwise say nothing until after a load.
+pub(super) fn note_step(step: &JointStep, state: &mut State) {
+    let mut undated = Vec::new();
+    for gradients in &step.tables {
+        let Some(known) = state.tables.get_mut(&gradients.table.handle) else { continue };
+        // Rows that were never looked up are pushed, which brings that word by itself. So does a round.
+        let is_idle = || gradients.parts.iter().all(|it| it.0.positions(state.shard).is_empty());
+        if known.training.note_step(state.now) && (known.heard.is_some() || is_idle()) {
+            undated.push(gradients.table.handle);
+        }
+    }
+    if !undated.is_empty() && state.mode != Mode::Synchronous {
+        let mut wanted = Wanted::new(state.step, state);
+        undated.into_iter().for_each(|table| wanted.add_table(table, state));
+        wanted.ask(Occasion::Lookup, state);
     }
 }

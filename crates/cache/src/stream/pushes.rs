@@ -95,6 +95,8 @@ pub(crate) struct Pushes {
     /// The shard has shown that it lacks some of what it had committed, until that is reported.
     pub(super) has_gone_back: bool,
     pub heard: Heard,
+    /// A synchronous round has closed, until that is noted.
+    pub has_closed_round: bool,
     /// How many pushes had been added when the host was last [cut off](RoundTag::was_cut_off), until a later one's round
     /// has closed. The acknowledgement of an earlier one may tell of a round from before the cut.
     cut_off_at: Option<u64>,
@@ -295,6 +297,7 @@ impl Pushes {
         self.acknowledged.0 += count as u64;
         if let Some(last_part) = self.queue.iter().take(count).rposition(Outgoing::is_synchronous) {
             self.heard.note_round_closed();
+            self.has_closed_round = true;
             self.cut_off_at.take_if(|at| *at <= self.settled + last_part as u64);
         }
         self.settle(count, &Fate::Acknowledged);

@@ -7,6 +7,7 @@ mod early_rows;
 mod exactness;
 mod free_running;
 mod hostile_network;
+mod loads;
 mod memory;
 mod outages;
 mod rig;

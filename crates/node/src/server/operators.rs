@@ -51,7 +51,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
             ServerCall::IsHeld { cluster, shard, table, job } => {
                 replica(server, cluster, shard).and_then(|it| {
-                    let is_held = it.drive(|replica, _| replica.is_held(table, job)).flatten();
+                    let is_held = it.drive(|replica, _| replica.holds_up_load(table, job)).flatten();
                     is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
                 })
             }

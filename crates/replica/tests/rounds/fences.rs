@@ -63,3 +63,49 @@ fn a_free_running_part_that_waits_for_its_timer_passes_a_fence_only_if_its_host_
     cluster.wait(Duration::from_secs(2));
     assert_eq!((cluster.told(host).pop(), cluster.row()), (Some(host.acknowledged(1)), (1, -1.0)));
 }
+
+fn shut_out(cluster: &mut Cluster) -> LogIndex {
+    let (before, now) = (fence(cluster), cluster.now);
+    cluster.replica().submit(now, 0, LogEntry::ShutOut(TABLE));
+    cluster.settle();
+    assert_eq!(cluster.submitted.pop(), Some(Ok(())));
+    before
+}
+
+#[test]
+fn a_staged_part_of_an_earlier_trainer_is_shut_out_though_it_has_heard_of_the_fence() {
+    let mut cluster = Cluster::new();
+    let ([host, _], began) = (cluster.job(1), cluster.shard().applied());
+    let part = |heard, since| {
+        let mut push = held(host, 1, Part::Free, heard);
+        push.tables[0].rows.trains_since = since;
+        push
+    };
+    cluster.push(host, part(LogIndex(0), began));
+    let before = shut_out(&mut cluster);
+    cluster.wait(Duration::from_secs(2));
+    assert_eq!((refusals(cluster.told(host)), cluster.row()), (vec![Refusal::Busy], (0, 0.0)));
+
+    let refused = refusals(cluster.push(host, part(before, began)));
+    assert_eq!(refused, [Refusal::ShutOut { table: TABLE, before }]);
+    cluster.push(host, part(before, before));
+    cluster.wait(Duration::from_secs(2));
+    assert_eq!(cluster.row(), (1, -1.0));
+}
+
+#[test]
+fn a_load_does_not_wait_for_a_job_whose_first_round_may_be_waiting_for_the_loader() {
+    let mut cluster = Cluster::new();
+    let [early, late] = cluster.job(1);
+    let step = |cluster: &mut Cluster, host: Host, step| {
+        for (sequence, part) in [(2 * step + 1, Part::First), (2 * step + 2, Part::Last)] {
+            let mut push = host.part(sequence, step, part, 1.0);
+            push.tag.as_mut().unwrap().steps_to_drain = 5;
+            cluster.push(host, push);
+        }
+        cluster.replica().holds_up_load(TABLE, None)
+    };
+    assert_eq!(step(&mut cluster, early, 0), Some(false));
+    assert_eq!(step(&mut cluster, late, 0), Some(true));
+    assert_eq!(step(&mut cluster, early, 1), Some(true));
+}

@@ -192,3 +192,21 @@ fn a_fence_stops_the_rows_of_a_host_that_has_not_heard_of_it() {
     let refused = Err(Refusal::Fenced { table: TABLE, fence, position: fence });
     assert_eq!([0, fence.0 - 1, fence.0].map(check), [Ok(()), refused, Ok(())]);
 }
+
+#[test]
+fn a_shut_out_stops_those_that_began_before_its_fence_and_a_later_fence_does_not_move_it() {
+    let mut logged = Logged::new(config(), SGD, Staleness::default());
+    let writer = logged.open();
+    let check = |logged: &Logged, since| {
+        let LogEntry::Push(mut push) = push(TABLE, writer, 1, &[(7, 1.0)]) else { unreachable!() };
+        push.tables[0].rows.trains_since = embank_wire::LogIndex(since);
+        logged.shard.check_push(&push)
+    };
+    logged.apply(LogEntry::Fence(TABLE));
+    let before = logged.shard.applied();
+    assert_eq!(check(&logged, 1), Ok(()));
+    logged.apply(LogEntry::ShutOut(TABLE));
+    logged.apply(LogEntry::Fence(TABLE));
+    let refused = Err(Refusal::ShutOut { table: TABLE, before });
+    assert_eq!([0, before.0 - 1, before.0].map(|since| check(&logged, since)), [Ok(()), refused, Ok(())]);
+}

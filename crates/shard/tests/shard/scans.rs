@@ -68,6 +68,15 @@ fn so_they_do_while_rows_are_admitted_and_swept() {
     copy_under(churn_with_retention);
 }
 
+#[test]
+fn so_they_do_while_tables_are_loaded() {
+    copy_under(|logged, rng, ids| match rng.random_range(0..6) {
+        0 => logged.apply(LogEntry::Fence(TABLE)),
+        1 => logged.apply(LogEntry::ShutOut(TABLE)),
+        _ => churn(logged, rng, ids),
+    });
+}
+
 fn copy_under(churn: Churn) {
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -96,6 +105,7 @@ fn copy_under(churn: Churn) {
             assert!(copy.is_consistent());
             assert_eq!(copy.digest(), logged.shard.digest(), "seed {seed}");
             assert_eq!(copy.table_stats(TABLE), logged.shard.table_stats(TABLE));
+            assert_eq!(copy.shut_out_before(TABLE), logged.shard.shut_out_before(TABLE));
         }
     }
 }
