@@ -793,6 +793,17 @@ def test_a_load_that_changes_no_row_costs_a_worker_that_trains_on_no_update(clie
     assert model.state_dict()["0.weight"].eq(2).all()
 
 
+@pytest.mark.parametrize("job", [{}, {"host": 0, "hosts": 1}], ids=["no job", "solo"])
+def test_one_that_changes_rows_costs_it_its_updates_and_says_so(client, job):
+    model, zeros = counting_model(client), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
+    lost = pytest.raises(embank.UpdatesLost, match="loaded a state dict")
+    with lost, holding_host(client.address, **job) as step:
+        step(settles=True)
+        model.load_state_dict(zeros)
+        step()
+    assert model.state_dict()["0.weight"].eq(0).all()
+
+
 PAUSED = """
 import sys, embank, numpy as np
 
