@@ -14,6 +14,7 @@ from torch import nn
 import embank
 from embank.torch import Optimizer, convert, resume, save
 from harness import Cluster
+from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -168,6 +169,66 @@ def test_a_late_trainer_of_a_job_loads_the_same_rows(client, tmp_path, order, sh
         late[1].step()
         list(pool.map(go_on, *zip(early, late, strict=True)))
     assert values(client) == {14}
+
+
+def is_saved_after_a_load(client, folder, shares_cache, steps, drains):
+    """By the first trainer of a declared job, which has taken so many steps and holds nothing."""
+
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        place = {"host": number, "hosts": 2}
+        if shares_cache:
+            place = {"host": 0, "hosts": 1, "trainer": number, "trainers": 2}
+        own.job("run", model[0].tables, **place)
+        return model, Optimizer(model)
+
+    def train(model, optimizer):
+        for _ in range(steps):
+            optimizer.zero_grad()
+            (-model(IDS).sum()).backward()
+            optimizer.step()
+        optimizer.drain() if drains else optimizer.flush()
+
+    def is_saved(number):
+        try:
+            save(folder / str(number), {"model": trainers[number][0]})
+        except embank.Conflict as error:
+            assert "loaded a state dict" in str(error)
+            return False
+        return True
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        trainers = [start(0), start(1)]
+        list(pool.map(train, *zip(*trainers, strict=True)))
+        assert values(client) == {2 * steps}
+        load(counter(client), 10)
+        return any(list(pool.map(is_saved, range(2))))
+
+
+@known_issue("A job that has only just begun can save after another's load")
+@pytest.mark.parametrize(("steps", "drains"), [(1, False), (1, True), (2, False)])
+def test_a_job_that_has_just_begun_cannot_save_after_a_load(client, tmp_path, steps, drains):
+    expect(not is_saved_after_a_load(client, tmp_path, True, steps, drains), "it saved the other's rows")
+
+
+@pytest.mark.parametrize("optimizer_first", [True, False])
+def test_free_running_hosts_may_resume_one_after_another(client, tmp_path, optimizer_first):
+    add_one(saved := counter(client), Optimizer(saved))
+    save(tmp_path / "first", {"model": saved})
+
+    def start(host):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        optimizer = Optimizer(model) if optimizer_first else None
+        assert resume(tmp_path / "first", {"model": model}, tables="keep going") == {}
+        own.job("run", model[0].tables, host=host, hosts=2, synchronous=False)
+        add_one(model, optimizer := optimizer or Optimizer(model))
+        return model, optimizer
+
+    with ExitStack() as stack:
+        for model, optimizer in [start(0), start(1)]:
+            add_one(model, optimizer)
+            save(tmp_path / "second", {"model": model})
+    assert values(client) == {5}
 
 
 def test_that_outlasts_the_servers_restart(tmp_path):

@@ -8,16 +8,27 @@ use embank_shard::LogEntry;
 
 use crate::rig::*;
 
-fn load_and_train_on(rig: &mut Rig) {
+fn load(rig: &mut Rig) {
     for entry in [LogEntry::Fence(rig.table.id), LogEntry::ShutOut(rig.table.id)] {
         (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), entry.clone()).unwrap());
     }
-    let versions = |rig: &Rig| Vec::<Version>::from_iter((0..100).map(|id| rig.truth(RowId(id)).1));
-    let loaded = versions(rig);
+}
+
+fn versions(rig: &Rig) -> Vec<Version> {
+    Vec::from_iter((0..100).map(|id| rig.truth(RowId(id)).1))
+}
+
+fn train_on(rig: &mut Rig) {
     rig.step(0, &batch(0..100));
     rig.try_flush(0);
     rig.wait(Duration::from_secs(5));
     assert_eq!(rig.workers[0].stats().updates_pending(), 0);
+}
+
+fn load_and_train_on(rig: &mut Rig) {
+    load(rig);
+    let loaded = versions(rig);
+    train_on(rig);
     assert_eq!(versions(rig), loaded);
 }
 
@@ -38,4 +49,34 @@ fn also_if_that_step_was_slow_and_is_still_held() {
     rig.update(0, &batch(0..100));
     rig.settle();
     load_and_train_on(&mut rig);
+}
+
+#[test]
+#[should_panic(expected = "known issue: A trainer that is paused in its first step can write over a load")]
+fn also_if_it_was_paused_before_the_shards_had_heard_of_that_step() {
+    let cache = CacheConfig { flush_interval: Duration::from_secs(600), ..CacheConfig::default() };
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[cache]);
+    rig.lookup(0, &batch(0..100));
+    rig.wait(Duration::from_secs(2));
+    rig.stalled.extend((0..SHARDS).map(ShardId));
+    rig.update(0, &batch(0..100));
+    load(&mut rig);
+    let loaded = versions(&rig);
+    rig.stalled.clear();
+    rig.wait(Duration::from_secs(5));
+    train_on(&mut rig);
+    assert!(
+        versions(&rig) == loaded,
+        "known issue: A trainer that is paused in its first step can write over a load"
+    );
+}
+
+#[test]
+fn but_not_if_it_had_only_read_before_the_load() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    rig.lookup(0, &batch(0..100));
+    load(&mut rig);
+    rig.wait(Duration::from_secs(2));
+    train_on(&mut rig);
+    assert_eq!(versions(&rig), [Version(1); 100]);
 }
