@@ -13,13 +13,24 @@ so the early ones looked like an earlier attempt.
 ## The fix
 
 A job whose trainers wait for each other has begun only once all have come. A synchronous host dates its training by the first round that closes, a shared cache forgets
-what it has heard when a trainer joins, and `save` goes by the third step. A load does not wait for a host whose first round is still open. If that job is dead, the fence stops it.
+what it has heard when a trainer joins, and `save` goes by the end of the second step, or of the optimizer's drain. A load does not wait for a host whose first round is still open. If that job is dead, the fence stops it.
 
 ## What it cost
 
-One more call to the cache when a job is declared. Such a job that is paused as a whole within its first two steps, and holds nothing, can still save after another's load.
+One more call to the cache when a job is declared.
 Hosts that run freely never wait for each other, so a late one's load does replace what the others have trained, and still shuts them out.
+`resume(tables="keep going")` loads no rows, so they may call that one after another: `test_free_running_hosts_may_resume_one_after_another`.
 
 ## The test
 
 `test_a_late_trainer_of_a_job_loads_the_same_rows` in `tests/pytorch/test_shutting_out.py`, and the last test in `crates/replica/tests/rounds/fences.rs`.
+
+## A job that has only just begun can save after another's load
+
+That fix at first dated a job for `save` only as its third step began. One that was paused before then, and held nothing, saved its dense weights with another's rows.
+It is now dated as soon as its second step or `optimizer.drain()` has returned, since both wait for all trainers. That moves one call to a shard a little earlier.
+The test is `test_a_job_that_has_just_begun_cannot_save_after_a_load`.
+
+**Still open** for a load that comes after the first step and before either. Dating the job by its first step was tried. It closes this, but a late trainer's load then makes the
+early ones' `save` raise, in all six cases of `test_a_late_trainers_load_does_not_stop_an_early_ones_first_save`. Only the cache knows whether the first round closed before the load.
+The fix left to try is a call by which `save` asks the cache, or its agent, for its date. The expected failure is `test_nor_can_one_that_has_taken_a_single_step_and_not_drained`.

@@ -105,7 +105,8 @@ class Client:
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
         # For `embank.torch`: each small table's identity, and the position in a log at its first step.
-        self._trains_since: dict[str, tuple[tuple[int, int], int]] = {}
+        # That is None until the other trainers of its job are known to have come.
+        self._trains_since: dict[str, tuple[tuple[int, int], int | None]] = {}
         self._last_write = object()  # A new one after each write outside a job's steps.
 
     @property

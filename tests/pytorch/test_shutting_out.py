@@ -171,15 +171,18 @@ def test_a_late_trainer_of_a_job_loads_the_same_rows(client, tmp_path, order, sh
     assert values(client) == {14}
 
 
+def place_of(number, shares_cache):
+    if shares_cache:
+        return {"host": 0, "hosts": 1, "trainer": number, "trainers": 2}
+    return {"host": number, "hosts": 2}
+
+
 def is_saved_after_a_load(client, folder, shares_cache, steps, drains):
     """By the first trainer of a declared job, which has taken so many steps and holds nothing."""
 
     def start(number):
         model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
-        place = {"host": number, "hosts": 2}
-        if shares_cache:
-            place = {"host": 0, "hosts": 1, "trainer": number, "trainers": 2}
-        own.job("run", model[0].tables, **place)
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
         return model, Optimizer(model)
 
     def train(model, optimizer):
@@ -205,10 +208,44 @@ def is_saved_after_a_load(client, folder, shares_cache, steps, drains):
         return any(list(pool.map(is_saved, range(2))))
 
 
+@pytest.mark.parametrize(
+    ("shares_cache", "steps", "drains"),
+    [(False, 1, True), (False, 2, True), (True, 1, True), (True, 2, False)],
+)
+def test_a_job_that_has_just_begun_cannot_save_after_a_load(client, tmp_path, shares_cache, steps, drains):
+    assert not is_saved_after_a_load(client, tmp_path, shares_cache, steps, drains)
+
+
 @known_issue("A job that has only just begun can save after another's load")
-@pytest.mark.parametrize(("steps", "drains"), [(1, False), (1, True), (2, False)])
-def test_a_job_that_has_just_begun_cannot_save_after_a_load(client, tmp_path, steps, drains):
-    expect(not is_saved_after_a_load(client, tmp_path, True, steps, drains), "it saved the other's rows")
+def test_nor_can_one_that_has_taken_a_single_step_and_not_drained(client, tmp_path):
+    expect(not is_saved_after_a_load(client, tmp_path, True, 1, False), "it saved the other's rows")
+
+
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("then", ["nothing", "drain", "step"])
+def test_a_late_trainers_load_does_not_stop_an_early_ones_first_save(client, tmp_path, shares_cache, then):
+    def step(model, optimizer):
+        optimizer.zero_grad()
+        (-model(IDS).sum()).backward()
+        optimizer.step()
+
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        load(model, 10)
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        step(model, optimizer := Optimizer(model))
+        return model, optimizer
+
+    def go_on(model, optimizer):
+        {"nothing": lambda: None, "drain": optimizer.drain, "step": partial(step, model, optimizer)}[then]()
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        waiting = pool.submit(go_on, *(early := start(0)))
+        time.sleep(0.2)  # Time in which that could return too soon. All must hold if it has not begun.
+        go_on(*(late := start(1)))
+        waiting.result()
+        list(pool.map(lambda n, it: save(tmp_path / str(n), {"model": it[0]}), range(2), [early, late]))
+    assert values(client) == {14 if then == "step" else 12}
 
 
 @pytest.mark.parametrize("optimizer_first", [True, False])

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,7 +13,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
-from embank import Batch, Client, Job, Table
+from embank import Batch, Client, Error, Job, Table
 from embank._client import TrackedUpdates
 from embank.torch import _fsdp, _handed_out, _shutting_out
 from embank.torch._anchor import WeightError, put_back
@@ -258,6 +259,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for client in self._clients:
             if job := self._job_on(client):
                 job.drain()
+                _shutting_out.date_training(job.tables, is_drained=True)
             else:
                 client.flush([table for table in self.tables if table.client is client])
 
@@ -438,6 +440,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             if updates.receipts or (job and job._native.handovers() != handovers):
                 self._forget_gradients(client)
             raise
+        if job and handovers == 1:  # Its second step has waited for all of the job's trainers.
+            with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
+                _shutting_out.date_training(job.tables)
 
     def _forget_gradients(self, client: Client) -> None:
         for module in self._table_modules:

@@ -35,14 +35,22 @@ def before_step(tables: Iterable[Table]) -> None:
     for table in tables:
         past, identity = past_of(table), table._open().identity()
         if _since(table) is None:
-            if not may_lack_a_trainer(table):  # Which may yet load the rows that this one has loaded.
-                table.client._trains_since[table.name] = (
-                    identity,
-                    table.client._connect().last_load(identity[0])[1],
-                )
+            table.client._trains_since[table.name] = identity, None
+            date_training([table])
         elif past.may_have_missed_load:
             refuse_if_shut_out([table])
         past.may_have_missed_load = False
+
+
+def date_training(tables: Iterable[Table], *, is_drained: bool = False) -> None:
+    """Of those that have had a step, once no trainer of their job may yet come and load the same rows."""
+    for table in tables:
+        identity, position = table.client._trains_since.get(table.name, (None, None))
+        if identity is None or position is not None or identity != table._open().identity():
+            continue
+        if is_drained or not may_lack_a_trainer(table):
+            latest = table.client._connect().last_load(identity[0])[1]
+            table.client._trains_since[table.name] = identity, latest
 
 
 def refuse_if_shut_out(tables: Iterable[Table]) -> None:

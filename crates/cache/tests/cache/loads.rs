@@ -72,11 +72,17 @@ fn also_if_it_was_paused_before_the_shards_had_heard_of_that_step() {
 }
 
 #[test]
-fn but_not_if_it_had_only_read_before_the_load() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+fn but_not_if_it_had_only_read_before_the_load_however_slow_its_first_step() {
+    let cache = CacheConfig { flush_interval: Duration::from_secs(600), ..CacheConfig::default() };
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[cache]);
     rig.lookup(0, &batch(0..100));
     load(&mut rig);
     rig.wait(Duration::from_secs(2));
-    train_on(&mut rig);
+    rig.stalled.extend((0..SHARDS).map(ShardId));
+    rig.update(0, &batch(0..100));
+    rig.wait(Duration::from_secs(3));
+    rig.stalled.clear();
+    rig.settle();
+    rig.flush(0);
     assert_eq!(versions(&rig), [Version(1); 100]);
 }
