@@ -12,5 +12,10 @@
 `embank.torch` now lets only the ranks of one PID namespace share a cache. For a job that you declare, a drain now tells each trainer that none of its updates is in doubt, so it closes without an error.
 The tests are `test_ranks_in_different_containers_...` in `tests/jobs/test_sharing.py` and `test_no_update_is_in_doubt_...` in `tests/jobs/test_silent_agent.py`.
 
-**What stays open.** In a job that you declare and do not drain, the other trainers still lose their agent with that container, and are told so. No process can leave its PID namespace, so the others would have to start
-a new agent and hand it what the old one held. That was not tried. The last test in `tests/jobs/test_declaring.py` is expected to fail.
+**The same without a drain.** A trainer's close delivers the whole host's updates, but the others had no way to learn that once the agent was gone, so their flush or close raised `UpdatesLost`.
+Now, before it answers a close, an agent all of whose updates are acknowledged writes a receipt into each trainer's shared memory, which outlasts it. A trainer whose steps the receipt covers flushes and closes without an error.
+Nobody waits for anything new. It costs 2 MiB of the 16 GiB of address space. There is no receipt if the cache has ever lost an update, and none counts after a failed `overwrite`.
+The tests are `test_nothing_is_lost_with_the_container_...` in `tests/jobs/test_declaring.py`, and the two with `another_trainers_close` in their names in `tests/jobs/test_silent_agent.py`.
+
+**What stays open.** The agent still ends with that container. The others' lookups raise `AgentLost` until they close the job, and a container that is killed leaves updates in doubt, as any death of an agent does. Both are reported.
+No process can leave its PID namespace, and a starter that waited for the others could hang. So they would have to start a new agent, which was not tried. The last test in `tests/jobs/test_declaring.py` is expected to fail.

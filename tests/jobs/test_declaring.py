@@ -98,8 +98,7 @@ def test_a_trainer_in_another_pid_namespace_joins_its_hosts_agent_and_is_missed(
     assert (table.read([1])[0] == 2).all()
 
 
-@known_issue("A host's agent ends with the container of the trainer that started it")
-def test_an_agent_outlives_the_container_of_the_trainer_that_started_it(cluster, connect, name):
+def outlive_the_starters_container(cluster, connect, name):
     first = f"""if True:
         import embank, sys
         with embank.connect({cluster.address!r}, cache=embank.CacheConfig(**{EXACT_WIRE!r})) as client:
@@ -116,8 +115,21 @@ def test_an_agent_outlives_the_container_of_the_trainer_that_started_it(cluster,
         step(table, ids=[1])
     assert container.returncode == 0
     assert (open_table(connect(), name).read([1])[0] == 2).all()
+    return table
+
+
+def test_nothing_is_lost_with_the_container_of_the_trainer_that_started_the_agent(cluster, connect, name):
+    table = outlive_the_starters_container(cluster, connect, name)
+    table.flush()
+    table.job.close()
+    assert (table.lookup([1]) == 2).all()
+
+
+@known_issue("A host's agent ends with the container of the trainer that started it")
+def test_an_agent_outlives_the_container_of_the_trainer_that_started_it(cluster, connect, name):
+    table = outlive_the_starters_container(cluster, connect, name)
     errors = []
-    for call in table.flush, table.job.close:
+    for call in lambda: table.lookup([1]), table.job.close:
         try:
             call()
         except (embank.UpdatesLost, embank.AgentLost) as error:

@@ -72,6 +72,50 @@ def test_no_update_is_in_doubt_if_the_agent_dies_after_a_drain(join):
     assert (tables[1].read(range(1000))[0] == 3).all()
 
 
+@pytest.mark.parametrize("steps", [0, 1, 2])
+@pytest.mark.parametrize("first_call", ["flush", "close", "lookup", "stats"])
+def test_no_update_is_in_doubt_if_the_agent_dies_after_another_trainers_close(join, steps, first_call):
+    first, second = (join(trainer=it, trainers=2) for it in range(2))
+    if steps:
+        step(first, second)
+    if steps == 2:
+        step(second)  # One that the first never takes.
+    agent = agent_of(first)
+    first.job.close()
+    kill(agent)
+    if first_call == "lookup":
+        with pytest.raises(embank.AgentLost, match="close the job"):
+            second.lookup(IDS)
+    elif first_call != "close":
+        getattr(second, first_call)()
+        second.flush()
+    second.job.close()
+    assert (second.read(IDS)[0] == [0, 2, 3][steps]).all()
+    assert (second.stats().updates_unknown, second.stats().updates_pending) == (0, 0)
+
+
+def test_another_trainers_close_that_fails_vouches_for_nothing(tmp_path, name):
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, timeout=3) as hasty,
+        embank.connect(cluster.address) as patient,
+    ):
+        second, first = open_table(patient, name), open_table(hasty, name)
+        patient.job(name, [second], trainer=1, trainers=2)
+        hasty.job(name, [first], trainer=0, trainers=2)
+        agent = agent_of(second)
+        cluster.servers[0].pause()
+        for table in first, second:
+            table.job.step([(table, IDS, -ONES)])
+        with pytest.raises(embank.UpdatesLost):
+            first.job.close()
+        kill(agent)
+        cluster.servers[0].resume()
+        with pytest.raises(embank.UpdatesLost) as lost:
+            second.flush()
+        assert lost.value.unknown == len(IDS)
+
+
 def test_a_step_that_the_agent_may_have_taken_is_reported_once_and_never_as_refused(join):
     table = join(trainers=2)
     table.update(IDS, -ONES)

@@ -111,6 +111,11 @@ impl Connection {
         let _ = self.channel.send(&Request::Confirm, None);
     }
 
+    /// See [`memory::write_receipt`].
+    pub fn receipt(&self) -> Option<u64> {
+        memory::read_receipt(&self.memory)
+    }
+
     /// Whether it can carry no call until its [late answer](Self::late_answer) has come.
     pub fn is_overdue(&self) -> bool {
         self.is_overdue

@@ -3,6 +3,8 @@
 //! It is an anonymous file that the agent makes and passes over the socket. So it has no name by which another
 //! process could open it, it does not count against a container's small `/dev/shm`, and it is gone with its users.
 //!
+//! Its end holds a receipt: how many of the trainer's steps are known to be acknowledged. That outlasts the agent.
+//!
 //! # Why mapping it is sound
 //!
 //! - The file is sealed at its size before the trainer gets it, so no access can fault.
@@ -18,17 +20,30 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use embank_cache::Arena;
-use memmap2::{Advice, MmapMut, MmapRaw};
+use memmap2::{Advice, MmapMut, MmapOptions};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+
+/// The arena ends here, at the start of a page of any size.
+const RECEIPT_AT: usize = Arena::BYTES - (2 << 20);
 
 /// The agent's side of one trainer's memory, and the file through which the trainer maps it.
 pub(super) fn create() -> io::Result<(Arena, OwnedFd)> {
     let file = memfd_create("embank", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
     ftruncate(&file, Arena::BYTES as u64)?;
     fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-    let map = MmapRaw::map_raw(&file)?;
+    let map = MmapOptions::new().len(RECEIPT_AT).map_raw(&file)?;
     map.advise(Advice::DontDump)?;
     Ok((Arena::shared(map), file))
+}
+
+/// Says that the trainer's first so many `steps` are acknowledged. If that fails, they merely stay in doubt.
+pub(super) fn write_receipt(file: &OwnedFd, steps: u64) {
+    let _ = rustix::io::pwrite(file, &(steps + 1).to_ne_bytes(), RECEIPT_AT as u64);
+}
+
+/// The steps of the latest receipt, if there is one.
+pub(super) fn read_receipt(memory: &[u8]) -> Option<u64> {
+    u64::from_ne_bytes(*memory.get(RECEIPT_AT..)?.first_chunk()?).checked_sub(1)
 }
 
 /// The trainer's side.

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{
-    AtomicBool, AtomicUsize,
+    AtomicBool, AtomicU64, AtomicUsize,
     Ordering::{Relaxed, SeqCst},
 };
 use std::sync::{Arc, Weak};
@@ -25,14 +25,14 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use super::channel::Channel;
 use super::discovery::{listen, name_of};
 use super::offer::Offer;
-use super::protocol::{BUILD, Declaration, Hello, Request};
+use super::protocol::{BUILD, Declaration, Hello, Reply, Request};
 use super::service::Service;
 use super::{memory, note};
 use crate::control::ControlClient;
 use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
 use crate::options::Options;
-use crate::session::Operation;
+use crate::session::{Answer, Operation};
 
 /// How long a connection may take to say hello.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,8 +52,9 @@ thread_local! {
 
 /// A trainer's secret, its service for as long as it has a connection, and whether it has confirmed its place.
 type Joined = (u128, Weak<Served>, Arc<AtomicBool>);
-/// A trainer's service, the file of the memory that they share, and whether it has confirmed its place.
-type Served = (Service<Trainer>, OwnedFd, Arc<AtomicBool>);
+/// A trainer's service, the file of the memory that they share, whether it has confirmed its place, and how many
+/// of its steps were accepted.
+type Served = (Service<Trainer>, OwnedFd, Arc<AtomicBool>, AtomicU64);
 
 #[derive(Default)]
 struct Agent {
@@ -158,7 +159,7 @@ impl Agent {
         }
         let joined = self.join(&hello);
         channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1))?;
-        let Ok((service, _, is_confirmed)) = joined.as_deref() else { return Ok(()) };
+        let Ok((service, _, is_confirmed, steps)) = joined.as_deref() else { return Ok(()) };
         let mut lent = service.connect();
         loop {
             let (request, _) = channel.receive()?;
@@ -168,10 +169,32 @@ impl Agent {
             };
             is_confirmed.fetch_or(confirms, SeqCst);
             if let Some(reply) = service.serve(&request, &mut lent) {
+                if let Request::Call { operation, .. } = &request {
+                    match (operation, &reply) {
+                        (Operation::Step, Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
+                            _ = steps.fetch_add(1, SeqCst)
+                        }
+                        (Operation::Close, _) => self.write_receipts(),
+                        _ => {}
+                    }
+                }
                 channel.send(&reply, None)?;
             }
             let is_close = matches!(request, Request::Call { operation: Operation::Close, .. });
             self.closed.fetch_add(is_close.into(), Relaxed);
+        }
+    }
+
+    /// The kernel ends this process with its starter's PID namespace, which may be as soon as that trainer has closed.
+    /// The others must know then that the close has delivered their updates too.
+    fn write_receipts(&self) {
+        let trainers = Vec::from_iter(self.trainers.lock().values().map(|it| it.1.clone()));
+        // Counted first, since a step may be accepted meanwhile.
+        let counted = trainers.iter().filter_map(Weak::upgrade).map(|it| (it.3.load(SeqCst), it));
+        let counted = Vec::from_iter(counted);
+        let host = self.host.lock().as_ref().map(|it| it.0.clone());
+        if host.is_some_and(|host| host.has_delivered_all()) {
+            counted.iter().for_each(|(steps, served)| memory::write_receipt(&served.1, *steps));
         }
     }
 
@@ -206,7 +229,7 @@ impl Agent {
                     memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
                 let is_confirmed = Arc::<AtomicBool>::default();
                 let trainer = Trainer::new(host, *rank, arena.clone(), take_offer, is_confirmed.clone());
-                let service = Arc::new((Service::new(trainer, arena), file, is_confirmed.clone()));
+                let service = Arc::new((Service::new(trainer, arena), file, is_confirmed.clone(), 0.into()));
                 trainers.insert(*rank, (*secret, Arc::downgrade(&service), is_confirmed));
                 Ok(service)
             }

@@ -48,6 +48,12 @@ struct State {
     accepted: u64,
     /// At least so many of those are acknowledged, or reported as lost. The others are in doubt.
     settled: u64,
+    /// How many of its steps the agent has accepted.
+    steps: u64,
+    /// How many of those the agent had found acknowledged when another trainer closed, as a broken connection has it.
+    receipt: Option<u64>,
+    /// A write that is no step has failed, so it may be under way without any receipt's knowing.
+    has_failed_write: bool,
     /// The losses that the agent has reported to calls which were given up.
     untold: Option<Error>,
     /// What every call fails with, once the agent is lost or the session closed.
@@ -107,6 +113,17 @@ impl Session for AgentSession {
         match operation {
             Operation::Counts(table) => Ok(Answer::Counts(self.last_counts(*table, timeout).into())),
             Operation::Close => self.close(timeout).map(|()| Answer::Done),
+            Operation::Flush(_) => match self.exchange(operation, operands, timeout) {
+                Err(Error::Refused(Cause::AgentLost { .. })) if self.state.lock().has_receipt() => {
+                    Ok(Answer::Done)
+                }
+                answer => answer,
+            },
+            Operation::Overwrite => {
+                let answer = self.exchange(operation, operands, timeout);
+                self.state.lock().has_failed_write |= answer.is_err();
+                answer
+            }
             _ => self.exchange(operation, operands, timeout),
         }
     }
@@ -152,6 +169,7 @@ impl AgentSession {
                     return Err(in_doubt(updates, reason.clone()));
                 }
                 state.accepted += updates;
+                state.steps += u64::from(matches!(operation, Operation::Step));
                 state.settled = state.settled.max((earlier + updates).saturating_sub(pending));
             }
             (Operation::Flush(named), Ok(_))
@@ -187,12 +205,13 @@ impl AgentSession {
         let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
         let bytes = parts.iter().zip(&dims).map(|(part, &dim)| part.bytes(dim)).sum();
         let written = connection
-            .reserve(bytes, wait)?
+            .reserve(bytes, wait)
+            .inspect_err(|_| self.keep_receipt(&connection))?
             .and_then(|()| self.check_before_sending(operation, wait))
             .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
         let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout };
         let answer = match written {
-            Ok(()) => connection.call(&request, wait)?,
+            Ok(()) => connection.call(&request, wait).inspect_err(|_| self.keep_receipt(&connection))?,
             Err(error) => Err(error),
         };
         if is_close && connection.is_overdue() {
@@ -206,6 +225,11 @@ impl AgentSession {
             state.send_confirmation();
         }
         Ok(answer)
+    }
+
+    fn keep_receipt(&self, broken: &Connection) {
+        let mut state = self.state.lock();
+        state.receipt = state.receipt.max(broken.receipt());
     }
 
     /// Fails a call that was cancelled before it began, or that the agent would have told of an untold loss.
@@ -305,6 +329,11 @@ impl AgentSession {
             _ if error.kind() == ErrorKind::TimedOut => "has stopped answering".to_owned(),
             _ if error.kind() == ConnectionAborted => "has lost its connection to this trainer".to_owned(),
             Some(note) => format!("has failed: {note}"),
+            None if self.state.lock().has_receipt() => {
+                "has ended, perhaps with the container of a trainer that closed the job, after it had delivered this \
+                 trainer's steps: close the job here too"
+                    .to_owned()
+            }
             None => "has died, perhaps for want of memory".to_owned(),
         };
         let reason = Error::from(Cause::AgentLost { pid: self.pid, detail });
@@ -312,7 +341,14 @@ impl AgentSession {
         if let Some(ended) = &state.ended {
             return if updates == 0 { ended.clone() } else { in_doubt(updates, reason) };
         }
+        state.receipt = state.latest_receipt();
         (state.ended, state.idle) = (Some(reason.clone()), Vec::new());
+        if state.has_receipt() && state.untold.is_none() {
+            for Counts { table, .. } in state.counts.values_mut() {
+                table.updates_acknowledged += table.updates_pending();
+            }
+            return if updates == 0 { reason } else { in_doubt(updates, reason) };
+        }
         for Counts { table, .. } in state.counts.values_mut() {
             table.updates_unknown += table.updates_pending();
         }
@@ -328,6 +364,15 @@ impl State {
         {
             connection.confirm();
         }
+    }
+
+    fn latest_receipt(&self) -> Option<u64> {
+        self.idle.iter().map(Connection::receipt).fold(self.receipt, Option::max)
+    }
+
+    /// Whether the agent has left word that all of this trainer's updates are acknowledged.
+    fn has_receipt(&self) -> bool {
+        !self.has_failed_write && self.latest_receipt() == Some(self.steps)
     }
 
     fn loss_of_agent(&self) -> Option<&Error> {

@@ -96,6 +96,12 @@ impl RunningHost {
         }
     }
 
+    /// Whether every update that it has ever accepted is acknowledged.
+    #[cfg(target_os = "linux")]
+    pub fn has_delivered_all(&self) -> bool {
+        self.shared.state.lock().group.all_stats().all(|it| it.updates_acknowledged == it.updates_accepted)
+    }
+
     /// Gives up on all that is still unacknowledged, for this `reason`, and disconnects.
     pub fn stop(&self, reason: Error) {
         let threads = std::mem::take(&mut *self.threads.lock());
