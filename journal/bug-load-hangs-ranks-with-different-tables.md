@@ -23,5 +23,10 @@ The test is `test_ranks_load_a_table_that_they_use_in_different_numbers_of_modul
 Now a rank leaves a table alone that an earlier rank has written in this call, and each takes part in the load of all its tables that a meeting writes.
 The test is `test_the_first_ranks_rows_count_if_ranks_load_tables_in_other_orders`, in the same file.
 
-**What stays open.** Ranks that share different numbers of tables are refused. One meeting for the whole load would mend that, but PyTorch tells a converted module neither when a load begins nor when it ends.
-No fix was tried. The last test of that file is expected to fail.
+**Ranks that share different numbers of tables** were refused. Now a rank that has no table left comes to the others' meetings at the end of its call, through a hook that the load puts on the model for that call.
+A rank cannot know whether the others are loading at all. So before each such meeting the ranks hold a roll call in the process group's store, which gives all the same answer, and ends at the client's `timeout`.
+After a no they raise, as they did before, until their next job. It costs two keys in the store for each meeting. Ranks that share equally many tables hold no roll call.
+The tests are the three with `share_different_numbers_of_tables` in their names, in the same file.
+
+**What stays open.** If some ranks share tables and another shares none, the load is refused. That rank never learns of it, and the meetings use collectives of the whole group. Meetings of only some ranks were not tried.
+The last test of that file is expected to fail.

@@ -2,6 +2,7 @@
 
 import copy
 import io
+from functools import partial
 
 import pytest
 import torch
@@ -235,7 +236,76 @@ def with_a_table_that_the_last_rank_lacks(table, rank):
     return True
 
 
-@known_issue("load_state_dict() refuses ranks that share different numbers of tables")
 def test_ranks_that_share_different_numbers_of_tables_load_their_states(client, tmp_path):
     loaded = on_ranks(3, with_a_table_that_the_last_rank_lacks, client.table("unused", 1), tmp_path)
+    assert all(loaded)
+
+
+def with_these_tables(names, table, rank):
+    def plain(seed):
+        modules = {name: nn.Embedding(ROWS, 4) for name in names[rank]}
+        for name, it in modules.items():
+            torch.manual_seed(seed + ord(name))
+            nn.init.normal_(it.weight)
+        return nn.ModuleDict(modules)
+
+    model = convert(plain(0), table.client, if_exists="keep")
+    optimizer, served = Optimizer(model), []
+    for seed in 100, 200:
+        sum(it(IDS).sum() for it in model.values()).backward()
+        optimizer.step()
+        model.load_state_dict(plain(seed + 10 * rank).state_dict())
+        with torch.no_grad():
+            for name, it in model.items():
+                first = next(number for number, its in enumerate(names) if name in its)
+                served.append(torch.equal(it(IDS), plain(seed + 10 * first)[name].weight))
+    optimizer.drain()
+    stats = [it.table.stats() for it in model.values()]
+    harms = sum(it.foreign_writes + it.updates_refused for it in stats)
+    return all(served), harms, len(model._load_state_dict_post_hooks)
+
+
+@pytest.mark.parametrize("names", [("a", "cba", "bc"), ("bca", "a", "cb")])
+def test_the_first_ranks_rows_count_if_ranks_share_different_numbers_of_tables(client, tmp_path, names):
+    found = on_ranks(3, partial(with_these_tables, names), client.table("unused", 1), tmp_path)
+    assert found == [(True, 0, 0)] * 3
+
+
+def with_a_load_that_the_last_rank_misses(table, rank):
+    torch.manual_seed(0)
+    model = nn.ModuleList(nn.Embedding(ROWS, 4) for _ in range(2 if rank < 2 else 1))
+    optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
+    before = copy.deepcopy(model.state_dict())
+    zeros = {key: torch.zeros_like(it) for key, it in before.items()}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(table.client._options, "timeout", 0.5)
+        for is_loading in rank < 2, True:
+            if is_loading:
+                with pytest.raises(ValueError, match="not all came"):
+                    model.load_state_dict(zeros)
+            torch.distributed.barrier()
+    torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
+    sum(it(IDS).sum() for it in model).backward()
+    optimizer.step()
+    optimizer.drain()
+
+
+def test_ranks_that_share_different_numbers_of_tables_do_not_hang_if_one_does_not_load(client, tmp_path):
+    on_ranks(3, with_a_load_that_the_last_rank_misses, client.table("unused", 1), tmp_path)
+
+
+def with_a_last_rank_that_shares_nothing(table, rank):
+    model = nn.ModuleDict({"shared" if rank < 2 else "own": nn.Embedding(ROWS, 4)})
+    Optimizer(convert(model, table.client, if_exists="keep"))
+    try:
+        model.load_state_dict(copy.deepcopy(model.state_dict()))
+    except ValueError as refusal:
+        assert "some share none" in str(refusal)
+        return False
+    return True
+
+
+@known_issue("load_state_dict() refuses shared tables if another rank shares none")
+def test_ranks_load_a_shared_table_beside_a_rank_that_shares_none(client, tmp_path):
+    loaded = on_ranks(3, with_a_last_rank_that_shares_nothing, client.table("unused", 1), tmp_path)
     expect(all(loaded), loaded)

@@ -18,7 +18,7 @@ import embank
 from embank import Job, Table
 from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
-from embank.torch._ranks import Ranks
+from embank.torch._ranks import Ranks, RollCall
 
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
@@ -34,6 +34,9 @@ class Membership:
     job: Job
     shares_evenly: bool
     """Whether all ranks have the same number of tables that are not theirs alone."""
+    all_share: bool
+    """Whether every rank has such a table."""
+    roll_call: RollCall
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
@@ -113,6 +116,8 @@ class Membership:
         self.shares_evenly = len({sum(users[table] > 1 for table in it.cache[1]) for it in offers}) == 1
         # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
         sharing = [it for it in offers if any(users[table] > 1 for table in it.cache[1])]
+        self.all_share = len(sharing) == len(offers)
+        self.roll_call = RollCall(offers[0].job_name, ranks.size)
         own = offers[ranks.rank]
         members = sharing if own in sharing else [own]
         hosts = list(dict.fromkeys(it.cache for it in members))

@@ -5,7 +5,7 @@ from __future__ import annotations
 import hashlib
 import sys
 import time
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 from contextlib import ExitStack
 from types import FrameType
@@ -13,7 +13,7 @@ from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from embank import Conflict, Job, Table
 from embank._batch import as_weights
@@ -26,8 +26,10 @@ from embank.torch._shutting_out import shut_others_out, taking_part
 from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
+_LOAD_STATE_DICT = "load_state_dict", "torch.nn.modules.module"
+_HOOK = -1  # PyTorch numbers its hooks from 0.
 _LAST_LOADS: WeakKeyDictionary[Table, tuple[object, ref[Tensor]]] = WeakKeyDictionary()
-_WRITERS: WeakKeyDictionary[Membership, tuple[object, dict[str, int]]] = WeakKeyDictionary()
+_WRITERS: WeakKeyDictionary[Membership, tuple[object, dict[str | None, int]]] = WeakKeyDictionary()
 """The latest call of ``load_state_dict``, and the rank that has written each table during it."""
 
 
@@ -105,7 +107,7 @@ def _is_repeated(table: Table, given: Tensor, call: object) -> bool:
 
 
 def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership, call: object) -> int:
-    table, ranks, job = weight.table, membership.ranks, membership.job
+    table, job = weight.table, membership.job
     if not membership.is_shared(table):
         # The other ranks have other tables, and perhaps not as many, so they cannot be met for each.
         if job.hosts * job.trainers == 1:
@@ -113,47 +115,97 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership, call: o
         table.flush()
         return _prepare(weight, rows)()
     if not membership.shares_evenly:
-        raise ValueError(
-            f"the ranks share different numbers of tables, such as {table.name!r}, so load_state_dict() "
-            "cannot have them meet for each. Load before making embank.torch.Optimizer, or use "
-            "embank.torch.save and resume."
+        _stay_until_all_have_loaded(membership, call)
+    return _meet(membership, call, weight, rows) or 0
+
+
+def _stay_until_all_have_loaded(membership: Membership, call: object) -> None:
+    """Has this rank come to the others' meetings at the end of the ``call``, when it has no table left."""
+    frame = _loading_frame()
+    if not membership.all_share or not frame or frame.f_locals.get("error_msgs") is not call:
+        membership.roll_call.call_off()
+        raise _refusal("some share none, or the call is not that of an nn.Module")
+    frame.f_locals["self"]._load_state_dict_post_hooks[_HOOK] = _attend_the_rest
+
+
+def _attend_the_rest(model: nn.Module, _keys: object) -> None:
+    hooks = model._load_state_dict_post_hooks  # PyTorch is going through them, so they must not change.
+    model._load_state_dict_post_hooks = OrderedDict(it for it in hooks.items() if it[0] != _HOOK)
+    # A call that raised has left this hook behind, perhaps on what is now only a part of the model.
+    if (frame := _loading_frame()) and frame.f_locals["self"] is model:
+        for membership, (call, _) in list(_WRITERS.items()):
+            if call is frame.f_locals.get("error_msgs") and not membership.shares_evenly:
+                while _meet(membership, call) is not None:
+                    pass
+        _handed_out.guard()
+
+
+def _loading_frame() -> FrameType | None:
+    """PyTorch tells no module on which one ``load_state_dict`` was called."""
+    frame: FrameType | None = sys._getframe()
+    while frame and (frame.f_code.co_name, frame.f_globals.get("__name__")) != _LOAD_STATE_DICT:
+        frame = frame.f_back
+    return frame
+
+
+def _refusal(reason: str) -> ValueError:
+    return ValueError(
+        f"the ranks share different numbers of tables, and cannot meet in load_state_dict(): {reason}. "
+        "Load before making embank.torch.Optimizer, or use embank.torch.save and resume."
+    )
+
+
+def _meet(
+    membership: Membership, call: object, weight: Weight | None = None, rows: Tensor | None = None
+) -> int | None:
+    """Each rank brings a table to load, or none. Counts the rows written to it. None if no rank has one."""
+    ranks, own = membership.ranks, weight.table.name if weight is not None else None
+    timeout = membership.tables[0].client._options["timeout"]
+    if not membership.shares_evenly and not membership.roll_call.all_come(timeout):
+        raise _refusal(
+            "in this load or an earlier one, not all came within the client's timeout. Each must load all of "
+            "its tables in one call. Some tables may have been loaded"
         )
-    ranks.on_all(job.drain)
     # Ranks may come to their tables in different orders, so others of this rank's may be written now too.
-    names = ranks.gather(table.name)
-    others = [it for it in membership.tables if it.name in names and it.name != table.name]
-    is_first = _writers(membership, call, names)[table.name] == ranks.rank
+    names = ranks.gather(own)
+    if all(name is None for name in names):
+        return None
+    ranks.on_all(membership.job.drain)
+    tables = [weight.table] if weight is not None else []
+    others = [it for it in membership.tables if it.name in names and it.name != own]
+    is_first = _writers(membership, call, names).get(own) == ranks.rank
     writes: list[Callable[[], int]] = []
     written = [0]
 
     def prepare() -> None:
-        _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
-        if is_first:
-            writes.append(_prepare(weight, rows))
+        if weight is not None and rows is not None:
+            _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
+            if is_first:
+                writes.append(_prepare(weight, rows))
 
     def write() -> None:
-        if is_first:
+        if writes:
             written[0] = writes[0]()
 
     def drop_copies() -> None:
-        for it in table, *others:
+        for it in tables + others:
             it.overwrite([], [])
 
     ranks.on_all(prepare)
     with ExitStack() as stack:
-        for it in table, *others:
+        for it in tables + others:
             stack.enter_context(taking_part(it))
         ranks.on_all(write)
     ranks.on_all(drop_copies)
-    counts = Counter[str]()
-    for name, count in ranks.gather((table.name, written[0])):
+    counts = Counter[str | None]()
+    for name, count in ranks.gather((own, written[0])):
         counts[name] += count
     for other in others:
         past_of(other).note_load(other, counts[other.name])
-    return counts[table.name]
+    return counts[own]
 
 
-def _writers(membership: Membership, call: object, names: list[str]) -> dict[str, int]:
+def _writers(membership: Membership, call: object, names: list[str | None]) -> dict[str | None, int]:
     """The first rank that has come to each table in this ``call``, with those at ``names`` now."""
     earlier_call, writers = _WRITERS.get(membership, (None, {}))
     writers = writers if earlier_call is call else {}

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import pickle
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -109,3 +110,36 @@ class Ranks:
         except Exception:
             return RuntimeError(f"rank {self.rank} has raised {error!r}")
         return error
+
+
+class RollCall:
+    """Finds out whether all ranks have come to a point, before a collective that would hang without one.
+
+    They all get the same answer, from the process group's store. After one no, it is always no, since they
+    may no longer be at the same point.
+    """
+
+    def __init__(self, name: str, size: int) -> None:
+        self._name, self._size, self._held = name, size, 0
+
+    def all_come(self, timeout: float) -> bool:
+        store, key = self._place()
+        deadline = time.monotonic() + timeout
+        try:
+            if store.add(f"{key}/count", 1) == self._size:
+                store.compare_set(key, "", "yes")
+            while not store.check([key]) and time.monotonic() < deadline:
+                time.sleep(0.005)
+        finally:
+            self.call_off()
+        have_come = bool(store.get(key) == b"yes")
+        self._held += have_come
+        return have_come
+
+    def call_off(self) -> None:
+        """Answers no, unless the answer is in."""
+        store, key = self._place()
+        store.compare_set(key, "", "no")
+
+    def _place(self) -> tuple[Any, str]:
+        return dist.distributed_c10d._get_default_store(), f"embank/{self._name}/{self._held}"
