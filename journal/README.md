@@ -284,4 +284,5 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
+- [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)
