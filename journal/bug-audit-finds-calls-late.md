@@ -35,6 +35,12 @@ The records of the first failures were not kept, so it is likely, and not proved
 The rule also counts the time between a lookup that timed out and the next as waiting, though a trainer takes steps meanwhile. That is how a stall of 1.5 s
 was reported as one of 3.5 s. It stays, since nothing shows that the stall ended sooner.
 
+## A flaw that is left in the rule
+
+Under `--large-rows` a drain is allowed the usual pace of its job's drains, and that median takes in the calm repetition's, on an idle cluster: 6 to 8 ms a step in place of 70 to 80.
+So such a run can convict drains that nobody delayed, as seed 100103 did 28 times. Leaving the calm ones out was tried and rejected: most of the rest fall amid servers' faults,
+and would excuse a stranger's delay of 5 s. A sound rule would take the pace only from this cluster's drains outside every fault.
+
 ## The wrong name
 
 That was embank's too: see [A timeout blamed a trainer that was itself only waiting](bug-timeout-blames-a-waiting-trainer.md).
