@@ -219,11 +219,15 @@ impl Writes {
         }
     }
 
-    /// Whether a host that was cut off has to ask again, since its job may be given up by an entry that is not yet applied.
+    /// Whether a host that was cut off has to ask again, since an entry that is not yet applied may give its job up
+    /// or remove its rows.
     fn is_early(&self, push: &Push, core: &Core) -> bool {
         let was_cut_off = push.tag.as_ref().is_some_and(|tag| tag.was_cut_off)
             || push.tables.iter().any(|it| it.rows.held_by.is_some());
-        was_cut_off && core.state.applied() < Some(self.last_give_up.min(core.log.tip()))
+        let is_late =
+            || core.state.shard().is_some_and(|shard| push.tables.iter().any(|it| shard.is_late(it)));
+        let is_pending = |entry: LogIndex| core.state.applied() < Some(entry.min(core.log.tip()));
+        (was_cut_off && is_pending(self.last_give_up)) || (is_pending(self.last_sweep) && is_late())
     }
 
     fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {

@@ -81,6 +81,7 @@ impl Shard {
             }
             rows.held_by.map_or(Ok(()), |job| self.check_return(job)).map_err(Refusal::TakenForDead)?;
             rows.check(&stored.spec).map_err(invalid)?;
+            self.check_in_time(block)?;
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };

@@ -26,6 +26,7 @@ mod extents;
 mod given_up;
 mod holds;
 mod jobs;
+mod late;
 mod lease;
 mod loader;
 mod overlaps;

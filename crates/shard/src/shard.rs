@@ -423,6 +423,9 @@ impl Shard {
         if let Some(table) = self.tables.get_mut(&id) {
             self.snapshots
                 .guard(id, |guard| table.remove(at, ids, |slot, row| guard.before_change(slot, row)));
+            if cause == RemovalCause::Expired {
+                table.removed.note_expiry(at.index);
+            }
         }
     }
 

@@ -399,6 +399,9 @@ pub enum Refusal {
     /// Send all again without [`PushedRows::held_by`], and report that some of those updates may have found no row.
     #[error("{0}")]
     TakenForDead(String),
+    /// Send this push again without [`PushedRows::made_by`], and report that some of its updates have found no row.
+    #[error("{0}")]
+    Outlived(String),
 }
 
 impl Refusal {
@@ -413,7 +416,7 @@ impl Refusal {
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
-            Self::Invalid(why) | Self::TakenForDead(why) => Cause::Other(why).into(),
+            Self::Invalid(why) | Self::TakenForDead(why) | Self::Outlived(why) => Cause::Other(why).into(),
             Self::Fenced { .. } | Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }

@@ -199,7 +199,7 @@ impl Oracle {
         push.tables.iter_mut().for_each(|block| block.rows.heard = Default::default());
         // Nor is it whether the host has been cut off.
         push.tag.iter_mut().for_each(|tag| tag.was_cut_off = false);
-        push.tables.iter_mut().for_each(|block| block.rows.held_by = None);
+        push.tables.iter_mut().for_each(|block| (block.rows.held_by, block.rows.made_by) = (None, None));
         let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
                 table: block.table,

@@ -206,6 +206,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     push.bytes += rows.bytes() + entries.len() * table.row_bytes as usize;
     let mut push = TablePush { table: table.info.id, rows };
     push.rows.trains_since = known.training.since();
+    push.rows.made_by = known.stepped_by.filter(|_| known.retention.ttl.is_some());
     Block { handle: table.handle, push, updates: all_updates, entries }
 }
 

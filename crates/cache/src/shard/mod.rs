@@ -157,6 +157,7 @@ impl ShardCache {
                 for section in &question.sections {
                     if let Some(known) = state.tables.get_mut(&section.table.handle) {
                         known.training.note_answer(now, question.number, answer.position);
+                        known.answered = Some((answer.position, as_of));
                     }
                 }
                 if matches!(
@@ -303,6 +304,11 @@ impl ShardCache {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
                 known.training.note_step(state.now);
+                // A shard keeps a synchronous job's rows, or gives that job up as a whole.
+                let answered = known.answered.filter(|_| state.mode != Mode::Synchronous);
+                known.stepped_by = answered.and_then(|(position, as_of)| {
+                    Some((position, (state.now - as_of).as_millis().try_into().ok()?))
+                });
             }
         }
         std::mem::take(&mut self.expected).settle(state);

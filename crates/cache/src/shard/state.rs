@@ -68,6 +68,10 @@ pub(super) struct TableState {
     /// How many rows hold gradients.
     pub dirty_rows: usize,
     pub training: Training,
+    /// Where the shard's log ended in its latest answer, and as of when.
+    pub answered: Option<(LogIndex, Time)>,
+    /// When the latest step was taken: see [`embank_wire::PushedRows::made_by`].
+    pub stepped_by: Option<(LogIndex, u32)>,
 }
 
 impl State {
@@ -176,6 +180,8 @@ impl TableState {
             typical: Arc::default(),
             dirty_rows: 0,
             training: Training::default(),
+            answered: None,
+            stepped_by: None,
             table,
         }
     }

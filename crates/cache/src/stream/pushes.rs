@@ -32,6 +32,8 @@ pub(crate) struct Outgoing {
     pub last_step: u64,
     /// The memory that it holds on to.
     pub bytes: usize,
+    /// Why the shard has said that rows of its updates have expired.
+    pub outlived: Option<Error>,
 }
 
 impl Outgoing {
@@ -323,6 +325,7 @@ impl Pushes {
         for _ in 0..count {
             // Nobody knows which of its updates have found their rows.
             let doubt = self.taken_for_dead.clone().filter(|_| self.held_by(0).is_some());
+            let doubt = doubt.or_else(|| self.queue[0].outlived.take());
             self.settle(1, &doubt.map_or(Fate::Acknowledged, Fate::Unknown));
         }
         (self.window, self.full_since) = (self.window.map(|window| window + count), None);
@@ -395,6 +398,15 @@ impl Pushes {
             }
             Refusal::TakenForDead(_) => {
                 self.taken_for_dead = Some(reason.clone());
+                false
+            }
+            Refusal::Outlived(_) => {
+                if let Subject::Push(_, sequence) = subject
+                    && let Some(push) = self.queue.get_mut((sequence.0 - self.acknowledged.0 - 1) as usize)
+                {
+                    push.blocks.iter_mut().for_each(|it| it.push.rows.made_by = None);
+                    push.outlived = Some(reason.clone());
+                }
                 false
             }
             Refusal::Full(_) => {

@@ -7,7 +7,10 @@ use std::time::Duration;
 use embank_cache::{Arena, CacheConfig, Call, Gradients, JobSpec, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::{GivenUpJob, LogEntry};
-use embank_wire::{Error, Full, History, Lost, Mark, Push, Refusal, RequestBody, ServerId, Staleness};
+use embank_wire::{
+    Catalog, Error, Full, History, Lost, Mark, Push, Refusal, RemovalCause, RequestBody, Retention, ServerId,
+    Staleness, TableInfo,
+};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
@@ -496,4 +499,77 @@ fn a_job_that_is_cut_off_in_its_first_step_is_not_taken_for_a_dead_one_of_its_na
     rig.holds_pushes = false;
     rig.wait(Duration::from_millis(100));
     assert!(rig.workers[0].stats().dirty_rows > 0, "the job has ended");
+}
+
+/// Under a `ttl` of 200 s a worker updates row 7, which exists, and a new row. The updates reach their shards so many
+/// `seconds` later. Just before that, the shard of row 7 loses rows. Returns what the worker's flush says.
+fn flush_after_cut(mut rig: Rig, seconds: u32, removals: &[(Vec<RowId>, RemovalCause)]) -> Result<(), Error> {
+    let (shard, table) = (shard_of(RowId(7)), rig.table.id);
+    let retention = Retention { ttl: Some(200.0), ..Retention::default() };
+    let tables = vec![TableInfo { retention, ..rig.table.clone() }];
+    let catalog = Catalog { revision: 2, last_table: table, tables, ..Catalog::default() };
+    (0..SHARDS).for_each(|it| rig.commit(ShardId(it), LogEntry::Catalog(catalog.clone())).unwrap());
+    rig.step(0, &batch([7]));
+    rig.wait(Duration::from_millis(100));
+    rig.flush(0);
+    let rows = batch([7, (8..).find(|&id| shard_of(RowId(id)) == shard).unwrap()]);
+    rig.lookup(0, &rows);
+    rig.stalled.insert(shard);
+    rig.update(0, &rows);
+    for _ in 0..seconds {
+        rig.wait(Duration::from_secs(1));
+        rig.commit(shard, LogEntry::Tick { elapsed_ms: 1000 }).unwrap();
+    }
+    for (ids, cause) in removals.iter().cloned() {
+        rig.commit(shard, LogEntry::Remove { table, ids, cause }).unwrap();
+    }
+    let before = rig.truth(RowId(7)).0[0];
+    // What was sent long ago comes first, as from a socket's buffer.
+    rig.stalled.clear();
+    rig.wait(Duration::from_secs(60));
+    let told = rig.try_flush(0).expect("the flush blocked");
+    assert_eq!((rig.truth(RowId(7)).0[0] - before).round(), 1.0, "the update is applied once");
+    rig.step(0, &rows);
+    rig.wait(Duration::from_millis(100));
+    rig.flush(0);
+    told
+}
+
+fn workers_that_go_by_the_clock() -> [Rig; 3] {
+    [
+        Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]),
+        Rig::new(SGD, fixed(1000, 64), &[uncached()]),
+        Rig::in_job_of(2, false, fixed(1000, 64), CacheConfig::default()),
+    ]
+}
+
+#[test]
+fn a_worker_is_told_that_a_row_has_expired_while_its_update_was_cut_off() {
+    let expiry = (vec![RowId(7)], RemovalCause::Expired);
+    // So many that the shard forgets which rows have gone before.
+    let flood = (Vec::from_iter((1000..70_000).map(RowId)), RemovalCause::Expired);
+    for removals in [vec![expiry.clone()], vec![expiry, flood]] {
+        for rig in workers_that_go_by_the_clock() {
+            let told = flush_after_cut(rig, 180, &removals);
+            let Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1.., reason })) = told else {
+                panic!("{told:?}")
+            };
+            assert!(reason.to_string().contains("expired meanwhile"), "{reason}");
+        }
+    }
+}
+
+#[test]
+fn a_cut_that_has_cost_no_row_its_life_raises_nothing() {
+    for (seconds, id, cause) in [
+        (180, 1000, RemovalCause::Expired),
+        (180, 7, RemovalCause::Deleted),
+        (180, 7, RemovalCause::Evicted),
+        // The shard waits that long for an update, so this row was past its `ttl` when the update was made.
+        (12, 7, RemovalCause::Expired),
+    ] {
+        for rig in workers_that_go_by_the_clock() {
+            flush_after_cut(rig, seconds, &[(vec![RowId(id)], cause)]).unwrap();
+        }
+    }
 }

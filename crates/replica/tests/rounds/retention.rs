@@ -305,6 +305,40 @@ fn so_does_a_job_that_only_flushes() {
     assert_eq!(outcomes.len(), 3);
 }
 
+#[test]
+fn so_does_a_lone_worker() {
+    let cut_off = || {
+        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
+        cluster.set_retention(Some(200.0), None);
+        cluster.update(7..8, 1);
+        cluster.wait(100 * SECOND);
+        (cluster.shard().applied(), cluster)
+    };
+    let (mut probe, mut outcomes) = (cut_off().1, BTreeSet::new());
+    while probe.rows() > 0 {
+        probe.wait(SECOND / 1000);
+    }
+    for (early_ms, is_slow) in (0..30).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
+        let ((position, mut cluster), early) = (cut_off(), SECOND / 1000 * early_ms);
+        cluster.wait(probe.now - cluster.now - early);
+        let [host, _] = cluster.job(1);
+        if is_slow {
+            cluster.stalled_disk = Some(Vec::new());
+            cluster.wait(early);
+        }
+        let mut push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
+        push.tables[0].rows.made_by = Some((position, 0));
+        let told = refusals(cluster.push(host, push));
+        for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
+            cluster.run_on_disk(at, command);
+        }
+        cluster.wait(SECOND);
+        assert_eq!(cluster.row().1, if told.is_empty() { -2.0 } else { 0.0 }, "{early:?}, {is_slow}");
+        outcomes.insert(told.first().map(|it| matches!(it, Refusal::Outlived(_))));
+    }
+    assert_eq!(outcomes.len(), 3);
+}
+
 /// The worker makes its second update at 190 s. The shard sees just what it sees of one that is made at 250 s.
 #[test]
 #[should_panic(
