@@ -40,8 +40,12 @@ Sparing only the rows that moved within their last period would not do. A row th
 Other workers had a smaller form of the same fault. They held an update for up to half of `ttl`, so one that came late in a row's life could arrive after its end. They now hold it for a sixteenth,
 and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so rows are no later than they were.
 
-**That stays open for them after a long cut.** A job of one host that was cut off for 180 s under a `ttl` of 200 s lost 290 rows in silence, whose updates it held. No shard can keep those rows, since it has never heard of the updates.
-The worker could be told, and that has not been tried: its push would have to say how long ago it was made, and the shard whether it makes a row that may have expired since.
+**After a long cut they are told.** A job of one host that was cut off for 180 s under a `ttl` of 200 s lost 290 rows in silence, whose updates it held. No shard can keep those rows, since it has never heard of the updates.
+Under a `ttl` a push now says by when it was made, as a position in the shard's log and the time since (`PushedRows::made_by`). That stays true in a socket's buffer, and an outage of the shard does not count. A shard refuses a late push
+with an id that has expired since (`crates/shard/src/late.rs`). The host sends it again without the date, and reports its updates as of unknown fate. Its copies cannot put the rows back, since not every row has one.
+
+**A shorter cut stays open.** The first attempt told a worker after 2 s. But the error ends a job, and under a `ttl` of seconds some row expires in every pause or cut, while the audit demands that such faults cost no job an error.
+So a push is late only after a minute, which matters under a `ttl` of less than 16 minutes. The date is that of the last step before the push, so updates that a host still holds when it steps again pass for new. `docs/retention.md` has the other corners.
 
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
 After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if its machine went silent, or the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.
@@ -49,4 +53,4 @@ A job that was taken for dead and returns with held updates usually has to be st
 
 **The tests.** `test_rows_are_not_saved_as_idle_...` in `tests/checkpoints/test_retention_restored.py`, `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`,
 `a_row_waits_for_an_update_that_may_be_held_...`, `a_pause_shorter_than_the_ttl_...`, the tests after it up to `a_job_that_has_drained_or_gone_...` in `crates/replica/tests/rounds/retention.rs`, and `under_a_ttl_no_update_is_held_...` and `a_host_hears_of_a_new_retention_...` in `crates/cache/tests/cache/copies.rs`.
-`a_synchronous_host_says_that_it_was_cut_off_...` and the three tests after it are in `outages.rs` beside that.
+`a_synchronous_host_says_that_it_was_cut_off_...` and the tests after it are in `outages.rs` beside that, among them `a_worker_is_told_...` and `a_cut_that_has_cost_no_row_...`. `so_does_a_lone_worker` is in the replica's `retention.rs`.

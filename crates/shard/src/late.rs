@@ -10,6 +10,8 @@ use crate::shard::Shard;
 
 /// A row that expires within this time after an update may have lost an ordinary race with it, however short its `ttl`.
 const RACE_MS: u64 = 2000;
+/// The error ends a job. Under a `ttl` of seconds some row expires in any hitch, which must not do that.
+const HITCH_MS: u64 = 60_000;
 
 impl Shard {
     /// The shard's time by which some updates were made, if they have taken longer than a row waits for them.
@@ -19,7 +21,7 @@ impl Shard {
         let heard_ms = self.timeline.span_ms(LogIndex(position.0.saturating_add(1))).1;
         let made_ms = heard_ms.saturating_add(later_ms.into());
         let waited_ms = self.timeline.now_ms().saturating_sub(made_ms);
-        (waited_ms > RACE_MS && u128::from(waited_ms) > hold.as_millis()).then_some(made_ms)
+        (waited_ms > HITCH_MS && u128::from(waited_ms) > hold.as_millis()).then_some(made_ms)
     }
 
     /// Whether some updates have taken longer than a row waits for them.

@@ -8,8 +8,8 @@ use embank_cache::{Arena, CacheConfig, Call, Gradients, JobSpec, PendingCall, Ra
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::{GivenUpJob, LogEntry};
 use embank_wire::{
-    Catalog, Error, Full, History, Lost, Mark, Push, Refusal, RemovalCause, RequestBody, Retention, ServerId,
-    Staleness, TableInfo,
+    Catalog, Cause, Error, Full, History, Lost, Mark, Push, Refusal, RemovalCause, RequestBody, Retention,
+    ServerId, Staleness, TableInfo,
 };
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
@@ -529,9 +529,13 @@ fn flush_after_cut(mut rig: Rig, seconds: u32, removals: &[(Vec<RowId>, RemovalC
     rig.wait(Duration::from_secs(60));
     let told = rig.try_flush(0).expect("the flush blocked");
     assert_eq!((rig.truth(RowId(7)).0[0] - before).round(), 1.0, "the update is applied once");
-    rig.step(0, &rows);
-    rig.wait(Duration::from_millis(100));
-    rig.flush(0);
+    // Any loss ends a job. Others go on.
+    if let Some(Err(error)) = rig.try_update(0, &rows) {
+        assert!(told.is_err() && matches!(error, Error::Refused(Cause::JobEnded { .. })), "{error}");
+    } else {
+        rig.wait(Duration::from_millis(100));
+        rig.flush(0);
+    }
     told
 }
 
@@ -572,4 +576,17 @@ fn a_cut_that_has_cost_no_row_its_life_raises_nothing() {
             flush_after_cut(rig, seconds, &[(vec![RowId(id)], cause)]).unwrap();
         }
     }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: Other workers are not always told that a row expired while they were cut off"
+)]
+fn a_worker_is_told_after_a_cut_of_under_a_minute_too() {
+    let rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let told = flush_after_cut(rig, 50, &[(vec![RowId(7)], RemovalCause::Expired)]);
+    assert!(
+        told.is_err(),
+        "known issue: Other workers are not always told that a row expired while they were cut off"
+    );
 }

@@ -342,7 +342,7 @@ fn so_does_a_lone_worker() {
 /// The worker makes its second update at 190 s. The shard sees just what it sees of one that is made at 250 s.
 #[test]
 #[should_panic(
-    expected = "known issue: Other workers are not told that a row expired while they were cut off"
+    expected = "known issue: Other workers are not always told that a row expired while they were cut off"
 )]
 fn a_lone_worker_whose_update_was_cut_off_finds_its_row_or_is_told() {
     let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
@@ -353,7 +353,7 @@ fn a_lone_worker_whose_update_was_cut_off_finds_its_row_or_is_told() {
     assert_eq!(
         cluster.row().1,
         -2.0,
-        "known issue: Other workers are not told that a row expired while they were cut off"
+        "known issue: Other workers are not always told that a row expired while they were cut off"
     );
 }
 
