@@ -42,7 +42,7 @@ and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so 
 
 **After a long cut they are told.** A job of one host that was cut off for 180 s under a `ttl` of 200 s lost 290 rows in silence, whose updates it held. No shard can keep those rows, since it has never heard of the updates.
 Under a `ttl` a push now says by when it was made, as a position in the shard's log and the time since (`PushedRows::made_by`). That stays true in a socket's buffer, and an outage of the shard does not count. A shard refuses a late push
-with an id that has expired since (`crates/shard/src/late.rs`). The host sends it again without the date, and reports its updates as of unknown fate. Its copies cannot put the rows back, since not every row has one.
+with an id that has expired since (`crates/shard/src/late.rs`). The host sends it again without the date, and reports its updates as of unknown fate. A shard's time used to stop with its last row, so that no push was late for an emptied shard. It now goes on for long enough. Its copies cannot put the rows back, since not every row has one.
 
 **A shorter cut stays open.** The first attempt told a worker after 2 s. But the error ends a job, and under a `ttl` of seconds some row expires in every pause or cut, while the audit demands that such faults cost no job an error.
 So a push is late only after a minute, which matters under a `ttl` of less than 16 minutes. The date is that of the last step before the push, so updates that a host still holds when it steps again pass for new. `docs/retention.md` has the other corners.

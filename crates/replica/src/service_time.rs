@@ -57,7 +57,7 @@ impl ServiceTime {
             Some(_) => self.unlogged = self.unlogged.saturating_sub(stalled.max(timeout)),
             None => {}
         }
-        if core.state.shard().is_some_and(|shard| shard.rows_bytes() == 0) {
+        if core.state.shard().is_some_and(|shard| shard.rows_bytes() == 0 && !shard.awaits_late_updates()) {
             self.unlogged = Duration::ZERO;
         }
     }

@@ -3,6 +3,7 @@
 //! No shard can keep such a row, since it has not heard of the update. But the worker must not train on in silence.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use embank_wire::{LogIndex, Refusal, TablePush};
 
@@ -13,6 +14,10 @@ const RACE_MS: u64 = 2000;
 /// The error ends a job. Under a `ttl` of seconds some row expires in any hitch, which must not do that.
 const HITCH_MS: u64 = 60_000;
 
+fn is_long(waited_ms: u64, longest_hold: Duration) -> bool {
+    waited_ms > HITCH_MS && Duration::from_millis(waited_ms) > longest_hold
+}
+
 impl Shard {
     /// The shard's time by which some updates were made, if they have taken longer than a row waits for them.
     fn made_long_ago(&self, TablePush { table, rows }: &TablePush) -> Option<u64> {
@@ -21,12 +26,22 @@ impl Shard {
         let heard_ms = self.timeline.span_ms(LogIndex(position.0.saturating_add(1))).1;
         let made_ms = heard_ms.saturating_add(later_ms.into());
         let waited_ms = self.timeline.now_ms().saturating_sub(made_ms);
-        (waited_ms > HITCH_MS && u128::from(waited_ms) > hold.as_millis()).then_some(made_ms)
+        is_long(waited_ms, hold).then_some(made_ms)
     }
 
     /// Whether some updates have taken longer than a row waits for them.
     pub fn is_late(&self, block: &TablePush) -> bool {
         self.made_long_ago(block).is_some()
+    }
+
+    /// Whether rows have gone so lately that an update from before that would not count as late yet. The shard's time
+    /// must then go on, even if it has no row left.
+    pub fn awaits_late_updates(&self) -> bool {
+        self.tables.values().filter(|it| it.push_stats.retention.rows_expired > 0).any(|table| {
+            let removed_ms = self.timeline.span_ms(table.push_stats.removed_at).0;
+            let since_ms = self.timeline.now_ms().saturating_sub(removed_ms);
+            table.retention.longest_hold().is_some_and(|hold| !is_long(since_ms, hold))
+        })
     }
 
     pub(crate) fn check_in_time(&self, block: &TablePush) -> Result<(), Refusal> {

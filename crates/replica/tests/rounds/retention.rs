@@ -339,6 +339,20 @@ fn so_does_a_lone_worker() {
     assert_eq!(outcomes.len(), 3);
 }
 
+#[test]
+fn a_shard_that_has_lost_its_last_row_still_knows_that_an_update_is_late() {
+    let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
+    cluster.set_retention(Some(200.0), None);
+    cluster.update(7..8, 1);
+    cluster.wait(190 * SECOND);
+    let position = cluster.shard().applied();
+    cluster.wait(180 * SECOND);
+    let [host, _] = cluster.job(1);
+    let mut push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
+    push.tables[0].rows.made_by = Some((position, 0));
+    assert!(matches!(refusals(cluster.push(host, push))[..], [Refusal::Outlived(_)]));
+}
+
 /// The worker makes its second update at 190 s. The shard sees just what it sees of one that is made at 250 s.
 #[test]
 #[should_panic(
