@@ -14,6 +14,7 @@ from torch import nn
 import embank
 from embank.torch import Optimizer, convert, resume, save
 from harness import Cluster
+from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -168,6 +169,103 @@ def test_a_late_trainer_of_a_job_loads_the_same_rows(client, tmp_path, order, sh
         late[1].step()
         list(pool.map(go_on, *zip(early, late, strict=True)))
     assert values(client) == {14}
+
+
+def place_of(number, shares_cache):
+    if shares_cache:
+        return {"host": 0, "hosts": 1, "trainer": number, "trainers": 2}
+    return {"host": number, "hosts": 2}
+
+
+def is_saved_after_a_load(client, folder, shares_cache, steps, drains):
+    """By the first trainer of a declared job, which has taken so many steps and holds nothing."""
+
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        return model, Optimizer(model)
+
+    def train(model, optimizer):
+        for _ in range(steps):
+            optimizer.zero_grad()
+            (-model(IDS).sum()).backward()
+            optimizer.step()
+        optimizer.drain() if drains else optimizer.flush()
+
+    def is_saved(number):
+        try:
+            save(folder / str(number), {"model": trainers[number][0]})
+        except embank.Conflict as error:
+            assert "loaded a state dict" in str(error)
+            return False
+        return True
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        trainers = [start(0), start(1)]
+        list(pool.map(train, *zip(*trainers, strict=True)))
+        assert values(client) == {2 * steps}
+        load(counter(client), 10)
+        return any(list(pool.map(is_saved, range(2))))
+
+
+@pytest.mark.parametrize(
+    ("shares_cache", "steps", "drains"),
+    [(False, 1, True), (False, 2, True), (True, 1, True), (True, 2, False)],
+)
+def test_a_job_that_has_just_begun_cannot_save_after_a_load(client, tmp_path, shares_cache, steps, drains):
+    assert not is_saved_after_a_load(client, tmp_path, shares_cache, steps, drains)
+
+
+@known_issue("A job that has only just begun can save after another's load")
+def test_nor_can_one_that_has_taken_a_single_step_and_not_drained(client, tmp_path):
+    expect(not is_saved_after_a_load(client, tmp_path, True, 1, False), "it saved the other's rows")
+
+
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("then", ["nothing", "drain", "step"])
+def test_a_late_trainers_load_does_not_stop_an_early_ones_first_save(client, tmp_path, shares_cache, then):
+    def step(model, optimizer):
+        optimizer.zero_grad()
+        (-model(IDS).sum()).backward()
+        optimizer.step()
+
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        load(model, 10)
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        step(model, optimizer := Optimizer(model))
+        return model, optimizer
+
+    def go_on(model, optimizer):
+        {"nothing": lambda: None, "drain": optimizer.drain, "step": partial(step, model, optimizer)}[then]()
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        waiting = pool.submit(go_on, *(early := start(0)))
+        time.sleep(0.2)  # Time in which that could return too soon. All must hold if it has not begun.
+        go_on(*(late := start(1)))
+        waiting.result()
+        list(pool.map(lambda n, it: save(tmp_path / str(n), {"model": it[0]}), range(2), [early, late]))
+    assert values(client) == {14 if then == "step" else 12}
+
+
+@pytest.mark.parametrize("optimizer_first", [True, False])
+def test_free_running_hosts_may_resume_one_after_another(client, tmp_path, optimizer_first):
+    add_one(saved := counter(client), Optimizer(saved))
+    save(tmp_path / "first", {"model": saved})
+
+    def start(host):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        optimizer = Optimizer(model) if optimizer_first else None
+        assert resume(tmp_path / "first", {"model": model}, tables="keep going") == {}
+        own.job("run", model[0].tables, host=host, hosts=2, synchronous=False)
+        add_one(model, optimizer := optimizer or Optimizer(model))
+        return model, optimizer
+
+    with ExitStack() as stack:
+        for model, optimizer in [start(0), start(1)]:
+            add_one(model, optimizer)
+            save(tmp_path / "second", {"model": model})
+    assert values(client) == {5}
 
 
 def test_that_outlasts_the_servers_restart(tmp_path):
