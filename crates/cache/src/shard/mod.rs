@@ -160,6 +160,7 @@ impl ShardCache {
                 for section in question.sections.iter().filter(|_| state.mode != Mode::Synchronous) {
                     if let Some(known) = state.tables.get_mut(&section.table.handle) {
                         known.training.note_answer(now, question.number, answer.position);
+                        known.answered = Some((answer.position, as_of));
                     }
                 }
                 if matches!(
@@ -305,6 +306,10 @@ impl ShardCache {
         for gradients in &step.tables {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
+                // A synchronous host notes no answers. A shard keeps its rows, or gives its job up as a whole.
+                known.stepped_by = known.answered.and_then(|(position, as_of)| {
+                    Some((position, (state.now - as_of).as_millis().try_into().ok()?))
+                });
             }
         }
         training::note_step(&step, state);
