@@ -94,9 +94,4 @@ The tests are in `crates/cache/tests/cache/loads.rs`. Those of the log entry are
 
 ## A trainer that is paused in its first step can write over a load
 
-**Still open.** A first step returns before the shard's word has dated it. If the question gets there only after a load, the trainer passes for new, and its gradients land on the loaded rows.
-The expected failure is `also_if_it_was_paused_before_the_shards_had_heard_of_that_step` in `loads.rs`.
-
-Two fixes were tried: dating the step by the shard's last word however old, and doing so only if the next word takes over a second. Both stop a trainer that had looked its rows up, the second only after a long pause.
-But both shut out one that had only read before the load (the last test in `loads.rs`), and neither stops one that had never heard from the shard, whose first push names no position.
-The fix left to try is a first step that waits for every shard's word before it is accepted. It would then fail while any shard is down.
+A first step returned before the shard's word had dated it. [That has a file of its own](bug-paused-first-step-writes-over-a-load.md).

@@ -31,6 +31,4 @@ That fix at first dated a job for `save` only as its third step began. One that 
 It is now dated as soon as its second step or `optimizer.drain()` has returned, since both wait for all trainers. That moves one call to a shard a little earlier.
 The test is `test_a_job_that_has_just_begun_cannot_save_after_a_load`.
 
-**Still open** for a load that comes after the first step and before either. Dating the job by its first step was tried. It closes this, but a late trainer's load then makes the
-early ones' `save` raise, in all six cases of `test_a_late_trainers_load_does_not_stop_an_early_ones_first_save`. Only the cache knows whether the first round closed before the load.
-The fix left to try is a call by which `save` asks the cache, or its agent, for its date. The expected failure is `test_nor_can_one_that_has_taken_a_single_step_and_not_drained`.
+That left a load that comes after the first step and before either, [which has a file of its own](bug-new-job-saves-after-a-load.md).

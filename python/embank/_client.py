@@ -33,7 +33,7 @@ from embank._errors import Error, TableNotFound
 from embank._harms import Harms
 from embank._job import Job, Updates
 from embank._stats import parse_shard_stats
-from embank._table import Output, Table
+from embank._table import Output, Table, Training
 
 _Path = str | os.PathLike[str]
 
@@ -104,9 +104,7 @@ class Client:
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
-        # For `embank.torch`: each small table's identity, and the position in a log at its first step.
-        # That is None until the other trainers of its job are known to have come.
-        self._trains_since: dict[str, tuple[tuple[int, int], int | None]] = {}
+        self._trainings: dict[str, Training] = {}  # Of the small tables that `embank.torch` has stepped.
         self._last_write = object()  # A new one after each write outside a job's steps.
 
     @property

@@ -1,7 +1,7 @@
 """One worker's view of one table."""
 
 import math
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
 import numpy as np
@@ -16,6 +16,17 @@ from embank._stats import Stats, parse_shard_stats, parse_stats
 if TYPE_CHECKING:
     from embank._client import Client
     from embank._job import Job
+
+
+@dataclass
+class Training:
+    """Since when a client has trained a table, which tells whether another's load has shut it out."""
+
+    identity: tuple[int, int]
+    dates: dict[int, int] = field(default_factory=dict)
+    """Positions in some shards' logs. There are none while a trainer of its job may yet come."""
+    told: object = None
+    """Which cache was last told of them, and of how many."""
 
 
 class Table:
@@ -230,7 +241,7 @@ class Table:
 
     def _rejoin(self) -> None:
         """Take the next step for this client's first, so that no load so far shuts it out."""
-        self._client._trains_since.pop(self.name, None)
+        self._client._trainings.pop(self.name, None)
         self._open().rejoin()
 
     def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":

@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -12,9 +13,8 @@ from ranks import on_ranks
 from torch import nn
 
 import embank
-from embank.torch import Optimizer, convert, resume, save
+from embank.torch import Optimizer, _shutting_out, convert, resume, save
 from harness import Cluster
-from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -177,7 +177,7 @@ def place_of(number, shares_cache):
     return {"host": number, "hosts": 2}
 
 
-def is_saved_after_a_load(client, folder, shares_cache, steps, drains):
+def is_saved_after_a_load(client, folder, shares_cache, steps, drains, closes=False):
     """By the first trainer of a declared job, which has taken so many steps and holds nothing."""
 
     def start(number):
@@ -203,6 +203,8 @@ def is_saved_after_a_load(client, folder, shares_cache, steps, drains):
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
         trainers = [start(0), start(1)]
         list(pool.map(train, *zip(*trainers, strict=True)))
+        for model, _ in trainers if closes else ():
+            model[0].table.job.close()
         assert values(client) == {2 * steps}
         load(counter(client), 10)
         return any(list(pool.map(is_saved, range(2))))
@@ -216,9 +218,9 @@ def test_a_job_that_has_just_begun_cannot_save_after_a_load(client, tmp_path, sh
     assert not is_saved_after_a_load(client, tmp_path, shares_cache, steps, drains)
 
 
-@known_issue("A job that has only just begun can save after another's load")
-def test_nor_can_one_that_has_taken_a_single_step_and_not_drained(client, tmp_path):
-    expect(not is_saved_after_a_load(client, tmp_path, True, 1, False), "it saved the other's rows")
+@pytest.mark.parametrize(("shares_cache", "closes"), [(True, False), (True, True), (False, True)])
+def test_nor_can_one_that_has_taken_a_single_step_and_not_drained(client, tmp_path, shares_cache, closes):
+    assert not is_saved_after_a_load(client, tmp_path, shares_cache, 1, False, closes)
 
 
 @pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
@@ -308,3 +310,83 @@ def train_while_another_loads(folder, table, rank):
 def test_ranks_are_shut_out_before_a_save_and_after_it(client, tmp_path):
     ranks = partial(train_while_another_loads, tmp_path)
     assert on_ranks(2, ranks, client.table("unused", 1), tmp_path) == [[True, True]] * 2
+
+
+def step_with_a_pause(model, optimizer, meanwhile, ids=IDS):
+    """Its cache hears of the step only after the pause, and then knows nothing recent of any shard."""
+    kind, name = (embank.Job, "step") if model[0].table.job else (embank.Client, "update_many")
+    hand_over = getattr(kind, name)
+
+    def late(*args, **options):
+        time.sleep(1.1)
+        with patch.object(kind, name, hand_over):
+            meanwhile()
+        hand_over(*args, **options)
+
+    optimizer.zero_grad()
+    (-model(ids).sum()).backward()
+    with patch.object(kind, name, late):
+        optimizer.step()
+
+
+@pytest.mark.parametrize("hosts", [0, 1, 2], ids=["no job", "solo", "free-running"])
+def test_a_trainer_that_is_paused_in_its_first_step_is_shut_out(client, hosts):
+    with embank.connect(client.address, cache=EXACT) as own:
+        model = counter(own)
+        if hosts:
+            own.job("run", model[0].tables, host=0, hosts=hosts, synchronous=False)
+        step_with_a_pause(model, optimizer := Optimizer(model), lambda: load(counter(client), 10))
+        with shut_out():
+            optimizer.drain()
+    assert values(client) == {10}
+
+
+def test_also_on_the_shards_that_this_step_did_not_need(client):
+    with embank.connect(client.address, cache=EXACT) as own:
+        optimizer = Optimizer(model := counter(own))
+        step_with_a_pause(model, optimizer, lambda: load(counter(client), 10), IDS[:1])
+        for use in optimizer.drain, partial(add_one, model, optimizer):
+            with shut_out():
+                use()
+    assert values(client) == {10}
+
+
+def pause_ranks_in_a_first_step(folder, saves, table, rank):
+    """Each is a host. A save gives it a new cache, whose first step this is."""
+    other = counter(table.client)
+
+    def another_loads():
+        dist.barrier()
+        if rank == 0:
+            load(other, 10)
+        dist.barrier()
+
+    with embank.connect(
+        table.client.address, cache=embank.CacheConfig(wire="f32", shared=f"host-{rank}")
+    ) as own:
+        optimizer = Optimizer(model := counter(own))
+        if saves:
+            add_one(model, optimizer)
+            save(folder, {"model": model})
+        step_with_a_pause(model, optimizer, another_loads)
+        with shut_out():
+            optimizer.drain()
+        with suppress(embank.UpdatesLost):
+            optimizer.job.close()
+
+
+@pytest.mark.parametrize("saves", [False, True], ids=["of all", "after a save"])
+def test_ranks_that_are_paused_in_a_first_step_are_shut_out(client, tmp_path, saves):
+    on_ranks(2, partial(pause_ranks_in_a_first_step, tmp_path, saves), client.table("unused", 1), tmp_path)
+    assert values(client) == {10}
+
+
+def test_a_first_step_asks_no_shard_but_those_of_its_rows_and_later_steps_ask_none(client):
+    optimizer, asked = Optimizer(model := counter(client)), []
+    ask, shards_of = _shutting_out._last_load, model[0].table._open().shards_of
+    row = next(it for it in IDS[:, None] if shards_of(embank.Batch(it)._native) == [1])
+    with patch.object(_shutting_out, "_last_load", lambda *it: asked.append(it[1]) or ask(*it)):
+        for _ in range(3):
+            (-model(row).sum()).backward()
+            optimizer.step()
+    assert asked == [1]

@@ -117,9 +117,9 @@ impl Operator {
         self.log_fence(name, |cluster, shard, table| ServerCall::ShutOut { cluster, shard, table })
     }
 
-    /// Two positions in the log of one shard: that before which the table's trainers are shut out, and the latest.
-    pub fn last_load(&self, table: TableId) -> Result<(u64, u64)> {
-        let (cluster, shard) = (self.control.cluster()?, ShardId(0));
+    /// Two positions in the log of a `shard`: that before which the table's trainers are shut out, and the latest.
+    pub fn last_load(&self, table: TableId, shard: ShardId) -> Result<(u64, u64)> {
+        let cluster = self.control.cluster()?;
         match self.control.call_primary(shard, ServerCall::LastLoad { cluster, shard, table })? {
             ServerAnswer::LastLoad(before, latest) => Ok((before.0, latest.0)),
             other => Err(unexpected(other)),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
-use embank_wire::{Error, History, TableInfo, Time};
+use embank_wire::{Error, History, LogIndex, TableInfo, Time};
 
 use crate::arena::{BatchRows, Buffer, Values};
 use crate::batch::{Piece, SplitBatch};
@@ -36,6 +36,8 @@ pub enum Call {
     Evict(Vec<Handle>),
     /// Has the shards take later steps of these tables for those of a host that has not trained them before.
     Rejoin(Vec<Handle>),
+    /// Says that the host's training of a table began no later than at these positions in some shards' logs.
+    DateTraining(Handle, Vec<(ShardId, LogIndex)>),
     /// Says that a gradient for one of these tables is always for so many of its first rows. A step is then refused if it
     /// would end the job, with those that the host's other trainers have handed over.
     StepsAllRows(Vec<(Handle, u64)>),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use embank_rows::{ShardId, TypicalGradient, number};
-use embank_wire::{Error, Full, History, Lost, Time};
+use embank_wire::{Error, Full, History, LogIndex, Lost, Time};
 
 use crate::arena::{BatchRows, Values};
 use crate::batch::{BatchId, Piece, SplitBatch};
@@ -54,6 +54,8 @@ pub(crate) enum Order {
     Evict(Vec<Handle>),
     /// Takes the next step of each of these tables for its first.
     Rejoin(Vec<Handle>),
+    /// See [`crate::Call::DateTraining`]. The shards are in order.
+    DateTraining(Handle, Vec<(ShardId, LogIndex)>),
     /// Reports when all pushes so far are acknowledged.
     Settle(Ticket),
     /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].
@@ -121,6 +123,8 @@ pub(crate) enum Report {
     Outdated(Handle),
     /// What has happened to a table since the last such report.
     Counted(Handle, Box<Stats>),
+    /// Since when the host has trained a table, if it has and that is known. It comes before a flush is done.
+    TrainsSince(Handle, Option<LogIndex>),
     /// Updates that will never be acknowledged.
     Lost(Handle, Lost),
     /// The shard says that the table was dropped.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use embank_cache::{CacheConfig, Count, Handle};
-use embank_rows::TableId;
-use embank_wire::{Cause, History, Routes, TableInfo};
+use embank_rows::{ShardId, TableId};
+use embank_wire::{Cause, History, LogIndex, Routes, TableInfo};
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
@@ -47,6 +47,8 @@ struct OpenTable {
     own: Option<Handle>,
     job: Option<(String, Handle)>,
     past: Counts,
+    /// When the host of its last job had begun to train it.
+    trained_since: Vec<(ShardId, LogIndex)>,
 }
 
 impl Caches {
@@ -63,6 +65,10 @@ impl Caches {
         self.state.lock().routes.clone()
     }
 
+    pub fn shards(&self) -> u32 {
+        self.state.lock().routes.primaries.len() as u32
+    }
+
     /// Notes a table as a coordinator has just described it, and tells the caches that have it of any new bounds.
     pub fn open(&self, info: &TableInfo, routes: Routes) -> Result<TableKey> {
         let (key, mut state) = ((info.id, routes.history), self.state.lock());
@@ -73,7 +79,7 @@ impl Caches {
         } else if routes.revision > state.routes.revision {
             state.routes = routes;
         }
-        let new = || OpenTable { info: info.clone(), own: None, job: None, past: Counts::default() };
+        let new = || OpenTable { info: info.clone(), own: None, job: None, past: Counts::default(), trained_since: Vec::new() };
         let table = state.tables.entry(key).or_insert_with(new);
         if info.revision > table.info.revision {
             table.info = info.clone();
@@ -114,10 +120,23 @@ impl Caches {
 
     /// Has every cache that has the table train on from the rows that it has now.
     pub fn rejoin(&self, key: TableKey) -> Result<()> {
-        let routes = self.state.lock().all_routes(key);
+        let mut state = self.state.lock();
+        state.tables.get_mut(&key).expect("a table stays open").trained_since.clear();
+        let routes = state.all_routes(key);
+        drop(state);
         routes.iter().try_for_each(|(session, handle)| {
             session.call(&Operation::Rejoin(vec![*handle]), &mut [], self.timeout()).map(drop)
         })
+    }
+
+    /// See [`crate::Table::job_trains_since`].
+    pub fn job_trains_since(&self, key: TableKey) -> Vec<(ShardId, LogIndex)> {
+        let state = self.state.lock();
+        let table = &state.tables[&key];
+        let Some((job, handle)) = &table.job else { return table.trained_since.clone() };
+        let (session, handle) = (state.jobs[job].clone(), *handle);
+        drop(state);
+        session.counts(Some(handle), self.timeout()).trains_since
     }
 
     /// Moves tables to the cache of a job, which `start` makes once the client's own cache has flushed them.
@@ -166,7 +185,9 @@ impl Caches {
             state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
             for table in state.tables.values_mut() {
                 if let Some((_, handle)) = table.job.take_if(|(job, _)| job == name) {
-                    table.past.add(session.counts(Some(handle), timeout));
+                    let mut counts = session.counts(Some(handle), timeout);
+                    table.trained_since = std::mem::take(&mut counts.trains_since);
+                    table.past.add(counts);
                 }
             }
         }

@@ -62,7 +62,7 @@ impl Job {
 
     /// Fails if the job would be ended by a step with gradients for so many of the first rows of each of its `tables`.
     pub fn check_dense_step(&self, tables: &[(&Table, u64)]) -> Result<()> {
-        let (shards, timeout) = (self.caches.routes().primaries.len() as u32, self.caches.timeout());
+        let (shards, timeout) = (self.caches.shards(), self.caches.timeout());
         let (cache, job) = (self.caches.config, Some(self.spec.clone()));
         let config =
             HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
-use embank_rows::{Batch, TableId, Version};
+use embank_rows::{Batch, ShardId, TableId, Version};
 use embank_wire::activity::Activity;
-use embank_wire::{History, TableInfo};
+use embank_wire::{History, LogIndex, TableInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -70,6 +70,7 @@ pub enum Operation {
     Close,
     Rejoin(Vec<Handle>),
     StepsAllRows(Vec<(Handle, u64)>),
+    DateTraining(Handle, Vec<(ShardId, LogIndex)>),
 }
 
 impl Operation {
@@ -96,6 +97,7 @@ impl Operation {
             Self::Evict(tables) => Call::Evict(tables),
             Self::Rejoin(tables) => Call::Rejoin(tables),
             Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
+            Self::DateTraining(table, dates) => Call::DateTraining(table, dates),
             Self::Settle => Call::Settle,
             Self::Abandon { table, successor } => Call::Abandon { table, successor },
             Self::Close => Call::Leave,
@@ -157,6 +159,8 @@ pub struct Counts {
     pub traffic: NetworkStats,
     /// The process that holds the cache, if it is shared.
     pub agent: Option<AgentStats>,
+    /// See [`embank_cache::Group::trains_since`]. Those of several caches do not add up.
+    pub(crate) trains_since: Vec<(ShardId, LogIndex)>,
 }
 
 /// The process that holds a shared cache.

@@ -2,12 +2,13 @@
 //!
 //! Values and gradients have one vector for each distinct row of a batch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Handle, Stats};
-use embank_rows::{Batch, MAX_GRADIENT, Version, largest_magnitude, require};
-use embank_wire::TableInfo;
+use embank_rows::{Batch, MAX_GRADIENT, ShardId, Version, largest_magnitude, require};
+use embank_wire::{LogIndex, TableInfo};
 
 use crate::caches::{Caches, Route, TableKey};
 use crate::error::{Error, Result};
@@ -78,6 +79,29 @@ impl Table {
     /// Those that it has accepted so far are still refused.
     pub fn rejoin(&self) -> Result<()> {
         self.caches.rejoin(self.key)
+    }
+
+    /// Says that this client began to train the table no later than at these positions in some shards' logs. Otherwise
+    /// its cache goes by what each shard says next, which may be after a load.
+    pub fn date_training(&self, dates: Vec<(ShardId, LogIndex)>) -> Result<()> {
+        let ((session, table), _) = self.route()?;
+        session.call(&Operation::DateTraining(table, dates), &mut [], self.caches.timeout()).map(drop)
+    }
+
+    /// Where the shards' logs were when the host of its job, or of its last one, began to train it. Flush first.
+    pub fn job_trains_since(&self) -> Vec<(ShardId, LogIndex)> {
+        self.caches.job_trains_since(self.key)
+    }
+
+    /// How many shards the cluster has.
+    pub fn shards(&self) -> u32 {
+        self.caches.shards()
+    }
+
+    /// Those that have any of these rows.
+    pub fn shards_of(&self, batch: &Batch) -> BTreeSet<ShardId> {
+        let (salt, shards) = (self.description.shard_salt(), self.shards());
+        batch.distinct().iter().map(|id| id.shard(salt, shards)).collect()
     }
 
     /// Removes these rows, after every update that this cache has accepted, and returns once that is acknowledged.

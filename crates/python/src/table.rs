@@ -3,8 +3,11 @@
 //! The client wants one vector for each distinct row. An array that is `per_id` has one for each id
 //! instead, and is expanded or summed here.
 
+use std::collections::BTreeMap;
+
 use embank_client::{Lookup, NetworkStats, Stats, Update};
-use embank_rows::Version;
+use embank_rows::{ShardId, Version};
+use embank_wire::LogIndex;
 use numpy::{PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
@@ -47,6 +50,26 @@ impl Table {
     fn rejoin(&self, py: Python<'_>) -> PyResult<()> {
         let table = self.0.get()?;
         detached(py, || table.rejoin())
+    }
+
+    fn date_training(&self, py: Python<'_>, dates: BTreeMap<u32, u64>) -> PyResult<()> {
+        let (table, dates) = (self.0.get()?, dates.into_iter().map(|it| (ShardId(it.0), LogIndex(it.1))));
+        detached(py, || table.date_training(dates.collect()))
+    }
+
+    fn job_trains_since(&self, py: Python<'_>) -> PyResult<BTreeMap<u32, u64>> {
+        let table = self.0.get()?;
+        detached(py, || Ok(table.job_trains_since().into_iter().map(|(shard, at)| (shard.0, at.0)).collect()))
+    }
+
+    fn shards(&self, py: Python<'_>) -> PyResult<u32> {
+        let table = self.0.get()?;
+        detached(py, || Ok(table.shards()))
+    }
+
+    fn shards_of(&self, py: Python<'_>, batch: &Batch) -> PyResult<Vec<u32>> {
+        let table = self.0.get()?;
+        detached(py, || Ok(table.shards_of(&batch.0).into_iter().map(|shard| shard.0).collect()))
     }
 
     fn delete(&self, py: Python<'_>, batch: &Batch) -> PyResult<()> {

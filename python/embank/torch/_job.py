@@ -197,12 +197,9 @@ def is_in_step_with_others(tables: Sequence[Table]) -> bool:
     return any(job.synchronous and job.hosts * job.trainers > 1 for job in jobs)
 
 
-def may_lack_a_trainer(table: Table) -> bool:
-    """Whether some that this one waits for in a declared job may not have come yet. Its second step shows."""
-    job = table.job
-    if job is None or job in _OF_OPTIMIZERS or job.trainers * (job.hosts if job.synchronous else 1) == 1:
-        return False
-    return job._native.handovers() < 2
+def admits_late_trainers(job: Job) -> bool:
+    """Whether a trainer that this one waits for may come, and load, after this one's first step."""
+    return job not in _OF_OPTIMIZERS and job.trainers * (job.hosts if job.synchronous else 1) > 1
 
 
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:

@@ -259,7 +259,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for client in self._clients:
             if job := self._job_on(client):
                 job.drain()
-                _shutting_out.date_training(job.tables, is_drained=True)
+                _shutting_out.date_training(job.tables)
             else:
                 client.flush([table for table in self.tables if table.client is client])
 
@@ -424,7 +424,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
-        _shutting_out.before_step(it for it in tables if it.name in self._loadable)
+        _shutting_out.before_step(
+            it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
+        )
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(client)

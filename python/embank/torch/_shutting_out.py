@@ -1,16 +1,18 @@
 """A load begins a new history of a table, which shuts out the trainers that took no part in it.
 
-The shards refuse their pushes. A save is no push, and it ends the job whose cache would be refused. So saves,
-and the step after one, ask.
+The shards refuse their pushes, each by the position in its own log at which that training began: its *date*.
+A step asks for the dates before it is accepted, since a cache may hear from a shard only after a load.
+A save is no push, and it ends the job whose cache would be refused. So saves, and the step after one, ask.
 """
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
-from embank import Conflict, Table
-from embank.torch._job import may_lack_a_trainer
+from embank import Batch, Conflict, Table
+from embank._table import Training
+from embank.torch._job import admits_late_trainers
 from embank.torch._past import past_of
 
 
@@ -30,40 +32,70 @@ def taking_part(table: Table) -> Iterator[None]:
         table._rejoin()
 
 
-def before_step(tables: Iterable[Table]) -> None:
+def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
     """For tables that a state dict can be loaded into."""
-    for table in tables:
-        past, identity = past_of(table), table._open().identity()
-        if _since(table) is None:
-            table.client._trains_since[table.name] = identity, None
-            date_training([table])
-        elif past.may_have_missed_load:
-            refuse_if_shut_out([table])
+    for table, batch in updates:
+        past, job = past_of(table), table.job
+        training = _training(table) or Training(table._open().identity())
+        table.client._trainings[table.name] = training
+        if training.dates and past.may_have_missed_load:
+            _refuse_if_loaded(table, training.dates, [min(training.dates)])
         past.may_have_missed_load = False
+        if job and admits_late_trainers(job):
+            if job._native.handovers() >= 2:  # Its second step has waited for all of them.
+                date_training([table])
+            continue
+        if len(training.dates) < table._open().shards():
+            _date_on(table._open().shards_of(batch._native), table, training)
+        if (told := (job and job.name, len(training.dates))) != training.told:
+            table._open().date_training(training.dates)
+            training.told = told
 
 
-def date_training(tables: Iterable[Table], *, is_drained: bool = False) -> None:
+def date_training(tables: Iterable[Table]) -> None:
     """Of those that have had a step, once no trainer of their job may yet come and load the same rows."""
     for table in tables:
-        identity, position = table.client._trains_since.get(table.name, (None, None))
-        if identity is None or position is not None or identity != table._open().identity():
-            continue
-        if is_drained or not may_lack_a_trainer(table):
-            latest = table.client._connect().last_load(identity[0])[1]
-            table.client._trains_since[table.name] = identity, latest
+        if (training := _training(table)) and not training.dates:
+            _date_on([0], table, training)
 
 
 def refuse_if_shut_out(tables: Iterable[Table]) -> None:
+    """For tables that have just been flushed."""
     for table in tables:
-        past_of(table).may_have_missed_load, since = True, _since(table)
-        if since is not None and since < table.client._connect().last_load(table._open().identity()[0])[0]:
-            raise Conflict(
-                f"another process has loaded a state dict into the table {table.name!r} since this one began "
-                "to train it, so its rows no longer belong with this model. Load a state dict here too, or "
-                "make a new embank.torch.Optimizer to train on from those rows."
-            )
+        past_of(table).may_have_missed_load = True
+        if training := _training(table):
+            # Of a job that has only just begun, only its cache knows when all of its trainers had come.
+            dates = training.dates or table._open().job_trains_since()
+            _refuse_if_loaded(table, dates, [min(dates)] if training.dates else dates)
+            training.dates = dates
 
 
-def _since(table: Table) -> int | None:
-    identity, position = table.client._trains_since.get(table.name, (None, None))
-    return position if identity == table._open().identity() else None
+def _date_on(shards: Sequence[int], table: Table, training: Training) -> None:
+    """Asks those that have no date yet. The others are not needed for this step, and may be down."""
+    dates = training.dates
+    answers = {shard: _last_load(table, shard) for shard in shards if shard not in dates}
+    if answers and not dates:
+        dates[shards[0]] = answers.pop(shards[0])[1]
+    # A later date is as good as the first, unless a load has come between them.
+    if any(before for before, _ in answers.values()):
+        _refuse_if_loaded(table, dates, [next((it for it in shards if it in dates), min(dates))])
+    dates |= {shard: latest for shard, (_, latest) in answers.items()}
+
+
+def _refuse_if_loaded(table: Table, dates: Mapping[int, int], shards: Iterable[int]) -> None:
+    if any(dates[shard] < _last_load(table, shard)[0] for shard in shards):
+        raise Conflict(
+            f"another process has loaded a state dict into the table {table.name!r} since this one began "
+            "to train it, so its rows no longer belong with this model. Load a state dict here too, or "
+            "make a new embank.torch.Optimizer to train on from those rows."
+        )
+
+
+def _last_load(table: Table, shard: int) -> tuple[int, int]:
+    """The position before which the table's trainers are shut out, or 0, and the latest."""
+    return table.client._connect().last_load(table._open().identity()[0], shard)
+
+
+def _training(table: Table) -> Training | None:
+    training = table.client._trainings.get(table.name)
+    return training if training and training.identity == table._open().identity() else None

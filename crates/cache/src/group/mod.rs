@@ -16,7 +16,7 @@ use std::task::{Poll, ready};
 
 use embank_planted::planted;
 use embank_rows::{Batch, ShardId};
-use embank_wire::{Cause, Error, History, Lost, Outage, Result, Time};
+use embank_wire::{Cause, Error, History, LogIndex, Lost, Outage, Result, Time};
 
 use self::batches::Batches;
 use self::fetches::Fetches;
@@ -37,6 +37,7 @@ pub struct Group {
     steps: Steps,
     /// See [`Call::StepsAllRows`].
     all_rows: BTreeMap<Handle, u64>,
+    trains_since: BTreeMap<Handle, BTreeMap<ShardId, LogIndex>>,
     turns: Turns,
     batches: Batches,
     fetches: Fetches,
@@ -71,6 +72,7 @@ impl Group {
             tables: Tables::default(),
             steps: Steps::new(&config),
             all_rows: BTreeMap::new(),
+            trains_since: BTreeMap::new(),
             turns: Turns::new(config.shards),
             batches: Batches::new(&config),
             fetches: Fetches::default(),
@@ -166,6 +168,11 @@ impl Group {
             }
             Report::Outdated(table) => self.discard_early_rows(table),
             Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
+            Report::TrainsSince(table, since) => {
+                let dates = self.trains_since.entry(table).or_default();
+                dates.remove(&shard);
+                dates.extend(since.map(|since| (shard, since)));
+            }
             Report::Lost(table, lost) => {
                 // A partition that has forgotten the table no longer knows why.
                 let reason = self.tables.for_writing(table).err().unwrap_or(*lost.reason.clone());
@@ -217,6 +224,11 @@ impl Group {
     /// The counts of one table.
     pub fn stats(&self, table: Handle) -> Option<&Stats> {
         self.tables.stats().nth(table.0 as usize)
+    }
+
+    /// Where each shard's log was when the host began to train a table, as far as that was known at the last flush.
+    pub fn trains_since(&self, table: Handle) -> Vec<(ShardId, LogIndex)> {
+        self.trains_since.get(&table).into_iter().flatten().map(|(&shard, &since)| (shard, since)).collect()
     }
 
     /// The counts of every table that was ever opened.
@@ -272,6 +284,11 @@ impl Group {
             Call::Rejoin(tables) => {
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 self.out.send(Order::Rejoin(tables.clone()));
+            }
+            Call::DateTraining(table, dates) => {
+                self.tables.get(*table)?;
+                dates.sort();
+                self.out.send(Order::DateTraining(*table, dates.clone()));
             }
             Call::StepsAllRows(tables) => {
                 tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;

@@ -37,7 +37,6 @@ use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
 use self::reading::Reader;
 use self::state::{State, TableState};
-use self::training::Training;
 use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
@@ -363,6 +362,7 @@ impl ShardCache {
         let Stream { pushes, reads, .. } = &self.state.stream;
         match order {
             Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
+            Order::DateTraining(..) => true,
             _ if self.plan.is_some() => false,
             // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
             // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
@@ -439,6 +439,13 @@ impl ShardCache {
                 }
             }
             Order::Rejoin(tables) => self.rejoin(tables),
+            Order::DateTraining(table, dates) => {
+                if let Some(known) = state.tables.get_mut(table)
+                    && let Ok(at) = dates.binary_search_by_key(&state.shard, |it| it.0)
+                {
+                    known.training.note_date(dates[at].1);
+                }
+            }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
             Order::AskWhoIsMissing | Order::Leave | Order::LeaveNow | Order::RowsTaken => {}
             Order::Stop { ticket, reason } => {
@@ -484,7 +491,7 @@ impl ShardCache {
                 writing::push_held(&state.copies.select(|entry| entry.table == *table), state);
             }
             if let Some(known) = state.tables.get_mut(table).filter(|known| known.dirty_rows == 0) {
-                known.training = Training::anew(state.stream.reads.last_number());
+                known.training.begin_anew(state.stream.reads.last_number());
             }
         }
     }
@@ -593,6 +600,11 @@ impl ShardCache {
         let is_done =
             |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
         for (ticket, _) in self.flushes.extract_if(.., |flush| is_done(flush.1)) {
+            for (&table, known) in &mut state.tables {
+                if let Some(since) = known.training.take_change() {
+                    state.reports.add(Report::TrainsSince(table, since));
+                }
+            }
             state.reports.add(Report::Done(ticket));
         }
         if is_ready {

@@ -26,11 +26,23 @@ pub(super) struct Training {
     news: Option<(LogIndex, Time)>,
     has_begun: bool,
     since: Option<LogIndex>,
+    /// What the group was last told of that.
+    reported: Option<LogIndex>,
 }
 
 impl Training {
-    pub fn anew(earlier_reads: ReadNumber) -> Self {
-        Self { earlier_reads, ..Self::default() }
+    pub fn begin_anew(&mut self, earlier_reads: ReadNumber) {
+        *self = Self { earlier_reads, reported: self.reported, ..Self::default() };
+    }
+
+    /// The date, or the lack of one, if that has changed since this was last asked.
+    pub fn take_change(&mut self) -> Option<Option<LogIndex>> {
+        (std::mem::replace(&mut self.reported, self.since) != self.since).then_some(self.since)
+    }
+
+    /// Takes a position that a trainer has asked the shard for before its step, so that no pause can make it too late.
+    pub fn note_date(&mut self, position: LogIndex) {
+        self.since = Some(self.since.map_or(position, |since| since.min(position)));
     }
 
     /// 0 if that is not known yet.
@@ -41,7 +53,7 @@ impl Training {
     /// Returns whether this is a first step that only the shard's next word can date.
     fn note_step(&mut self, now: Time) -> bool {
         let is_first = !std::mem::replace(&mut self.has_begun, true);
-        if is_first {
+        if is_first && self.since.is_none() {
             self.since = self.news.filter(|&(_, then)| now <= then + RECENT).map(|(position, _)| position);
         }
         is_first && self.since.is_none()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_cache::CacheConfig;
+use embank_cache::{CacheConfig, Call, Handle};
 use embank_rows::{RowId, ShardId, Version};
 use embank_shard::LogEntry;
 
@@ -52,7 +52,9 @@ fn also_if_that_step_was_slow_and_is_still_held() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: A trainer that is paused in its first step can write over a load")]
+#[should_panic(
+    expected = "known issue: A worker that is paused right after its first update can write over a load"
+)]
 fn also_if_it_was_paused_before_the_shards_had_heard_of_that_step() {
     let cache = CacheConfig { flush_interval: Duration::from_secs(600), ..CacheConfig::default() };
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[cache]);
@@ -67,8 +69,26 @@ fn also_if_it_was_paused_before_the_shards_had_heard_of_that_step() {
     train_on(&mut rig);
     assert!(
         versions(&rig) == loaded,
-        "known issue: A trainer that is paused in its first step can write over a load"
+        "known issue: A worker that is paused right after its first update can write over a load"
     );
+}
+
+#[test]
+fn also_if_it_was_paused_like_that_but_had_asked_them_for_their_positions() {
+    let cache = CacheConfig { flush_interval: Duration::from_secs(600), ..CacheConfig::default() };
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[cache]);
+    rig.lookup(0, &batch(0..100));
+    rig.wait(Duration::from_secs(2));
+    let dates = (0..SHARDS).map(|it| (ShardId(it), rig.shards[it as usize].applied())).collect();
+    rig.call(0, Call::DateTraining(Handle(0), dates)).unwrap().unwrap();
+    rig.stalled.extend((0..SHARDS).map(ShardId));
+    rig.update(0, &batch(0..100));
+    load(&mut rig);
+    let loaded = versions(&rig);
+    rig.stalled.clear();
+    rig.wait(Duration::from_secs(5));
+    train_on(&mut rig);
+    assert_eq!(versions(&rig), loaded);
 }
 
 #[test]
