@@ -294,6 +294,7 @@ def step_all_rows_of(table, rank):
                 optimizer = Optimizer(model)
             except ValueError as error:
                 assert "more shards" in str(error) and model[0].table.job is None
+                assert f"160,000 rows of the table {model[0].table.name!r}" in str(error)
                 outcomes.append("refused")
                 continue
             try:

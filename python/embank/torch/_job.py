@@ -70,7 +70,13 @@ class Membership:
             except ValueError:
                 self._all_rows = rows
                 for table in trained:
-                    self._check_rows({table: rows[table]})
+                    try:
+                        self._check_rows({table: rows[table]})
+                    except ValueError as error:
+                        raise ValueError(
+                            f"the {rows[table]:,} rows of the table {table.name!r} do not fit in one step, "
+                            f"even by themselves, so {error}"
+                        ) from None
                 self._have_steps_checked(self.job)
 
         try:
