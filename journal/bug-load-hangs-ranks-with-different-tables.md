@@ -28,5 +28,4 @@ A rank cannot know whether the others are loading at all. So before each such me
 After a no they raise, as they did before, until their next job. It costs two keys in the store for each meeting. Ranks that share equally many tables hold no roll call.
 The tests are the three with `share_different_numbers_of_tables` in their names, in the same file.
 
-**What stays open.** If some ranks share tables and another shares none, the load is refused. That rank never learns of it, and the meetings use collectives of the whole group. Meetings of only some ranks were not tried.
-The last test of that file is expected to fail.
+**A rank that shares none** [has a file of its own](bug-load-beside-a-rank-that-shares-nothing.md).

@@ -13,7 +13,6 @@ from torch.nn.parallel import DistributedDataParallel
 import embank
 import embank.torch
 from embank.torch import Optimizer, convert
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -294,18 +293,23 @@ def test_ranks_that_share_different_numbers_of_tables_do_not_hang_if_one_does_no
     on_ranks(3, with_a_load_that_the_last_rank_misses, client.table("unused", 1), tmp_path)
 
 
-def with_a_last_rank_that_shares_nothing(table, rank):
-    model = nn.ModuleDict({"shared" if rank < 2 else "own": nn.Embedding(ROWS, 4)})
-    Optimizer(convert(model, table.client, if_exists="keep"))
-    try:
-        model.load_state_dict(copy.deepcopy(model.state_dict()))
-    except ValueError as refusal:
-        assert "some share none" in str(refusal)
-        return False
-    return True
+@pytest.mark.parametrize("names", [("a", "a", "z"), ("z", "ba", "ay")])
+def test_ranks_load_a_shared_table_beside_a_rank_that_shares_none(client, tmp_path, names):
+    found = on_ranks(3, partial(with_these_tables, names), client.table("unused", 1), tmp_path)
+    assert found == [(True, 0, 0)] * 3
 
 
-@known_issue("load_state_dict() refuses shared tables if another rank shares none")
-def test_ranks_load_a_shared_table_beside_a_rank_that_shares_none(client, tmp_path):
-    loaded = on_ranks(3, with_a_last_rank_that_shares_nothing, client.table("unused", 1), tmp_path)
-    expect(all(loaded), loaded)
+def with_a_first_rank_that_shares_and_loads_nothing(table, rank):
+    model = nn.ModuleDict({"shared" if rank else "own": nn.Embedding(ROWS, 4)})
+    optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
+    if rank:
+        with pytest.raises(embank.torch.RowsMismatch, match="no finite rows"):  # Only rank 1 looks.
+            model.load_state_dict({"shared.weight": torch.full((ROWS, 4), torch.nan)})
+        model.load_state_dict({"shared.weight": torch.full((ROWS, 4), float(rank))})
+        assert (model["shared"](IDS) == 1).all()
+    optimizer.step()
+    optimizer.drain()
+
+
+def test_they_do_not_need_that_rank_and_share_their_errors(client, tmp_path):
+    on_ranks(3, with_a_first_rank_that_shares_and_loads_nothing, client.table("unused", 1), tmp_path)

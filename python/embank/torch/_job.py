@@ -18,7 +18,7 @@ import embank
 from embank import Job, Table
 from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
-from embank.torch._ranks import Ranks, RollCall
+from embank.torch._ranks import Ranks, RollCall, SomeRanks
 
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
@@ -34,9 +34,10 @@ class Membership:
     job: Job
     shares_evenly: bool
     """Whether all ranks have the same number of tables that are not theirs alone."""
-    all_share: bool
-    """Whether every rank has such a table."""
+    members: Ranks
+    """The ranks that are in this one's job. One that has no such table is in a job of its own."""
     roll_call: RollCall
+    """Of those."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
@@ -122,10 +123,11 @@ class Membership:
         self.shares_evenly = len({sum(users[table] > 1 for table in it.cache[1]) for it in offers}) == 1
         # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
         sharing = [it for it in offers if any(users[table] > 1 for table in it.cache[1])]
-        self.all_share = len(sharing) == len(offers)
-        self.roll_call = RollCall(offers[0].job_name, ranks.size)
         own = offers[ranks.rank]
         members = sharing if own in sharing else [own]
+        name, numbers = members[0].job_name, [it.rank for it in members]
+        self.members = ranks if len(members) == ranks.size else SomeRanks(ranks, numbers, name)
+        self.roll_call = RollCall(name, len(members))
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
         declared: list[Job] = []
@@ -136,7 +138,7 @@ class Membership:
             found.update(table._open().identity() for table in self.tables)
             try:
                 job = client.job(
-                    f"torch-{members[0].job_name}",
+                    f"torch-{name}",
                     self.tables,
                     host=hosts.index(own.cache),
                     hosts=len(hosts),

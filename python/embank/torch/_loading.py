@@ -122,9 +122,9 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership, call: o
 def _stay_until_all_have_loaded(membership: Membership, call: object) -> None:
     """Has this rank come to the others' meetings at the end of the ``call``, when it has no table left."""
     frame = _loading_frame()
-    if not membership.all_share or not frame or frame.f_locals.get("error_msgs") is not call:
+    if not frame or frame.f_locals.get("error_msgs") is not call:
         membership.roll_call.call_off()
-        raise _refusal("some share none, or the call is not that of an nn.Module")
+        raise _refusal("the call is not that of an nn.Module")
     frame.f_locals["self"]._load_state_dict_post_hooks[_HOOK] = _attend_the_rest
 
 
@@ -159,7 +159,7 @@ def _meet(
     membership: Membership, call: object, weight: Weight | None = None, rows: Tensor | None = None
 ) -> int | None:
     """Each rank brings a table to load, or none. Counts the rows written to it. None if no rank has one."""
-    ranks, own = membership.ranks, weight.table.name if weight is not None else None
+    ranks, own = membership.members, weight.table.name if weight is not None else None
     timeout = membership.tables[0].client._options["timeout"]
     if not membership.shares_evenly and not membership.roll_call.all_come(timeout):
         raise _refusal(

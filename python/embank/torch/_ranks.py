@@ -112,6 +112,29 @@ class Ranks:
         return error
 
 
+class SomeRanks(Ranks):
+    """Those of a group that meet without the others, and so through its store and not in collectives.
+
+    They can ``gather`` and act ``on_all``. ``members`` are their ranks in the group, and have this one's.
+    """
+
+    def __init__(self, ranks: Ranks, members: list[int], name: str) -> None:
+        self.group, self.size, self.rank = ranks.group, len(members), members.index(ranks.rank)
+        self.is_first, self._name, self._gathered = self.rank == 0, name, 0
+
+    def gather(self, value: T) -> list[T]:
+        store, number = _store(), self._gathered
+        self._gathered += 1
+        store.set(self._key(number, self.rank), pickle.dumps(value))
+        values = [pickle.loads(store.get(self._key(number, rank))) for rank in range(self.size)]
+        if number:  # All have come to this one, so they have read the one before.
+            store.delete_key(self._key(number - 1, self.rank))
+        return values
+
+    def _key(self, number: int, rank: int) -> str:
+        return f"embank/{self._name}/gathered/{number}/{rank}"
+
+
 class RollCall:
     """Finds out whether all ranks have come to a point, before a collective that would hang without one.
 
@@ -142,4 +165,8 @@ class RollCall:
         store.compare_set(key, "", "no")
 
     def _place(self) -> tuple[Any, str]:
-        return dist.distributed_c10d._get_default_store(), f"embank/{self._name}/{self._held}"
+        return _store(), f"embank/{self._name}/{self._held}"
+
+
+def _store() -> Any:
+    return dist.distributed_c10d._get_default_store()
