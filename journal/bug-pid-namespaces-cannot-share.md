@@ -17,5 +17,4 @@ Now, before it answers a close, an agent all of whose updates are acknowledged w
 Nobody waits for anything new. It costs 2 MiB of the 16 GiB of address space. There is no receipt if the cache has ever lost an update, and none counts after a failed `overwrite`.
 The tests are `test_nothing_is_lost_with_the_container_...` in `tests/jobs/test_declaring.py`, and the two with `another_trainers_close` in their names in `tests/jobs/test_silent_agent.py`.
 
-**What stays open.** The agent still ends with that container. The others' lookups raise `AgentLost` until they close the job, and a container that is killed leaves updates in doubt, as any death of an agent does. Both are reported.
-No process can leave its PID namespace, and a starter that waited for the others could hang. So they would have to start a new agent, which was not tried. The last test in `tests/jobs/test_declaring.py` is expected to fail.
+**The others' lookups** still raised `AgentLost`. [That has a file of its own](bug-lookups-end-with-the-agents-container.md), with what stays open.

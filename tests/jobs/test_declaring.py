@@ -98,14 +98,16 @@ def test_a_trainer_in_another_pid_namespace_joins_its_hosts_agent_and_is_missed(
     assert (table.read([1])[0] == 2).all()
 
 
-def outlive_the_starters_container(cluster, connect, name):
+def outlive_the_starters_container(cluster, connect, name, is_killed=False):
     first = f"""if True:
-        import embank, sys
+        import embank, os, sys
         with embank.connect({cluster.address!r}, cache=embank.CacheConfig(**{EXACT_WIRE!r})) as client:
             table = client.table({name!r})
             client.job({name!r}, [table], trainer=0, trainers=2).step([(table, [1], [[-1, -1]])])
             print(flush=True)
             sys.stdin.read()
+            if {is_killed}:
+                os._exit(0)
     """
     table = open_table(connect(), name)
     command = ["unshare", "--map-current-user", "--pid", "--fork", sys.executable, "-c", first]
@@ -114,7 +116,7 @@ def outlive_the_starters_container(cluster, connect, name):
         table.client.job(name, [table], trainer=1, trainers=2)
         step(table, ids=[1])
     assert container.returncode == 0
-    assert (open_table(connect(), name).read([1])[0] == 2).all()
+    assert is_killed or (open_table(connect(), name).read([1])[0] == 2).all()
     return table
 
 
@@ -125,9 +127,21 @@ def test_nothing_is_lost_with_the_container_of_the_trainer_that_started_the_agen
     assert (table.lookup([1]) == 2).all()
 
 
-@known_issue("A host's agent ends with the container of the trainer that started it")
-def test_an_agent_outlives_the_container_of_the_trainer_that_started_it(cluster, connect, name):
+@pytest.mark.parametrize("first_call", ["lookup", "read", "prefetch"])
+def test_lookups_outlive_the_container_of_the_trainer_that_started_the_agent(
+    cluster, connect, name, first_call
+):
     table = outlive_the_starters_container(cluster, connect, name)
+    getattr(table, first_call)([1])
+    assert (table.lookup([1]) == 2).all() and (table.read([1])[0] == 2).all()
+    table.job.close()
+    table.update([1], [[-1, -1]])
+    assert (table.lookup([1]) == 3).all()
+
+
+@known_issue("A host's agent ends with the container of a killed trainer that started it")
+def test_an_agent_outlives_the_container_of_a_killed_trainer_that_started_it(cluster, connect, name):
+    table = outlive_the_starters_container(cluster, connect, name, is_killed=True)
     errors = []
     for call in lambda: table.lookup([1]), table.job.close:
         try:

@@ -84,8 +84,9 @@ def test_no_update_is_in_doubt_if_the_agent_dies_after_another_trainers_close(jo
     first.job.close()
     kill(agent)
     if first_call == "lookup":
+        assert (second.lookup(IDS) == [0, 2, 3][steps]).all()
         with pytest.raises(embank.AgentLost, match="close the job"):
-            second.lookup(IDS)
+            second.job.step()
     elif first_call != "close":
         getattr(second, first_call)()
         second.flush()

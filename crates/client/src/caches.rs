@@ -79,7 +79,13 @@ impl Caches {
         } else if routes.revision > state.routes.revision {
             state.routes = routes;
         }
-        let new = || OpenTable { info: info.clone(), own: None, job: None, past: Counts::default(), trained_since: Vec::new() };
+        let new = || OpenTable {
+            info: info.clone(),
+            own: None,
+            job: None,
+            past: Counts::default(),
+            trained_since: Vec::new(),
+        };
         let table = state.tables.entry(key).or_insert_with(new);
         if info.revision > table.info.revision {
             table.info = info.clone();
@@ -98,7 +104,20 @@ impl Caches {
         } else if let Some((job, handle)) = &state.tables[&key].job {
             return Ok(((state.jobs[job].clone(), *handle), Some(job.clone())));
         }
+        Ok((self.own_route(&mut state, key)?, None))
+    }
+
+    /// Where its rows are looked up. A job's agent may have gone with the trainer that ended the job.
+    pub fn route_for_reading(&self, key: TableKey) -> Result<Route> {
+        match self.route(key)?.0 {
+            (session, _) if session.has_retired() => self.own_route(&mut self.state.lock(), key),
+            route => Ok(route),
+        }
+    }
+
+    fn own_route(&self, state: &mut State, key: TableKey) -> Result<Route> {
         let own = match &state.own {
+            _ if state.is_closed => return Err(Error::Closed),
             Some(own) => own.clone(),
             None => {
                 let host = RunningHost::start(&self.control, state.routes.clone(), self.config, None)?;
@@ -107,7 +126,7 @@ impl Caches {
         };
         let table = state.tables.get_mut(&key).expect("a table stays open");
         let handle = table.own.map_or_else(|| self.open_in(&*own, &table.info, key), Ok)?;
-        Ok(((own, *table.own.insert(handle)), None))
+        Ok((own, *table.own.insert(handle)))
     }
 
     /// The client's own cache of a table that has moved to a job's. It may have accepted another thread's update

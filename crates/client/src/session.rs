@@ -18,6 +18,11 @@ pub trait Session: Send + Sync {
 
     /// See [`crate::Job::confirm`]. It does not wait.
     fn confirm(&self) {}
+
+    /// Whether the cache has ended, but only after its job had, and with all of this trainer's updates acknowledged.
+    fn has_retired(&self) -> bool {
+        false
+    }
 }
 
 /// One trainer's calls on a cache in this process.

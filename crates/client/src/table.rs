@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embank_cache::{Handle, Stats};
 use embank_rows::{Batch, MAX_GRADIENT, ShardId, Version, largest_magnitude, require};
-use embank_wire::{LogIndex, TableInfo};
+use embank_wire::{Cause, LogIndex, TableInfo};
 
 use crate::caches::{Caches, Route, TableKey};
 use crate::error::{Error, Result};
@@ -138,6 +138,10 @@ impl Table {
     pub(crate) fn route(&self) -> Result<(Route, Option<String>)> {
         self.caches.route(self.key)
     }
+
+    fn route_for_reading(&self) -> Result<Route> {
+        self.caches.route_for_reading(self.key)
+    }
 }
 
 /// One table's part in [`lookup_many`] or [`read_many`].
@@ -161,17 +165,17 @@ pub struct Update<'a> {
 
 /// Announces batches of several tables, which then share their frames.
 pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)], steps_ahead: u32) -> Result<()> {
-    for (first, session, parts) in by_cache(wanted.iter().copied())? {
+    for (first, session, parts) in by_cache(wanted.iter().copied(), Table::route_for_reading)? {
         let operands = parts.into_iter().map(|(table, batch)| Operand {
             table,
             batch: batch.clone(),
             floats: Floats::None,
         });
-        session.call(
-            &Operation::Prefetch { steps_ahead },
-            &mut Vec::from_iter(operands),
-            first.caches.timeout(),
-        )?;
+        let operation = Operation::Prefetch { steps_ahead };
+        match session.call(&operation, &mut Vec::from_iter(operands), first.caches.timeout()) {
+            Err(error) if has_just_retired(&error, &*session) => return prefetch_many(wanted, steps_ahead),
+            answer => answer?,
+        };
     }
     Ok(())
 }
@@ -188,7 +192,8 @@ pub fn read_many(reads: &mut [Lookup<'_>]) -> Result<()> {
 
 /// Flushes several tables, in as few frames as one table would take.
 pub fn flush_many(tables: &[&Table]) -> Result<()> {
-    for (first, session, parts) in by_cache(tables.iter().map(|&table| (table, ())))? {
+    for (first, session, parts) in by_cache(tables.iter().map(|&table| (table, ())), |it| Ok(it.route()?.0))?
+    {
         let handles = parts.into_iter().map(|(handle, ())| handle).collect();
         session.call(&Operation::Flush(Some(handles)), &mut [], first.caches.timeout())?;
     }
@@ -225,24 +230,35 @@ fn check_values(values: &[f32]) -> Result<(), embank_rows::Invalid> {
 
 fn fetch(operation: &Operation, lookups: &mut [Lookup<'_>]) -> Result<()> {
     lookups.iter().try_for_each(Lookup::check_sizes)?;
-    for (first, session, parts) in by_cache(lookups.iter_mut().map(|lookup| (lookup.table, lookup)))? {
-        let operands = parts.into_iter().map(|(table, Lookup { batch, values, versions, .. })| Operand {
-            table,
-            batch: batch.clone(),
-            floats: Floats::Rows { values, versions: versions.as_deref_mut() },
+    let by_table = lookups.iter_mut().map(|lookup| (lookup.table, lookup));
+    let fetched =
+        by_cache(by_table, Table::route_for_reading)?.into_iter().try_for_each(|(first, session, parts)| {
+            let operands = parts.into_iter().map(|(table, Lookup { batch, values, versions, .. })| Operand {
+                table,
+                batch: batch.clone(),
+                floats: Floats::Rows { values, versions: versions.as_deref_mut() },
+            });
+            let answer = session.call(operation, &mut Vec::from_iter(operands), first.caches.timeout());
+            answer.map(drop).map_err(|error| (!has_just_retired(&error, &*session)).then_some(error))
         });
-        session.call(operation, &mut Vec::from_iter(operands), first.caches.timeout())?;
-    }
-    Ok(())
+    fetched.or_else(|error| error.map_or_else(|| fetch(operation, lookups), Err))
+}
+
+/// Whether a call that has failed like this can be made again, and then goes to the client's own cache.
+fn has_just_retired(error: &Error, session: &dyn Session) -> bool {
+    matches!(error, Error::Refused(Cause::AgentLost { .. })) && session.has_retired()
 }
 
 /// The first table of a cache, the cache, and its items with their tables' handles.
 type OfOneCache<'a, T> = (&'a Table, Arc<dyn Session>, Vec<(Handle, T)>);
 
-fn by_cache<'a, T>(items: impl Iterator<Item = (&'a Table, T)>) -> Result<Vec<OfOneCache<'a, T>>> {
+fn by_cache<'a, T>(
+    items: impl Iterator<Item = (&'a Table, T)>,
+    route: fn(&Table) -> Result<Route>,
+) -> Result<Vec<OfOneCache<'a, T>>> {
     let mut all = Vec::<OfOneCache<'a, T>>::new();
     for (table, item) in items {
-        let ((session, handle), _) = table.route()?;
+        let (session, handle) = route(table)?;
         match all.iter_mut().find(|it| Arc::ptr_eq(&it.1, &session)) {
             Some((_, _, parts)) => parts.push((handle, item)),
             None => all.push((table, session, vec![(handle, item)])),

@@ -130,7 +130,9 @@ impl Client {
 
     fn last_load(&self, py: Python<'_>, table: u32, shard: u32) -> PyResult<(u64, u64)> {
         let client = self.0.get()?;
-        detached(py, || Operator::of(client).last_load(embank_rows::TableId(table), embank_rows::ShardId(shard)))
+        detached(py, || {
+            Operator::of(client).last_load(embank_rows::TableId(table), embank_rows::ShardId(shard))
+        })
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

@@ -133,6 +133,11 @@ impl Session for AgentSession {
         (state.is_confirmed, state.owes_confirmation) = (true, true);
         state.send_confirmation();
     }
+
+    fn has_retired(&self) -> bool {
+        let state = self.state.lock();
+        state.loss_of_agent().is_some() && state.has_receipt()
+    }
 }
 
 impl AgentSession {

@@ -61,7 +61,8 @@ impl Trainer {
 
     fn counts(&self, table: Option<Handle>) -> Counts {
         let (shared, trainers) = (&self.host.shared, self.trainers());
-        let trains_since = table.map(|table| shared.state.lock().group.trains_since(table)).unwrap_or_default();
+        let trains_since =
+            table.map(|table| shared.state.lock().group.trains_since(table)).unwrap_or_default();
         let table =
             table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
         let agent = (trainers > 1).then(|| {
