@@ -282,6 +282,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`make fuzz-row_file` stopped at its first input](bug-row-file-fuzzer-never-ran.md)
 - [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
+- [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
+- [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
+- [Lookups ended with the container of the trainer that had started the agent](bug-lookups-end-with-the-agents-container.md)
+- [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
