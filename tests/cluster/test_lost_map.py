@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -167,6 +168,55 @@ def test_an_old_map_undoes_no_restore_and_brings_back_no_dropped_table(tmp_path:
         cluster.run("rewrite-map")
         assert cluster.wait_until_redundant()["history"] == 1
         assert read(cluster.address, "ads", "dropped") == [1001, 0]
+
+
+def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path: Path) -> None:
+    first_mark_due = time.monotonic() + 10
+    with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
+        [coordinator], holders = cluster.coordinators, cluster.holders()
+        (witness,) = (server for server in cluster.servers if server not in holders)
+        marks = witness.data / "marks"
+        with embank.connect(cluster.address) as client:
+            table = open_table(client, "ads")
+
+            def add_one() -> None:
+                table.update([7], -np.ones((1, 1), np.float32))
+                table.flush()
+
+            add_one()
+            coordinator.kill()
+            for number, server in enumerate(holders):
+                server.pause()
+                shutil.copytree(server.data, tmp_path / f"old-{number}")
+                server.resume()
+            add_one()
+            # On a slow machine, a mark from before that update may be on its way.
+            rounds = 1 if time.monotonic() < first_mark_due - 1 else 2
+            for _ in range(rounds):
+                marks.unlink(missing_ok=True)
+                add_one()
+                wait_until(marks.exists, "the witness has saved a mark")
+        cluster.kill_all()
+
+        def restart_with(disks: str) -> None:
+            for number, server in enumerate(holders):
+                server.data.rename(tmp_path / f"before-{disks}-{number}")
+                (tmp_path / f"{disks}-{number}").rename(server.data)
+                server.start()
+
+        coordinator.start()
+        cluster.id_of(witness.start())
+        restart_with("old")
+        for server in holders:
+            cluster.id_of(server)
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "the shard is known to be lost")
+        with pytest.raises(embank.Unavailable), embank.connect(cluster.address, timeout=2) as client:
+            client.table("ads").read([7])
+
+        for server in holders:
+            server.kill()
+        restart_with("before-old")
+        assert read(cluster.address, "ads") == [2 + rounds]
 
 
 def test_a_server_whose_map_conflicts_is_refused_with_its_folder_untouched(tmp_path: Path) -> None:

@@ -63,6 +63,7 @@ pub fn begin_run(folder: &Path, new: (ClusterId, ServerId)) -> Result<(ClusterId
     let mut data_dir = DataDir::open(folder, None)?;
     let identity = data_dir.identity().unwrap_or(Identity { cluster: new.0, server: new.1 });
     data_dir.saved_map();
+    data_dir.saved_marks();
     data_dir.begin_run(identity)?;
     Ok((identity.cluster, identity.server))
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use embank_placement::{ClusterMap, HeartbeatAck, Incarnation, Report};
+use embank_placement::{ClusterMap, HeartbeatAck, Incarnation, Mark, Report};
 use embank_rows::ShardId;
 use embank_wire::status::Usage;
 use embank_wire::{ClusterId, RoundTimes, ServerId};
@@ -32,6 +32,8 @@ pub(crate) struct Join {
     /// It has just started, with no replica and no map that has shards. If its cluster is not the coordinator's, it takes
     /// a new identity: that may have been the blank one which stood in for a lost map.
     pub is_unused: bool,
+    /// With `opening`: the marks that it has saved.
+    pub marks: Vec<Mark>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,4 +77,6 @@ pub(crate) struct PeerHello {
     /// If there is one, the link is only for passing this on: a coordinator may have failed before it had told both.
     #[serde(deserialize_with = "embank_wire::strict")]
     pub map: Option<Arc<ClusterMap>>,
+    /// If there are any, the link is only for handing these to a witness.
+    pub marks: Vec<Mark>,
 }

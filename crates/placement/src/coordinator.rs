@@ -21,6 +21,7 @@ use crate::free_space::FreeSpace;
 use crate::intents::{Intent, KnownIntents};
 use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Member, Pair, Placement, ServerState};
+use crate::marks::Mark;
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::slow_disks::SlowDisk;
@@ -106,9 +107,16 @@ impl Coordinator {
     }
 
     /// Notes that a server has started with copies of these `shards`, and cannot report until it has read them.
-    /// Returns whether it should go on saying so, several times a second.
-    pub fn handle_starting(&mut self, now: Time, member: Member, shards: Vec<ShardId>) -> bool {
+    /// The `marks` that it has saved cannot wait for that. Returns whether it should go on saying so, several times a second.
+    pub fn handle_starting(
+        &mut self,
+        now: Time,
+        member: Member,
+        shards: Vec<ShardId>,
+        marks: &[Mark],
+    ) -> bool {
         self.tick(now);
+        self.monitor.handle_marks(marks);
         self.monitor.handle_starting(member, shards)
     }
 

@@ -19,6 +19,7 @@ mod lineage;
 mod lost_epochs;
 mod map;
 mod map_relay;
+mod marks;
 mod monitor;
 mod reachability;
 mod repair;
@@ -37,6 +38,7 @@ pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
+pub use marks::Mark;
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;
 pub use slow_disks::SlowDisk;

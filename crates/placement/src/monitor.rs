@@ -8,6 +8,7 @@ use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
 use crate::map::{ClusterMap, Contact, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
+use crate::marks::{Mark, Marks};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report};
 use crate::slow_disks::{SlowDisk, SlowDisks};
@@ -45,6 +46,8 @@ pub(crate) struct Monitor {
     broken_links: BTreeMap<(Member, Member), Time>,
     /// The highest commit reported for each shard.
     known_committed: BTreeMap<ShardId, Position>,
+    /// And the highest that a witness has passed on.
+    marks: Marks,
     slow_disks: SlowDisks,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
@@ -85,6 +88,7 @@ impl Monitor {
             exited,
             broken_links,
             known_committed,
+            marks: Marks::default(),
             slow_disks: SlowDisks::new(timeout),
             listening_since: now,
             stood_by: now,
@@ -112,6 +116,10 @@ impl Monitor {
         !has_reported
     }
 
+    pub fn handle_marks(&mut self, marks: &[Mark]) {
+        self.marks.add(marks);
+    }
+
     pub fn stand_by(&mut self) {
         self.stood_by = self.now;
     }
@@ -136,6 +144,7 @@ impl Monitor {
             *known_committed = replica.committed.max(*known_committed);
             self.note_complaints(map, report.member, replica);
         }
+        self.handle_marks(&report.marks);
         self.slow_disks.handle_report(self.now, &report);
         // A log that waits for room is on a full disk, which has its own rule.
         let disk_stalled = !report.disk_full && report.replicas.iter().any(|replica| replica.disk_stalled);
@@ -330,8 +339,8 @@ impl Monitor {
 
     /// The latest position of `shard` that is known to be committed.
     pub fn known_committed(&self, map: &ClusterMap, shard: ShardId) -> Position {
-        let stored = map.committed[shard.0 as usize];
-        self.known_committed.get(&shard).map_or(stored, |&heard| heard.max(stored))
+        let heard = self.known_committed.get(&shard).copied().into_iter();
+        heard.chain(self.marks.committed(map, shard)).fold(map.committed[shard.0 as usize], Position::max)
     }
 
     /// The servers that may be the next primary of `shard`.

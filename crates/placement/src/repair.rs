@@ -62,6 +62,12 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair)
     if pair.members().any(|member| monitor.is_overdue(map, member)) {
         return false;
     }
+    // Only disks are left, and any server may have a mark which shows that they are old.
+    if map.placement(shard).active.is_some_and(|active| !active.members().any(|it| map.is_running(it)))
+        && map.servers.keys().any(|&server| monitor.is_server_overdue(map, server))
+    {
+        return false;
+    }
     // A primary that was asked to stop serves on while its backup replays, or the shard would stall for that.
     let is_replaying = |backup| {
         !monitor.is_unhealthy(backup)

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
 use crate::map::{Contact, CoordinatorId, Member, Position};
+use crate::marks::Mark;
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub struct Report {
     pub clean_start: bool,
     /// Every replica that it has.
     pub replicas: Vec<ReplicaReport>,
+    /// What it knows of other servers' shards, beyond the record in its map.
+    pub marks: Vec<Mark>,
 }
 
 /// The room that a server has for more rows.

@@ -8,6 +8,7 @@ use embank_wire::{ServerId, Time};
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair};
 use crate::map_relay::MapRelay;
+use crate::marks::{Mark, MarkSender, Marks};
 use crate::reachability::Reachability;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, Space, summary};
 use crate::server_maps::ServerMaps;
@@ -22,6 +23,9 @@ pub struct Reporter {
     last: Report,
     maps: ServerMaps,
     relay: MapRelay,
+    /// Of the shards that this server is a witness for.
+    marks: Marks,
+    mark_sender: MarkSender,
     reachability: Reachability,
     settings: ClusterSettings,
     leader: Option<CoordinatorId>,
@@ -50,11 +54,14 @@ impl Reporter {
             hung: false,
             clean_start,
             replicas: Vec::new(),
+            marks: Vec::new(),
         };
         Self {
             last,
             maps: ServerMaps::new(saved),
             relay: MapRelay::default(),
+            marks: Marks::default(),
+            mark_sender: MarkSender::default(),
             reachability: Reachability::default(),
             settings: ClusterSettings::new(0, 0),
             leader: None,
@@ -117,6 +124,22 @@ impl Reporter {
         servers.into_iter().filter(|&server| server != self.last.member.server).collect()
     }
 
+    /// The witnesses to tell how far this server's shards have got. Call it after each report.
+    pub fn poll_marks_to_send(&mut self, now: Time) -> Vec<(ServerId, Vec<Mark>)> {
+        let Some(map) = self.maps.newest() else { return Vec::new() };
+        self.mark_sender.poll(now, map, self.last.member, &self.last.replicas)
+    }
+
+    /// Takes another server's marks, or those that an earlier run saved. Returns whether [`Self::marks`] should be saved.
+    pub fn handle_marks(&mut self, marks: &[Mark]) -> bool {
+        self.marks.add(marks)
+    }
+
+    /// What this server knows of others' shards, beyond the record in its map.
+    pub fn marks(&self) -> Vec<Mark> {
+        self.marks.beyond(self.maps.newest().map(Arc::as_ref))
+    }
+
     /// A map to write to the disk, in place of the last. Call [`Self::handle_map_saved`] once it is synced.
     pub fn poll_map_to_save(&mut self) -> Option<Arc<ClusterMap>> {
         self.maps.poll_save()
@@ -159,7 +182,7 @@ impl Reporter {
         }
         let is_silent = now >= self.leader_heard + self.settings.failure_timeout;
         self.last.silent_leader = self.leader.filter(|_| is_silent);
-        self.last.replicas = replicas;
+        (self.last.replicas, self.last.marks) = (replicas, self.marks());
         self.last.newest_map = self.newest_map().map(|map| map.version()).unwrap_or_default();
         self.last.sequence += 1;
         self.sent = Some(now);

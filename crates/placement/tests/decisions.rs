@@ -116,6 +116,7 @@ impl Cluster {
             free: Space { disk_bytes, max_replicas: self.max_replicas.get(&server).copied(), ..Space::AMPLE },
             hung: false,
             clean_start: false,
+            marks: Vec::new(),
             replicas: replicas.chain(self.closing.get(&server).into_iter().flatten().cloned()).collect(),
         }
     }

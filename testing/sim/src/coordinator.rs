@@ -72,8 +72,8 @@ impl Process {
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }
-            (Input::Message(_, Message::Starting(member, shards)), Some(core)) => {
-                core.handle_starting(now, member, shards);
+            (Input::Message(_, Message::Starting(member, shards, marks)), Some(core)) => {
+                core.handle_starting(now, member, shards, &marks);
             }
             (Input::Message(from, Message::Ping(member)), Some(core)) => {
                 core.handle_ping(now, member, !env.cuts.contains(&(host, from)));

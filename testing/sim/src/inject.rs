@@ -30,6 +30,7 @@ impl World {
             Fault::CopyDisk(server) => {
                 let server = &mut self.servers[server];
                 (server.old_copy, server.old_saved_map) = (server.copy_disk(), server.saved_map.clone());
+                server.old_saved_marks = server.saved_marks.clone();
             }
             Fault::FailDisk(server, writes) => {
                 let replicas =
@@ -104,14 +105,16 @@ impl World {
         self.has_harmed_disk = true;
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
         match how {
-            DiskFault::Wipe => (server.folders, server.saved_map) = Default::default(),
+            DiskFault::Wipe => (server.folders, server.saved_map, server.saved_marks) = Default::default(),
             DiskFault::Replace => {
                 (server.folders, server.saved_map, server.old_copy, server.old_saved_map) =
                     Default::default();
+                (server.saved_marks, server.old_saved_marks) = Default::default();
                 server.id.0 += ID_STRIDE;
             }
             DiskFault::RollBack => {
-                (server.folders, server.saved_map) = (server.old_copy.clone(), server.old_saved_map.clone())
+                (server.folders, server.saved_map) = (server.old_copy.clone(), server.old_saved_map.clone());
+                server.saved_marks = server.old_saved_marks.clone();
             }
             DiskFault::CorruptRows => {
                 for fs in server.folders.values_mut() {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, Space};
+use embank_placement::{
+    ClusterMap, Contact, Incarnation, Mark, Member, Relation, ReplicaReport, Reporter, Space,
+};
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_shard::LogEntry;
@@ -41,6 +43,9 @@ pub(crate) struct Server {
     /// The map on the disk, and the one that goes with `old_copy`.
     pub saved_map: Option<Arc<ClusterMap>>,
     pub old_saved_map: Option<Arc<ClusterMap>>,
+    /// The same for its marks of other servers' shards.
+    pub saved_marks: Vec<Mark>,
+    pub old_saved_marks: Vec<Mark>,
     /// Whether something other than its rows has filled its memory or its disk.
     pub headroom: Headroom,
     pub memory_budget_bytes: u64,
@@ -83,6 +88,8 @@ impl Server {
             old_copy: Folders::new(),
             saved_map: None,
             old_saved_map: None,
+            saved_marks: Vec::new(),
+            old_saved_marks: Vec::new(),
             headroom: Headroom::AMPLE,
             memory_budget_bytes: u64::MAX,
             disk_delay: Duration::ZERO,
@@ -101,8 +108,9 @@ impl Server {
             machine: machine.to_string(),
             ..Contact::default()
         };
-        let reporter =
+        let mut reporter =
             Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly), self.saved_map.clone());
+        reporter.handle_marks(&self.saved_marks);
         let clock = Clock::new(env);
         let mut process = Process {
             member,
@@ -239,6 +247,12 @@ impl Server {
                     process.reporter.handle_map_saved(&map);
                     self.saved_map = Some(map);
                     process.obey_map(now, free, self.disk_delay, env);
+                }
+            }
+            Input::Message(_, Message::Marks(marks)) => {
+                if process.reporter.handle_marks(&marks) && self.headroom.disk {
+                    env.count("marks saved by witnesses", 1);
+                    self.saved_marks = process.reporter.marks();
                 }
             }
             Input::Message(from, message) => process.receive(now, from, message, env),
@@ -381,7 +395,8 @@ impl Process {
         let host = host_of(self.member.server);
         if env.now < self.opens_at {
             for to in (0..env.plan.coordinators).map(Host::Coordinator) {
-                env.send(host, to, Message::Starting(self.member, self.replicas.keys().copied().collect()));
+                let shards = self.replicas.keys().copied().collect();
+                env.send(host, to, Message::Starting(self.member, shards, self.reporter.marks()));
             }
             return env.wake(host, STARTING_INTERVAL);
         }
@@ -420,6 +435,9 @@ impl Process {
                 let map = self.reporter.newest_map().expect("only a map gives a reason to");
                 env.count("maps passed to peers", 1);
                 env.send(host, host_of(to), Message::Map(map.clone()));
+            }
+            for (to, marks) in self.reporter.poll_marks_to_send(now) {
+                env.send(host, host_of(to), Message::Marks(marks));
             }
             let followers = self.reporter.followers().map(|follower| host_of(follower.server));
             for to in followers.chain((0..env.plan.coordinators).map(Host::Coordinator)) {

@@ -297,42 +297,106 @@ fn disks_that_are_a_minute_old_are_noticed_by_a_new_coordinator_even_if_the_part
     );
 }
 
-/// Puts both holders' disks back by over a minute, under a new coordinator. Returns whether the shard stays down.
-fn are_old_disks_noticed(adjust: impl Fn(&mut Plan), is_coordinator_up: bool) -> bool {
-    let mut plan = Plan::calm(0, 2, 1);
+/// Trains for over a minute through an `outage`, and then puts both holders' disks back to its start, unless they
+/// `are_sound`. `restart` brings the cluster back, given the other servers. Returns whether the shard stays down.
+fn is_lost_after(
+    mut plan: Plan,
+    outage: Option<Fault>,
+    are_sound: bool,
+    restart: impl Fn(&mut World, &[usize]),
+) -> bool {
     plan.think *= 4;
-    adjust(&mut plan);
+    let servers = plan.servers();
     let mut world = World::new(plan);
     wait(&mut world, World::is_fully_replicated);
     world.run_for(seconds(3.0));
-    (0..2).for_each(|server| world.inject(Fault::CopyDisk(server)));
-    if !is_coordinator_up {
-        world.inject(Fault::Kill(Coordinator(0)));
-    }
+    let holders = world.holders(0);
+    holders.iter().for_each(|&server| world.inject(Fault::CopyDisk(server)));
+    outage.into_iter().for_each(|fault| world.inject(fault));
     assert!(trains(&mut world, 65.0));
     world.expect_loss();
     // No trainer that has seen the lost updates is left.
     (0..world.steps().len()).for_each(|worker| world.inject(Fault::Pause(Worker(worker))));
-    world.inject(Fault::Kill(Coordinator(0)));
-    (0..2).for_each(|server| world.inject(Fault::Harm(server, DiskFault::RollBack)));
-    [Coordinator(0), Server(0), Server(1)].into_iter().for_each(|host| world.inject(Fault::Start(host)));
-    let is_serving = |world: &World| (0..2).any(|it| world.replica(it, 0).is_some_and(|it| it.is_serving()));
-    !world.run_until(seconds(60.0), is_serving) && world.is_lost(0)
+    for &server in &holders {
+        world.inject(match are_sound {
+            true => Fault::Stop(server, Stop::PowerCut),
+            false => Fault::Harm(server, DiskFault::RollBack),
+        });
+    }
+    restart(&mut world, &Vec::from_iter((0..servers).filter(|it| !holders.contains(it))));
+    holders.iter().for_each(|&server| world.inject(Fault::Start(Server(server))));
+    let serves =
+        |world: &World| (0..servers).any(|it| world.replica(it, 0).is_some_and(|it| it.is_serving()));
+    !world.run_until(seconds(60.0), serves) && world.is_lost(0)
+}
+
+fn new_coordinator(world: &mut World, _: &[usize]) {
+    [Fault::Kill(Coordinator(0)), Fault::Resume(Etcd), Fault::Start(Coordinator(0))]
+        .into_iter()
+        .for_each(|fault| world.inject(fault));
 }
 
 #[test]
 fn disks_that_are_a_minute_old_are_noticed_whatever_the_failure_timeout() {
-    assert!(are_old_disks_noticed(|plan| plan.settings.failure_timeout = seconds(3.0), true));
+    let mut plan = Plan::calm(0, 2, 1);
+    plan.settings.failure_timeout = seconds(3.0);
+    assert!(is_lost_after(plan, None, false, new_coordinator));
+}
+
+#[test]
+fn a_coordinator_that_stayed_up_without_etcd_notices_old_disks() {
+    let outage = Some(Fault::Pause(Etcd));
+    assert!(is_lost_after(Plan::calm(0, 2, 1), outage, false, |world, _| world.inject(Fault::Resume(Etcd))));
+}
+
+#[test]
+fn a_third_server_tells_old_disks_from_sound_ones_after_an_outage_of_the_coordinator_or_etcd() {
+    for outage in [Fault::Kill(Coordinator(0)), Fault::Pause(Etcd)] {
+        for are_sound in [false, true] {
+            let is_lost =
+                is_lost_after(Plan::calm(0, 3, 1), Some(outage.clone()), are_sound, new_coordinator);
+            assert_eq!(is_lost, !are_sound, "{outage:?}");
+        }
+    }
+}
+
+#[test]
+fn and_so_it_does_if_it_lost_power_too_and_is_the_last_to_return() {
+    for are_sound in [false, true] {
+        let outage = Some(Fault::Kill(Coordinator(0)));
+        let is_lost = is_lost_after(Plan::calm(0, 3, 1), outage, are_sound, |world, others| {
+            world.inject(Fault::Stop(others[0], Stop::PowerCut));
+            world.inject(Fault::Start(Coordinator(0)));
+            world.holders(0).into_iter().for_each(|server| world.inject(Fault::Start(Server(server))));
+            world.run_for(seconds(0.5));
+            world.inject(Fault::StartSlowly(others[0], seconds(20.0)));
+        });
+        assert_eq!(is_lost, !are_sound);
+    }
+}
+
+#[test]
+fn and_if_the_holders_machines_have_many_servers_which_all_lose_their_marks() {
+    let mut plan = Plan::calm(0, 15, 1);
+    plan.servers_per_machine = 5;
+    assert!(is_lost_after(plan, Some(Fault::Kill(Coordinator(0))), false, |world, others| {
+        let machines = Vec::from_iter(world.holders(0).into_iter().map(|server| server / 5));
+        for &server in others.iter().filter(|&it| machines.contains(&(it / 5))) {
+            world.inject(Fault::Harm(server, DiskFault::Wipe));
+            world.inject(Fault::Start(Server(server)));
+        }
+        world.inject(Fault::Start(Coordinator(0)));
+    }));
 }
 
 #[test]
 #[should_panic(
-    expected = "known issue: Two old disks can hide the loss of all updates since the coordinators or etcd went down"
+    expected = "known issue: With no third server to ask, two old disks can hide the loss of a whole outage's updates"
 )]
-fn disks_that_are_a_minute_old_are_noticed_after_an_outage_of_the_coordinator() {
+fn two_servers_notice_disks_that_are_a_minute_old_after_an_outage_of_the_coordinator() {
     assert!(
-        are_old_disks_noticed(as_is, false),
-        "known issue: Two old disks can hide the loss of all updates since the coordinators or etcd went down"
+        is_lost_after(Plan::calm(0, 2, 1), Some(Fault::Kill(Coordinator(0))), false, new_coordinator),
+        "known issue: With no third server to ask, two old disks can hide the loss of a whole outage's updates"
     );
 }
 

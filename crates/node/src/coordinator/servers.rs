@@ -89,7 +89,7 @@ async fn follow_start(
         let ours = join.identity.filter(|identity| identity.cluster == coordinator.map().cluster);
         let goes_on = ours.is_none_or(|Identity { server, .. }| {
             let member = Member { server, incarnation: join.incarnation };
-            coordinator.placement.lock().handle_starting(host::now(), member, join.opening)
+            coordinator.placement.lock().handle_starting(host::now(), member, join.opening, &join.marks)
         });
         timeout(silence_timeout, link.sender.send(&goes_on)).await??;
         join = timeout(silence_timeout, link.receiver.receive()).await??;

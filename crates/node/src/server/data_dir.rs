@@ -3,6 +3,7 @@
 //! ```text
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! map            the newest cluster map that the server has seen
+//! marks          how far other servers' shards have got, by which their old disks are noticed
 //! shard-7/       one replica's log, extents and manifest
 //! former-7/      one that was too old to catch up, until the copy in shard-7 is whole
 //! orphan-7/      one that had no identity, or that an accepted loss gave up, kept for an operator. The next is orphan-7.2
@@ -12,7 +13,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use embank_placement::ClusterMap;
+use embank_placement::{ClusterMap, Mark};
 use embank_rows::ShardId;
 use embank_wire::{ServerId, frame};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ use crate::{LockedDir, host};
 const FILE: &str = "identity";
 const MAP_FILE: &str = "map";
 const MAP_MAGIC: &[u8] = b"embank last map 1\n";
+const MARKS_FILE: &str = "marks";
+const MARKS_MAGIC: &[u8] = b"embank marks 1\n";
 const FORMAT: u32 = 5;
 /// Its logs and extents are still read. The first run raises it, since an older release could not apply what is logged then.
 const OLDEST_FORMAT: u32 = 4;
@@ -53,7 +56,7 @@ impl DataDir {
     pub fn open(path: &Path, machine: Option<String>) -> Result<DataDir> {
         let is_ours = |name: &str| {
             let stem = name.split('.').next().unwrap_or(name);
-            stem == MAP_FILE
+            [MAP_FILE, MARKS_FILE].contains(&stem)
                 || number(stem, ORPHAN).is_some()
                 || [REPLICA, FORMER, RETIRED].iter().any(|kind| number(name, kind).is_some())
         };
@@ -129,6 +132,25 @@ impl DataDir {
         let mut bytes = MAP_MAGIC.to_vec();
         frame::serialize(map, &mut bytes);
         self.folder.replace_twice(MAP_FILE, &bytes)
+    }
+
+    /// The marks that an earlier run saved. A server can do without, since there are other witnesses.
+    pub fn saved_marks(&self) -> Vec<Mark> {
+        let read = || -> Result<Vec<Mark>> {
+            let Some(bytes) = self.folder.read_either(MARKS_FILE)? else { return Ok(Vec::new()) };
+            let (owner, marks): (Identity, _) =
+                frame::deserialize(bytes.strip_prefix(MARKS_MAGIC).context("it has another format")?)?;
+            Ok(if self.identity() == Some(owner) { marks } else { Vec::new() })
+        };
+        read()
+            .inspect_err(|error| tracing::error!("cannot read the saved marks: {error:#}"))
+            .unwrap_or_default()
+    }
+
+    pub fn save_marks(&self, owner: Identity, marks: Vec<Mark>) -> Result<()> {
+        let mut bytes = MARKS_MAGIC.to_vec();
+        frame::serialize(&(owner, marks), &mut bytes);
+        self.folder.replace_twice(MARKS_FILE, &bytes)
     }
 
     /// The shards that have a folder.
@@ -228,7 +250,8 @@ fn parse(bytes: &[u8]) -> Result<Record> {
 
 #[cfg(test)]
 mod tests {
-    use embank_wire::ClusterId;
+    use embank_placement::{Incarnation, Member, Position};
+    use embank_wire::{ClusterId, Epoch, LogIndex};
 
     use super::*;
 
@@ -271,6 +294,24 @@ mod tests {
             data_dir.begin_run(IDENTITY).unwrap();
         }
         assert!(["orphan-7", "orphan-7.2", "orphan-7.3"].iter().all(|name| dir.path().join(name).exists()));
+    }
+
+    #[test]
+    fn saved_marks_keep_their_bytes_and_count_only_for_their_owner() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut data_dir = DataDir::open(dir.path(), None).unwrap();
+        data_dir.begin_run(IDENTITY).unwrap();
+        let holder = Member { server: ServerId(1), incarnation: Incarnation(2) };
+        let committed = Position { epoch: Epoch(4), index: LogIndex(6) };
+        let marks = vec![Mark { shard: ShardId(7), holder, committed }];
+        data_dir.save_marks(IDENTITY, marks.clone()).unwrap();
+        assert_eq!(data_dir.saved_marks(), marks);
+        assert_eq!(
+            data_dir.folder.read_either(MARKS_FILE).unwrap().unwrap(),
+            b"embank marks 1\n\x0b\x0b\x08\x05\x10\x03\x0c\x13\x08\x07\x13\x08\x01\x10\x02\x14\x1b\x08\x04\x10\x06\x1c\x14\x0c"
+        );
+        data_dir.begin_run(Identity { cluster: ClusterId(6), ..IDENTITY }).unwrap();
+        assert_eq!(data_dir.saved_marks(), []);
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod former_copy;
 mod hosted;
 mod mailbox;
 mod map_file;
+mod marks_file;
 mod metrics;
 mod operators;
 mod peers;
@@ -38,7 +39,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use embank_checkpoint::{CheckpointRoots, TransferService};
 use embank_link::{Listener, Security};
-use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
+use embank_placement::{ClusterMap, Contact, Incarnation, Mark, Member, Reporter};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
 use embank_store::SharedReserve;
@@ -110,6 +111,8 @@ struct Server {
     map: watch::Sender<Option<Arc<ClusterMap>>>,
     /// What the coordinators say, on their own links or by way of a peer.
     from_coordinators: mpsc::Sender<CoordinatorMessage>,
+    /// What other servers' primaries have committed.
+    from_primaries: mpsc::Sender<Vec<Mark>>,
     /// `None` for a replica whose disk is being opened.
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
     /// Shared by the disk threads while they write, and taken by one that is about to end the process.
@@ -158,6 +161,7 @@ pub async fn run(
         newest_map: None,
         opening: data_dir.shards()?,
         is_unused: false,
+        marks: data_dir.saved_marks(),
     };
     reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, starting).await;
     ready(&listeners.address);
@@ -170,6 +174,7 @@ pub async fn run(
         newest_map: saved_map.clone(),
         opening: Vec::new(),
         is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
+        marks: Vec::new(),
     };
     let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
@@ -199,6 +204,7 @@ pub async fn run(
 
     let buffers = Arc::new(Buffers::new(settings.memory_budget_bytes));
     let (from_coordinators, told) = mpsc::channel(16);
+    let (from_primaries, marks) = mpsc::channel(16);
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
@@ -214,6 +220,7 @@ pub async fn run(
         data_threads: runtime.handle().clone(),
         map: watch::Sender::new(None),
         from_coordinators,
+        from_primaries,
         replicas: RwLock::default(),
         disk_batches: RwLock::default(),
         disk_reserve: SharedReserve::default(),
@@ -233,11 +240,12 @@ pub async fn run(
     runtime.spawn(accept(server.clone(), listeners.links));
 
     let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
+    reporter.handle_marks(&server.data_dir.saved_marks());
     let pinger = Pinger::start(server.member, listeners.pings)?;
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, pinger, told, &run_state).await
+        reports::run(&server, &settings.coordinators, &mut reporter, pinger, told, marks, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_link::{Error, Link};
-use embank_placement::{ClusterMap, Incarnation};
+use embank_placement::{ClusterMap, Incarnation, Mark};
 use embank_replica::{PeerExpander, PeerMessage, PeerShortener};
 use embank_rows::ShardId;
 use embank_wire::{Epoch, Malformed, Role, ServerId};
@@ -62,7 +62,7 @@ impl Peer {
     fn start(server: &Arc<Server>, to: ServerId, shard: ShardId) -> Option<Peer> {
         let entry = server.map()?.servers.get(&to)?.clone();
         let to = Identity { server: to, ..server.identity };
-        let hello = PeerHello { from: server.identity.server, to, shard, map: None };
+        let hello = PeerHello { from: server.identity.server, to, shard, map: None, marks: Vec::new() };
         let messages = Arc::new(Mailbox::new());
         let send_loop = send_loop(server.clone(), entry.contact.address, hello, messages.clone());
         Some(Peer {
@@ -122,15 +122,21 @@ async fn send_until_broken(
     }
 }
 
-/// Tries once to pass `map` on to another server.
-pub(super) async fn pass_map(server: Arc<Server>, to: ServerId, map: Arc<ClusterMap>) {
-    let Some(address) = map.servers.get(&to).map(|entry| entry.contact.address.clone()) else { return };
+/// Tries once to pass a `map`, or else `marks`, on to another server.
+pub(super) async fn pass_on(
+    server: Arc<Server>,
+    to: ServerId,
+    map: Option<Arc<ClusterMap>>,
+    marks: Vec<Mark>,
+) {
+    let address_in = |map: Arc<ClusterMap>| Some(map.servers.get(&to)?.contact.address.clone());
+    let Some(address) = map.clone().or_else(|| server.map()).and_then(address_in) else { return };
     let to = Identity { server: to, ..server.identity };
-    let hello = PeerHello { from: server.identity.server, to, shard: ShardId(0), map: Some(map) };
+    let hello = PeerHello { from: server.identity.server, to, shard: ShardId(0), map, marks };
     let pass = async {
         let mut link = dial(&address, &server.security).await?;
         link.sender.send(&hello).await?;
-        // It hangs up once it has read the map.
+        // It hangs up once it has read that.
         link.receiver.receive::<()>().await
     };
     let _ = timeout(DIAL_TIMEOUT * 2, pass).await;
@@ -145,12 +151,15 @@ pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Res
 
 /// Takes the messages of one peer's replica.
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
-    let PeerHello { from, to, shard, map } = link.receiver.receive().await?;
+    let PeerHello { from, to, shard, map, marks } = link.receiver.receive().await?;
     if to != server.identity {
         return Err(Error::Denied("the peer meant another server".into()));
     }
     if let Some(map) = map {
         return server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed);
+    }
+    if !marks.is_empty() {
+        return server.from_primaries.try_send(marks).map_err(|_| Error::Closed);
     }
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
     let mut expander = PeerExpander::default();

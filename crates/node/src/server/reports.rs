@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use embank_link::{Error, Link, Security};
-use embank_placement::{ClusterMap, ClusterSettings, Member, Relation, Reporter};
+use embank_placement::{ClusterMap, ClusterSettings, Mark, Member, Relation, Reporter};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
 use super::map_file::MapFile;
-use super::peers::{dial, pass_map};
+use super::marks_file::MarksFile;
+use super::peers::{dial, pass_on};
 use crate::messages::{CoordinatorMessage, Join, Joined, ServerMessage};
 use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
@@ -110,9 +111,11 @@ pub(super) async fn run(
     reporter: &mut Reporter,
     mut pinger: Pinger,
     mut told: mpsc::Receiver<CoordinatorMessage>,
+    mut marks: mpsc::Receiver<Vec<Mark>>,
     run_state: &RunStateReceiver,
 ) -> Result<()> {
     let mut map_file = MapFile::start(server.clone(), reporter.newest_map().cloned())?;
+    let marks_file = MarksFile::start(server.clone())?;
     // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
     let heartbeats = watch::Sender::new(None);
     let mut links = JoinSet::new();
@@ -143,7 +146,10 @@ pub(super) async fn run(
             ))));
             for to in reporter.poll_peers_to_tell(host::now()) {
                 let map = reporter.newest_map().expect("only a map gives a reason to").clone();
-                server.data_threads.spawn(pass_map(server.clone(), to, map));
+                server.data_threads.spawn(pass_on(server.clone(), to, Some(map), Vec::new()));
+            }
+            for (to, marks) in reporter.poll_marks_to_send(host::now()) {
+                server.data_threads.spawn(pass_on(server.clone(), to, None, marks));
             }
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
@@ -153,6 +159,11 @@ pub(super) async fn run(
             () = sleep(reporter.next_wake() - host::now()) => {}
             () = server.report_due.notified() => {}
             Some(message) = told.recv() => handle_message(server, reporter, message)?,
+            Some(marks) = marks.recv() => {
+                if reporter.handle_marks(&marks) {
+                    marks_file.save(reporter.marks());
+                }
+            }
             Ok(()) = map_file.saved.changed() => {
                 map_file.saved.borrow_and_update().iter().for_each(|map| reporter.handle_map_saved(map));
             }
@@ -237,6 +248,7 @@ async fn exchange_messages(
         newest_map: newest(),
         opening: Vec::new(),
         is_unused: false,
+        marks: Vec::new(),
     };
     let (mut link, _) = match join_at(address, &server.security, &join).await? {
         Ok(joined) => joined,

@@ -1,0 +1,114 @@
+//! How far shards have got, kept by servers that do not hold them.
+//!
+//! Two old disks are noticed only by comparing them with something later. The map's record is not renewed while the
+//! coordinators or their store are down, and training goes on. So each primary also tells a few other servers, its
+//! *witnesses*, what it has committed. They save that, and report it until the map has as much.
+//!
+//! A mark is no more than a holder's own report that comes late, so it cannot make a sound shard pass for lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_rows::ShardId;
+use embank_wire::{ServerId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::map::{ClusterMap, Member, Position, ServerState};
+use crate::report::ReplicaReport;
+
+/// How many servers a primary tells. A shard's backup may be among them, and is then not told of that shard.
+const WITNESSES: usize = 4;
+/// They are told once in so many failure timeouts.
+const INTERVAL_TIMEOUTS: u32 = 10;
+/// However long those are, no more than this may pass.
+const MAX_INTERVAL: Duration = Duration::from_secs(20);
+
+/// A primary's word that a position was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its shard.
+    pub shard: ShardId,
+    /// The run that said so.
+    pub holder: Member,
+    /// The last entry that it knew to be committed.
+    pub committed: Position,
+}
+
+/// The highest mark of each shard.
+#[derive(Debug, Default)]
+pub(crate) struct Marks(BTreeMap<ShardId, Mark>);
+
+impl Marks {
+    /// Returns whether any of them is news.
+    pub fn add(&mut self, marks: &[Mark]) -> bool {
+        let mut has_news = false;
+        for mark in marks {
+            if self.0.get(&mark.shard).is_none_or(|known| known.committed < mark.committed) {
+                self.0.insert(mark.shard, *mark);
+                has_news = true;
+            }
+        }
+        has_news
+    }
+
+    /// The position that `shard` is known to have committed. Only a holder of the active epoch is believed: after an old
+    /// map was put back, another run may have been in an epoch whose number was given out again.
+    pub fn committed(&self, map: &ClusterMap, shard: ShardId) -> Option<Position> {
+        let (mark, active) = (self.0.get(&shard)?, map.placement(shard).active?);
+        let is_holder = active.members().any(|it| it == mark.holder);
+        (is_holder && mark.committed.epoch <= active.epoch).then_some(mark.committed)
+    }
+
+    /// Those that say more than `map` does.
+    pub fn beyond(&self, map: Option<&ClusterMap>) -> Vec<Mark> {
+        self.0.values().filter(|mark| map.is_none_or(|map| is_beyond(mark, map))).copied().collect()
+    }
+}
+
+/// Decides when a server's primaries tell their witnesses, and who those are.
+#[derive(Debug, Default)]
+pub(crate) struct MarkSender {
+    sent: Option<Time>,
+}
+
+impl MarkSender {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        me: Member,
+        replicas: &[ReplicaReport],
+    ) -> Vec<(ServerId, Vec<Mark>)> {
+        let interval = (map.settings.failure_timeout * INTERVAL_TIMEOUTS).min(MAX_INTERVAL);
+        if now < *self.sent.get_or_insert(now) + interval {
+            return Vec::new();
+        }
+        self.sent = Some(now);
+        let primaries = replicas.iter().filter(|replica| replica.backup.is_some());
+        let marks = primaries.map(|it| Mark { shard: it.shard, holder: me, committed: it.committed });
+        let marks = Vec::from_iter(marks.filter(|mark| is_beyond(mark, map)));
+        let for_witness = |server| {
+            let its = Vec::from_iter(marks.iter().filter(|mark| !map.names(mark.shard, server)).copied());
+            (!its.is_empty()).then_some((server, its))
+        };
+        witnesses(map, me.server).filter_map(for_witness).collect()
+    }
+}
+
+fn is_beyond(mark: &Mark, map: &ClusterMap) -> bool {
+    map.committed.get(mark.shard.0 as usize).is_some_and(|&recorded| recorded < mark.committed)
+}
+
+/// The next servers by id, on as many machines as can be: the disks of one machine are put back together.
+fn witnesses(map: &ClusterMap, me: ServerId) -> impl Iterator<Item = ServerId> {
+    let mut on_machine = BTreeMap::<&str, usize>::new();
+    let mut ranked = Vec::new();
+    for (&server, entry) in map.servers.range(me..).chain(map.servers.range(..me)) {
+        if server == me || entry.state != ServerState::Dead {
+            let earlier = on_machine.entry(&entry.contact.machine).or_default();
+            ranked.push((std::mem::replace(earlier, *earlier + 1), server));
+        }
+    }
+    ranked.sort_by_key(|&(earlier, _)| earlier);
+    ranked.into_iter().map(|(_, server)| server).filter(move |&server| server != me).take(WITNESSES)
+}
