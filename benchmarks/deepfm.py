@@ -174,6 +174,8 @@ def main():
     add("--optimizer", choices=OPTIMIZERS, default="rowwise-adagrad")
     add("--lr", type=float, default=0.05, help="on a loss that is the mean over all workers' samples")
     add("--peer", choices=["synchronous"])
+    # For the modes that are off by default, see `wire` in crates/cache/src/config.rs and `slack` in
+    # crates/wire/src/staleness.rs.
     add("--wire", choices=["f32", "int8", "compact"])
     add("--slack", type=float)
     add("--lr-warmup", type=int, default=0, help="steps over which the rows' rate rises evenly")

@@ -59,12 +59,17 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
         default=embank.CacheConfig.bytes,
         help="on each host, like 8GiB; 0 turns the cache off",
     )
+    # For the modes that these three turn on, see `CacheConfig` and `Staleness` in python/embank/_config.py.
     add("--no-sharing", action="store_true", help="give each rank a cache of its own")
     add("--wire", choices=["f32", "int8", "compact"], help="default: f32 on one host, and else compact")
     add("--slack", type=float, help="how stale rows may get on several hosts; 0 is exact")
     add("--all-reduce", choices=["f16", "f32"], default="f16", help="how the dense gradients travel")
+    # Turn this on to accumulate or clip gradients. For the overlap's gain, see `in_backward` in
+    # python/embank/torch/_optimizer.py.
     add("--no-overlap", action="store_true", help="push the rows' gradients in step(), not in backward()")
     add("--prefetch", type=int, default=2, help="steps to look ahead (default: %(default)s)")
+    # Off by default, since it needs a folder. Give one for a run that must resume. Gain not measured. No
+    # journal entry.
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
     add("--tables-url", help="where servers save the rows, never pruned (default: inside that folder)")
     add("--save-every", type=int, default=1000, help="steps (default: %(default)s)")

@@ -43,6 +43,7 @@ def connect(
     *,
     timeout: float = DEFAULTS["timeout"],
     cache: CacheConfig | None = None,
+    # A token and TLS are off by default: see `SecurityArgs` in crates/link/src/security.rs.
     token: str | None = None,
     token_file: _Path | None = None,
     tls_ca: _Path | None = None,
@@ -133,6 +134,7 @@ class Client:
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        # Off by default: see `Retention` in crates/wire/src/retention.rs.
         retention: Retention | None = None,
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
@@ -213,6 +215,7 @@ class Client:
         hosts: int = 1,
         trainer: int = 0,
         trainers: int = 1,
+        # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
         synchronous: bool = True,
         first_step: int = 0,
     ) -> Job:
@@ -282,6 +285,7 @@ class Client:
         """
         self._connect().drop_table(name)
 
+    # `full` is off by default: see `SaveOptions` in crates/admin/src/save.rs.
     def checkpoint(self, url: Url, *, full: bool = False, progress: bool = True) -> Checkpoint:
         """Flush this client, then save all of the cluster's tables while training goes on.
 
@@ -314,6 +318,7 @@ class Client:
         url: Url,
         *,
         checkpoint: int | None = None,
+        # This and `overwrite` are off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
         tables: Sequence[str] | None = None,
         overwrite: bool = False,
         progress: bool = True,
@@ -344,6 +349,7 @@ class Client:
         name: str,
         url: Url,
         *,
+        # Deltas and smaller types are off by default: see `ExportOptions` in crates/admin/src/export.rs.
         since: Url | None = None,
         dtype: Literal["f32", "f16", "int8"] | None = None,
         progress: bool = True,
@@ -374,6 +380,7 @@ class Client:
         tensor: str | None = None,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
+        # Off by default: see `ImportOptions` in crates/admin/src/import.rs.
         overwrite: bool = False,
         progress: bool = True,
     ) -> int:
@@ -398,6 +405,7 @@ class Client:
             raise ValueError("ids go with a matrix; a file has its own")
         return self._transfers(progress).import_file(name, os.fspath(source), options)
 
+    # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(
         self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[Values]:

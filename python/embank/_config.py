@@ -19,6 +19,7 @@ class Sgd:
     """
 
     lr: float
+    # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
     weight_decay: float = 0.0
 
 
@@ -29,6 +30,7 @@ class Adagrad:
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
+    # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
     weight_decay: float = 0.0
 
 
@@ -39,6 +41,7 @@ class RowwiseAdagrad:
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
+    # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
     weight_decay: float = 0.0
 
 
@@ -53,7 +56,9 @@ class Adam:
     lr: float = 1e-3
     betas: tuple[float, float] = DEFAULTS["adam_betas"]
     eps: float = DEFAULTS["adam_eps"]
+    # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
     weight_decay: float = 0.0
+    # Off by default: see `Optimizer::Adam` in crates/rows/src/optimizer.rs.
     corrects_eps: bool = False
 
 
@@ -67,6 +72,7 @@ class Ftrl:
     """
 
     lr: float
+    # Both penalties are off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
     l1: float = 0.0
     l2: float = 0.0
     beta: float = DEFAULTS["adagrad_eps"]
@@ -122,6 +128,8 @@ class Staleness:
             quality. If false, the two bounds alone apply, unless `slack` is 0.
     """
 
+    # For the modes that are off by default, here and in `adaptive`, see `Staleness` in
+    # crates/wire/src/staleness.rs.
     slack: float | None = DEFAULTS["slack"]
     read_bound: int = DEFAULTS["read_bound"]
     write_bound: int = DEFAULTS["write_bound"]
@@ -142,6 +150,7 @@ class Retention:
         max_rows: When the table has more rows than this, those that are rare and long unused are removed.
     """
 
+    # All three are off by default: see `Retention` in crates/wire/src/retention.rs.
     min_count: int = 1
     ttl: float | None = None
     max_rows: int | None = None
@@ -168,9 +177,16 @@ class CacheConfig:
     """
 
     bytes: int | str = DEFAULTS["bytes"]
+    # For the wires that are off by default, see `CacheConfig` in crates/cache/src/config.rs.
     wire: Literal["f32", "int8", "compact"] | None = DEFAULTS["wire"]
     max_read_delay: float = DEFAULTS["max_read_delay"]
     flush_interval: float = DEFAULTS["flush_interval"]
+    # Separate caches, with `False` or with names, are off by default. Gain: ranks of one machine need no
+    # common agent, or play several hosts. Not measured.
+    # Why off: sharing saves traffic. In an earlier design, 64 workers on 8 hosts moved 0.64 of the rows that
+    # 64 separate caches did, on `clicks`.
+    # Turn on: to compare with separate caches, or to try a job of several hosts on one machine.
+    # Journal: journal/host-cache.md.
     shared: str | Literal[False] | None = None
 
 

@@ -31,6 +31,8 @@ _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 
 
 def local(
+    # Off by default, so that a trial leaves no files. Give a path to keep the tables for the next run. Gain
+    # not measured. No journal entry.
     path: str | os.PathLike[str] | None = None,
     *,
     shards: int = 4,

@@ -73,6 +73,7 @@ class Table:
         """The open job of this client that trains the table, if there is one."""
         return self._client._jobs.get(self.name)
 
+    # Prefetching is off unless this is called: see `prefetch` in torch/_prefetch.py.
     def prefetch(self, ids: Ids, steps_ahead: int = 1) -> None:
         """Announce a later `lookup` of `ids`, so that its rows are fetched early, and return at once.
 
@@ -92,6 +93,9 @@ class Table:
         self, ids: Ids, versions: Literal[True], *, out: Values | None = None
     ) -> tuple[Values, Versions]: ...
 
+    # `versions` and `out` are off by default, so that the result is one new array. Turn `versions` on to see
+    # how many steps each row has taken, and give `out` to fill a buffer of your own, such as pinned memory.
+    # Gains not measured. No journal entry.
     def lookup(
         self, ids: Ids, versions: bool = False, *, out: Values | None = None
     ) -> Values | tuple[Values, Versions]:
@@ -203,6 +207,8 @@ class Table:
         finally:
             self._client._last_write = object()
 
+    # `shards` is off by default, since it waits for the cluster. Turn it on to see the table's rows and what
+    # its retention has done. Gain not measured. No journal entry.
     def stats(self, *, shards: bool = False) -> Stats:
         """Return the counts of this client's caches for the table, since it was opened.
 

@@ -43,6 +43,7 @@ struct Args {
     /// How often to take each figure
     #[arg(long, default_value_t = 5)]
     repeats: u32,
+    // Off by default: see `SaveOptions` in crates/admin/src/save.rs.
     /// Have the rows pass through this process
     #[arg(long)]
     relay: bool,

@@ -31,6 +31,7 @@ On many machines, against a running cluster:
 #[command(name = "embank bench", bin_name = "embank bench", max_term_width = 110, args_override_self = true)]
 #[command(about = "Measure speed, traffic and model quality with real servers and workers", after_help = EXAMPLES)]
 pub(crate) struct Options {
+    // Off by default, since text is for people. Turn it on for scripts. Gain not measured. No journal entry.
     /// Print one JSON object in place of the summary
     #[arg(long)]
     pub(crate) json: bool,
@@ -63,6 +64,8 @@ pub(crate) struct TrainingArgs {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
     pub workers: u32,
+    // Here caches are shared only on request. For what that saves, see `CacheConfig.shared` in
+    // python/embank/_config.py.
     /// Deal the workers to this many hosts, in order. The workers of a host share one cache and step together
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub hosts: Option<u32>,
@@ -84,6 +87,8 @@ pub(crate) struct TrainingArgs {
     /// Sleep this long between lookup and update, as a model on an accelerator would
     #[arg(long, value_name = "MS", default_value = "0", value_parser = units::milliseconds)]
     pub step_ms: Duration,
+    // Off by default here, unlike in Python. Turn it on to measure a job like DDP's. For both modes, see
+    // `JobSpec` in crates/cache/src/config.rs.
     /// Meet the other workers in every step, as under DDP's all-reduce,
     /// and train as one synchronous job. Without it the hosts run freely
     #[arg(long)]
@@ -129,6 +134,7 @@ pub(crate) struct ServerArgs {
     /// Threads in each server [default: the cores, shared out]
     #[arg(long, value_name = "N")]
     pub threads: Option<u32>,
+    // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map.rs.
     /// What two servers must hold an update in before it is acknowledged
     #[arg(long, default_value = "disk", value_parser = ["disk", "memory"])]
     pub durability: String,
@@ -188,12 +194,15 @@ pub(crate) struct TableArgs {
     /// S: how many of a worker's updates to a row may be unacknowledged
     #[arg(long, value_name = "S", default_value_t = Staleness::default().write_bound)]
     pub write_bound: u32,
+    // For the modes that are off by default, see `Staleness` in crates/wire/src/staleness.rs.
     /// How long rows may be leased to hosts. 0 is exact [default: the optimizer's]
     #[arg(long, value_name = "X")]
     pub slack: Option<f32>,
+    // Off by default: see `Staleness::adaptive` in crates/wire/src/staleness.rs.
     /// Give every row the longest lease that R and S allow, from the start
     #[arg(long)]
     pub no_adaptive: bool,
+    // This and the next two are off by default: see `Retention` in crates/wire/src/retention.rs.
     /// Store a row only once its id has occurred this often
     #[arg(long, value_name = "N", conflicts_with_all = ["peer", "fill"])]
     pub min_count: Option<u32>,
@@ -250,15 +259,19 @@ impl TableArgs {
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Each worker's client")]
 pub(crate) struct CacheArgs {
+    // Off by default, since it is a control and has no gain of its own. Turn it on to measure what the cache
+    // saves. Journal: journal/client.md has such runs.
     /// Cache nothing, with the same deduplication, prefetch and wire format
     #[arg(long, conflicts_with = "cache_bytes")]
     pub no_cache: bool,
+    // Off by default: see `CacheConfig.shared` in python/embank/_config.py.
     /// Give each worker a cache of its own, even with --hosts
     #[arg(long)]
     pub separate_caches: bool,
     /// The size of each cache
     #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_wire::size::parse)]
     pub cache_bytes: u64,
+    // For the wires that are off by default, see `CacheConfig` in crates/cache/src/config.rs.
     /// How rows and gradients are sent: f32, int8 or compact, or f16 for the PyTorch RPC peer
     /// [default: compact; f32 for one host, for --slack 0 and for the peers]
     #[arg(long, value_name = "FORMAT")]

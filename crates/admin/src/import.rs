@@ -32,6 +32,8 @@ pub struct ImportOptions {
     pub init: Option<Init>,
     /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
     pub tensor: Option<String>,
+    // Off by default, since it discards a live table's rows. Turn it on to replace a table without dropping
+    // it first. Gain not measured. No journal entry.
     /// Replace a live table of the same name.
     pub overwrite: bool,
 }

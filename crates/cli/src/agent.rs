@@ -15,6 +15,8 @@ Examples:
 pub(crate) struct Args {
     /// The name of the socket on which the other trainers find it
     name: String,
+    // Off by default, so that the agent is nobody's child and outlives its trainer. The command itself turns
+    // it on for the process that it starts. Gain not measured. No journal entry.
     /// Serve in this process, instead of starting one that is nobody's child
     #[arg(long)]
     detached: bool,

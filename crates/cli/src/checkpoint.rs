@@ -22,12 +22,18 @@ Examples:
   embank checkpoint 127.0.0.1:7400 ./checkpoints
   embank checkpoint a:7400,b:7400 s3://models/ads --keep 5")]
 pub(crate) struct Args {
+    // Off by default: see `SaveOptions` in crates/admin/src/save.rs.
     /// Write every row, and share no file with an earlier checkpoint
     #[arg(long)]
     full: bool,
+    // Off by default. Gain: old checkpoints stop taking room. Not measured.
+    // Why off: it deletes checkpoints, and reads files to check those that stay.
+    // Turn on: for regular checkpoints, when you need to go back only so far.
+    // Journal: journal/bug-prune-keeps-damaged-checkpoints.md.
     /// Afterwards, remove all but the latest N checkpoints
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     keep: Option<u32>,
+    // Off by default: see `SaveOptions` in crates/admin/src/save.rs.
     /// Pass the rows through this command even if the servers could write them
     #[arg(long)]
     relay: bool,
@@ -41,6 +47,7 @@ pub(crate) struct Args {
 /// A cluster that rows are moved out of or into.
 #[derive(clap::Args)]
 pub(crate) struct TransferArgs {
+    // Off by default, since text is for people. Turn it on for scripts. Gain not measured. No journal entry.
     /// Print JSON
     #[arg(long)]
     json: bool,

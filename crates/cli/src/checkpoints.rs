@@ -22,6 +22,7 @@ Examples:
 pub(crate) struct Args {
     #[command(subcommand)]
     action: Action,
+    // Off by default, since text is for people. Turn it on for scripts. Gain not measured. No journal entry.
     /// Print JSON
     #[arg(long, global = true)]
     json: bool,

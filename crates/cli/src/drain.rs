@@ -22,9 +22,13 @@ Examples:
   embank drain 127.0.0.1:7400 3
   embank drain 127.0.0.1:7400 3 --undo")]
 pub(crate) struct Args {
+    // Off by default, since it is the opposite of a drain. Turn it on to use a drained server again. Gain not
+    // measured. No journal entry.
     /// Let the server hold shards again
     #[arg(long)]
     undo: bool,
+    // Off by default, so that the server may be stopped once the command returns. Turn it on to go on at
+    // once, and watch `embank status` yourself. Gain not measured. No journal entry.
     /// Return as soon as the move has begun
     #[arg(long)]
     no_wait: bool,

@@ -23,15 +23,23 @@ Examples:
   embank export 127.0.0.1:7400 ads ./serving/ads --since ./serving/ads
   embank export 127.0.0.1:7400 ads s3://models/serving/ads --follow --dtype int8")]
 pub(crate) struct Args {
+    // Off by default: see `ExportOptions` in crates/admin/src/export.rs.
     /// Write a delta. CURSOR is the index of an earlier export or delta, or a folder for the latest one in it
     #[arg(long, value_name = "CURSOR")]
     since: Option<String>,
+    // Off by default. Gain: readers get a delta at every interval, also through outages.
+    // `ExportOptions::since` has a delta's figures.
+    // Why off: it never ends, and slows training. With a delta every 10 s, training kept 97% to 99% of its
+    // speed, but as little as 84% if the deltas went to the servers' disk (docs/serving.md).
+    // Turn on: to serve a model that goes on training. Give the exporter a disk of its own, or S3.
+    // Journal: journal/deltas.md.
     /// Keep adding deltas until Ctrl-C. It carries on from the latest export in URL, or starts with a full one
     #[arg(long)]
     follow: bool,
     /// How often --follow starts a delta
     #[arg(long, default_value = "10", value_name = "SECONDS", value_parser = seconds, requires = "follow")]
     every: Duration,
+    // `f16` and `int8` are off by default: see `ExportOptions` in crates/admin/src/export.rs.
     /// f32, f16, or int8 with a scale for each row [default: as in the export that a delta follows, or f32]
     #[arg(long)]
     dtype: Option<Dtype>,

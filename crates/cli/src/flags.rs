@@ -62,6 +62,7 @@ pub(crate) struct NewClusterArgs {
     /// How many shards, for good. Each uses about one core at most [default: four for each server]
     #[arg(long, env = "EMBANK_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4096))]
     pub shards: Option<u32>,
+    // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map.rs.
     /// Acknowledge once both copies are on `disk`, or in `memory`. With `memory`, a shard whose two servers
     /// both crash stays down until an operator accepts the loss [default: disk]
     #[arg(long, env = "EMBANK_DURABILITY", value_name = "WHERE", value_parser = ["disk", "memory"])]
@@ -88,18 +89,33 @@ impl From<&NewClusterArgs> for NewClusterConfig {
 #[derive(clap::Args)]
 #[command(next_help_heading = "etcd")]
 pub(crate) struct EtcdArgs {
+    // Off by default. Gain: several coordinators, so that failover outlives one of them. That is not
+    // measured. With 120 servers, the longest step when one was killed took 1.31 s with etcd and 1.15 s with
+    // a file (one run each).
+    // Why off: a laptop must not need a second program.
+    // Turn on: for a cluster of several machines.
+    // Journal: journal/control-plane.md.
     /// Keep the map in etcd, so that several coordinators can run: its client URLs, with commas
     #[arg(long, env = "EMBANK_ETCD", value_name = "URLS", value_delimiter = ',')]
     pub etcd: Vec<String>,
     /// What this cluster's keys begin with
     #[arg(long, env = "EMBANK_ETCD_PREFIX", default_value = "/embank", value_name = "PREFIX")]
     pub etcd_prefix: String,
+    // Off by default. Gain: access to an etcd that asks for a login. Not measured.
+    // Why off: it needs an account in etcd.
+    // Turn on: if yours asks for one. Beyond loopback, give `--etcd-ca` too.
+    // Journal: journal/bug-etcd-password-in-the-clear.md.
     /// The user to log in as, whose password is in EMBANK_ETCD_PASSWORD or --etcd-password-file
     #[arg(long, env = "EMBANK_ETCD_USER", value_name = "NAME")]
     pub etcd_user: Option<String>,
     /// A file with that user's password
     #[arg(long, env = "EMBANK_ETCD_PASSWORD_FILE", value_name = "FILE", requires = "etcd_user")]
     pub etcd_password_file: Option<PathBuf>,
+    // TLS to etcd is off by default. Gain: the map and the password do not travel in the clear. Not measured.
+    // Why off: it needs the authority of your etcd.
+    // Turn on: if etcd is on another machine. Add `--etcd-cert` and `--etcd-key` if it asks for a client
+    // certificate.
+    // Journal: journal/control-plane.md, journal/bug-etcd-password-in-the-clear.md.
     /// The PEM certificate of the authority that signed etcd's. Turns TLS on
     #[arg(long, env = "EMBANK_ETCD_CA", value_name = "FILE")]
     pub etcd_ca: Option<PathBuf>,

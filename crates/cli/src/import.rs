@@ -27,6 +27,7 @@ pub(crate) struct Args {
     /// That optimizer's learning rate
     #[arg(long, value_name = "RATE", requires = "optimizer")]
     lr: Option<f32>,
+    // This and the two penalties below are off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
     /// That optimizer's decay of the rows in use, unless it is FTRL [default: 0]
     #[arg(long, value_name = "FACTOR", requires = "optimizer")]
     weight_decay: Option<f32>,
@@ -36,6 +37,7 @@ pub(crate) struct Args {
     /// FTRL's L2 penalty [default: 0]
     #[arg(long, value_name = "FACTOR", requires = "optimizer")]
     l2: Option<f32>,
+    // Off by default: see `ImportOptions` in crates/admin/src/import.rs.
     /// Replace a live table of this name
     #[arg(long)]
     overwrite: bool,

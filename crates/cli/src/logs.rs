@@ -8,6 +8,8 @@ use tracing::Level;
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Logs and lifetime")]
 pub struct LogArgs {
+    // `json` is off by default, since text is for people. Turn it on for a log collector, as
+    // deploy/Dockerfile does. Gain not measured. No journal entry.
     /// One line an event, for people or for a log collector
     #[arg(long, env = "EMBANK_LOG_FORMAT", global = true, default_value = "text", value_name = "FORMAT")]
     log_format: Format,

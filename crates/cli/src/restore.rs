@@ -20,12 +20,15 @@ pub(crate) struct Args {
     /// Which one [default: the latest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
+    // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
     /// Load only this table, and leave the other tables' workers running. May be repeated
     #[arg(long = "table", value_name = "NAME")]
     tables: Option<Vec<String>>,
+    // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
     /// Replace live tables of the same names. The servers need memory for both until the end
     #[arg(long)]
     overwrite: bool,
+    // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
     /// Pass the rows through this command even if the servers could read them
     #[arg(long)]
     relay: bool,

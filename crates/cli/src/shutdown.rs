@@ -12,6 +12,8 @@ use tokio::sync::watch;
 /// When to stop.
 #[derive(clap::Args)]
 pub(crate) struct ShutdownArgs {
+    // Off by default, or a node with no standard input, as under systemd, would stop at once. Turn it on in a
+    // parent that must leave no node behind. Gain not measured. No journal entry.
     /// Stop when standard input ends. A parent that holds the other end of a pipe can then leave
     /// nothing behind, however it dies
     #[arg(long, help_heading = "Logs and lifetime")]

@@ -20,6 +20,7 @@ Examples:
   embank status 127.0.0.1:7400
   embank status 127.0.0.1:7400 --json | jq '.shards[] | select(.state != \"healthy\")'")]
 pub(crate) struct Args {
+    // Off by default, since text is for people. Turn it on for scripts. Gain not measured. No journal entry.
     /// Print everything, as one JSON object
     #[arg(long)]
     json: bool,

@@ -47,6 +47,9 @@ pub(crate) struct Args {
     /// How many coordinators to run. More than one needs --etcd
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=9))]
     coordinators: u32,
+    // Off by default, so that "ready" means that every shard serves. Only `embank.local` turns it on, and so
+    // does not hang on a damaged folder. Gain not measured. Journal:
+    // journal/bug-local-hangs-on-a-damaged-folder.md.
     /// Print "ready" also if some shards cannot serve until a person acts. For `embank.local`, which has no other way to
     /// give out the address
     #[arg(long, hide = true)]

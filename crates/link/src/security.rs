@@ -22,12 +22,28 @@ const MAX_TOKEN_BYTES: usize = MAX_HELLO_BYTES / 2;
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None, next_help_heading = "Security")]
 pub struct SecurityArgs {
+    // Off by default, as is EMBANK_TOKEN. Gain: only holders of the token can use the cluster. Not measured.
+    // Why off: a laptop user should not have to think about it, and without `--insecure` a node that has none
+    // listens only on loopback.
+    // Turn on: to listen beyond loopback, or if other users of the machine must not be operators.
+    // Journal: journal/security.md.
     /// A file with this process's token, unless EMBANK_TOKEN holds it. Nodes hold the operator's
     #[arg(long, env = "EMBANK_TOKEN_FILE", value_name = "FILE")]
     pub token_file: Option<PathBuf>,
+    // Off by default, as is EMBANK_WORKER_TOKEN. Gain: trainers need not hold the operator's token, which can
+    // drop tables, restore and act as a node. Not measured.
+    // Why off: it restricts nothing unless there is an operator's token too.
+    // Turn on: on a real cluster, as docs/deployment.md does.
+    // Journal: journal/security.md.
     /// On nodes: a file with the token that is good only for training, unless EMBANK_WORKER_TOKEN holds it
     #[arg(long, env = "EMBANK_WORKER_TOKEN_FILE", value_name = "FILE")]
     pub worker_token_file: Option<PathBuf>,
+    // TLS is off by default. Gain: secret links, and proof of the node to its caller. The gain is not
+    // measured, but the cost is: 6% to 14% of samples/s where the processors are the limit (medians, `f32`
+    // wire, at 046a21b).
+    // Why off: it needs certificates, which a laptop user should not have to think about.
+    // Turn on: to listen beyond loopback. Nodes then need `--tls-cert` and `--tls-key` too.
+    // Journal: journal/security.md.
     /// The PEM certificate of the authority that signed the nodes' certificates. Turns TLS on
     #[arg(long, env = "EMBANK_TLS_CA", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
@@ -37,6 +53,11 @@ pub struct SecurityArgs {
     /// On nodes: the PEM private key of that certificate
     #[arg(long, env = "EMBANK_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+    // Off by default. Gain: a cluster of several machines with no certificates or tokens. Not measured, but
+    // for the cost of TLS above.
+    // Why off: whoever reaches the network could read or change the tables, or read etcd's password.
+    // Turn on: only if all who can reach that network may do so.
+    // Journal: journal/security.md, journal/bug-etcd-password-in-the-clear.md.
     /// On nodes: listen beyond loopback even without TLS and a token, and send etcd's password without TLS
     #[arg(long, env = "EMBANK_INSECURE")]
     pub insecure: bool,

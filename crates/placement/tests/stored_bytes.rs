@@ -73,6 +73,8 @@ fn check_pin<T: Debug + PartialEq + Serialize + DeserializeOwned>(name: &str) {
     frame::serialize(&sample, &mut bytes);
     let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
     let hex = String::from_iter(bytes.chunks(32).map(line));
+    // Off by default, since it makes any change of the bytes pass. Turn it on to write the samples anew after
+    // changing a format on purpose. Gain not measured. Journal: journal/half-failures.md, "Stored bytes".
     if std::env::var_os("EMBANK_REPIN").is_some() {
         fs::write(&json_file, &json).unwrap();
         fs::write(&hex_file, &hex).unwrap();

@@ -21,6 +21,13 @@ pub const MAX_SQUARE: f32 = 1e30;
 const MAX_SUM: f32 = 1e37;
 const MIN_EPS: f32 = 1e-20;
 
+// `weight_decay` is off by default, at 0. Gain: it stands in for a penalty on the weights, which cannot reach
+// the rows. Not measured against no decay. Why off: it changes the model, and PyTorch's default is 0 too.
+// Turn on: if the model had such a penalty. Only rows in use decay, so tune it again: at the original's 1e-3,
+// one model had 1% more log loss than the original.
+// FTRL's `l1` and `l2` are off by default too, since they change the model. Turn on: `l1` for values that are
+// exactly zero, and `l2` for smaller ones. Gain not measured.
+// Journal: journal/weight-decay.md.
 /// How a gradient changes a row. `lr` is the default rate; each push names its own. [`Self::decayed`] applies
 /// `weight_decay`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,9 +63,18 @@ pub enum Optimizer {
         eps: f32,
         #[serde(default)]
         weight_decay: f32,
+        // Off by default. Gain: rows move as under `torch.optim.Adam` when gradients are near `eps`. Not
+        // measured.
+        // Why off: lazy Adam follows `SparseAdam`, and old logs must replay to the same bits.
+        // Turn on: to match `torch.optim.Adam`. `convert` does so for `step_all_rows`.
+        // Journal: journal/bug-adam-over-all-rows.md.
         /// Adds `eps` after the squares' bias is corrected, as `torch.optim.Adam` does, and not before.
         #[serde(default)]
         corrects_eps: bool,
+        // Off by default. Gain: with `betas=(0, 0)`, weights of 0.3 were 430 off PyTorch's without it.
+        // Why off: lazy Adam follows `SparseAdam`, and existing tables keep their bits.
+        // Turn on: never by hand. A new table gets it if it has `corrects_eps` and a `beta2` below 0.001.
+        // Journal: journal/bug-adam-with-a-second-beta-of-zero.md.
         /// Decays the moments and then adds the gradient's share, as `torch.optim.Adam` does. `SparseAdam` adds a share
         /// of the difference, which with a `beta2` near 0 loses a gradient that is much smaller than the last.
         #[serde(default)]

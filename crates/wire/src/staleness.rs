@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Staleness {
+    // Leases are off by default except under the two Adagrads. Gain: fewer rows moved, but not measured under
+    // SGD, Adam or FTRL. Why off: the steps of SGD and Adam never shrink, and the cost under FTRL is not
+    // measured. Turn on: give a slack if the network is the limit, after measuring its cost on your data
+    // (docs/tuning.md).
+    // Exact training on several hosts, with 0, is off by default too. Gain: plain PyTorch's weights. Why off:
+    // on links of 1 Gbit/s the scoreboard's step took 130 ms in place of 43.8 (docs/performance.md, at
+    // 9106b23). Turn on: if you need those weights.
+    // Journal: journal/leases.md, journal/passing-the-gate.md, and journal/weight-decay.md for FTRL.
     /// How long the rows' leases are in a job of several hosts. 0 is exact training, and `None` is the default for
     /// the table's optimizer.
     pub slack: Option<f32>,
@@ -14,6 +22,11 @@ pub struct Staleness {
     pub read_bound: u32,
     /// S: how many of one trainer's updates to a row may be unacknowledged.
     pub write_bound: u32,
+    // Fixed leases, with `false`, are off by default. Gain: no peeks and a fifth fewer rows, for 3.67 million
+    // samples/s against 2.84 (one run each, at ffdb2e5, when rounds were slower).
+    // Why off: that run's model diverged.
+    // Turn on: for tests and benchmarks that need the longest leases from the start.
+    // Journal: journal/scale.md.
     /// Whether a row must earn its lease. Otherwise only R and S apply.
     pub adaptive: bool,
 }

@@ -71,6 +71,8 @@ class EmbeddingBagCollection(TableModule):
         features: Mapping[str, Table],
         *,
         mode: str | Mapping[str, str] = "sum",
+        # Off by default, as in TorchRec. Turn it on if the input has a weight for each id. Gain not measured.
+        # No journal entry.
         is_weighted: bool = False,
         device: torch.device | str | None = None,
         dtype: torch.dtype | None = None,

@@ -90,6 +90,8 @@ class Embedding(_OneTable):
         self,
         table: Table,
         *,
+        # Off by default, as in PyTorch. Give it if an id only pads the input, and must not be trained. Gain
+        # not measured. No journal entry.
         padding_idx: int | None = None,
         device: torch.device | str | None = None,
         dtype: torch.dtype | None = None,
@@ -142,7 +144,11 @@ class EmbeddingBag(_OneTable):
         table: Table,
         *,
         mode: str = "mean",
+        # Off by default, as in PyTorch. Turn it on if `offsets` ends with the input's length. Gain not
+        # measured. No journal entry.
         include_last_offset: bool = False,
+        # Off by default, as in PyTorch. Give it if an id only pads the input, and must not be trained. Gain
+        # not measured. No journal entry.
         padding_idx: int | None = None,
         device: torch.device | str | None = None,
         dtype: torch.dtype | None = None,

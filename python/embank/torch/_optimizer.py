@@ -82,7 +82,15 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         lr: float | None = None,
         average: bool = True,
         group: dist.ProcessGroup | None = None,
+        # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
         synchronous: bool = True,
+        # Off by default. Gain: the push overlaps DDP's all-reduce. Not measured on this design. On the
+        # earlier one, a step took 60 ms against 69 (one run each, on a busy machine). Later fixes, probably
+        # the ranks' vote before the push, made a job with it about 15% slower.
+        # Why off: every backward pass is then a step for the rows, so accumulation, clipping and `GradScaler`
+        # raise.
+        # Turn on: under DDP with a long all-reduce, if you need none of those. Time it both ways.
+        # Journal: journal/pytorch-job.md, journal/speed-after-the-fixes.md.
         in_backward: bool = False,
     ) -> None:
         if lr is not None and not lr >= 0:

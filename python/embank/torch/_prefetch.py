@@ -31,6 +31,12 @@ M = TypeVar("M", bound=TableModule)
 _MAX_DEPTH = 8
 
 
+# Prefetching is off unless the loader is wrapped in this. Gain: a converted DLRM's step took 1.01 times the
+# original's in place of 1.06 with 26 tables, and 0.99 in place of 1.10 with 400 (docs/performance.md;
+# medians, on the CPU at efe876e).
+# Why off: only the caller has the next batches.
+# Turn on: in any training loop, and most of all with small batches, where the round trip weighs most.
+# Journal: journal/pytorch-step.md, journal/convert.md.
 def prefetch(
     loader: Iterable[T],
     inputs: nn.Module | Mapping[M, Callable[[T], Any]],

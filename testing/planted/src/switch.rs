@@ -19,6 +19,8 @@ impl Bug {
     }
 }
 
+// Unset by default, so that even a build with the bugs runs correctly: see `enabled` in
+// testing/planted/Cargo.toml.
 /// The bug that `EMBANK_PLANTED` names, if it is set.
 pub fn from_environment() -> Result<Option<Bug>, String> {
     let name = std::env::var_os("EMBANK_PLANTED").filter(|name| !name.is_empty());

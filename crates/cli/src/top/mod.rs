@@ -32,6 +32,8 @@ pub(crate) struct Args {
     /// The time between screens, over which rates are taken. Workers report once a second
     #[arg(long, default_value = "3", value_name = "SECONDS", value_parser = seconds)]
     interval: Duration,
+    // Off by default, since a person watches the screen change. Turn it on for scripts. Gain not measured.
+    // Journal: journal/operations.md.
     /// Print one screen and exit
     #[arg(long)]
     once: bool,

@@ -79,6 +79,7 @@ pub struct ServerConfig {
     pub memory_budget_bytes: u64,
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
+    // None by default: see `checkpoint_root` in crates/cli/src/server.rs.
     /// Where it may write and read checkpoints.
     pub checkpoint_roots: CheckpointRoots,
     /// How long a checkpoint's or a restore's caller may be silent.
