@@ -44,6 +44,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
+- [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
 - [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, why public trainers ended apart from their originals, and stepping all rows.

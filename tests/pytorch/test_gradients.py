@@ -236,8 +236,9 @@ def test_compiled_autograd_is_refused_by_name(table, model, is_model_compiled):
     assert pushed(table) == 1
 
 
-def test_a_step_that_a_hook_takes_during_the_backward_pass_has_its_gradient(table, model):
-    sparse, late = Optimizer(model), torch.ones(1, requires_grad=True).clone()
+def test_a_step_that_a_hook_takes_during_the_backward_pass_has_its_gradient(table, model, device):
+    # Autograd has a thread for each device, so only a hook on the model's own is sure to run after the model.
+    sparse, late = Optimizer(model), torch.ones(1, requires_grad=True, device=device).clone()
     late.register_hook(lambda _: sparse.step())
     (model(ONE).sum() + late.sum()).backward()
     assert pushed(table) == 1

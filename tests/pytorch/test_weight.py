@@ -415,7 +415,9 @@ def test_the_rows_can_be_saved_and_copied_but_not_written_through_numpy(model):
         assert_close(it, first)
     with pytest.raises(embank.Error, match="would not save its rows"):
         torch.save(weight, io.BytesIO())
-    with pytest.raises(ValueError, match="read-only"):
+    # PyTorch itself gives NumPy no view of a GPU's tensor.
+    error, message = (TypeError, "can't convert") if weight.is_cuda else (ValueError, "read-only")
+    with pytest.raises(error, match=message):
         weight.detach().numpy()[0] = 0
 
 
