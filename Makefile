@@ -146,6 +146,16 @@ bench-cuda: setup ## Time a converted DLRM on a GPU, against tables in its memor
 	for dim in 16 64; do for batch in 2048 8192; do \
 		$(PY) benchmarks convert --device cuda --prefetch 2 --dim $$dim --batch $$batch || exit; done; done
 
+# The default is the oldest that pyproject.toml allows. It takes about 6 GB. test_wheel.py runs the documents.
+TORCH ?= 2.6.0
+OLD_TORCH := $(CURDIR)/.tools/torch-$(TORCH)
+.PHONY: test-old-torch
+test-old-torch: setup ## Run the PyTorch tests, the twins and the documents' code on the version TORCH
+	$(PYTHON) -m venv $(OLD_TORCH)
+	$(OLD_TORCH)/bin/python -m pip install --quiet torch==$(TORCH) -r requirements/setup.txt -r requirements/test.txt
+	PYTHONPATH=$(CURDIR)/python:$(CURDIR)/benchmarks/python $(OLD_TORCH)/bin/python -m pytest -n $(TEST_JOBS) \
+		--dist worksteal tests/pytorch tests/twin tests/test_wheel.py -k 'not planted' $(ARGS)
+
 # FBGEMM's binaries suit one version of PyTorch, which is why this is not part of `make test`.
 FBGEMM ?= fbgemm-gpu-nightly-cpu
 .PHONY: test-torchrec

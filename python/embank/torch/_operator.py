@@ -18,6 +18,7 @@ from embank.torch._gradients import BackwardPass, will_accumulate
 from embank.torch._lookup import host_ids, key_of
 from embank.torch._pooling import bag_lengths, on_device
 from embank.torch._table_module import MODULES, TableModule, new_calls
+from embank.torch._tracing import refuse_export
 
 # A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.
 _OPTIONS: dict[str, Any] = (
@@ -34,7 +35,7 @@ def traceable_lookup(
 
     ``bags`` are the offsets and ``include_last_offset``, if they are to be checked.
     """
-    module._refuse_export()
+    refuse_export(*module._gradients.names)
     offsets, include_last_offset = bags or (None, None)
     training, dim = module._is_training_call(), module.tables[0].dim
     rows, is_padding, _ = _lookup(

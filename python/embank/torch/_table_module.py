@@ -22,6 +22,7 @@ from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._old_checkpoints import allow_old_anchors
 from embank.torch._pooling import Rows, prepare
 from embank.torch._sharded import is_sharded
+from embank.torch._tracing import refuse_export
 from embank.torch._weight import cannot_write
 
 MAX_BATCHES_AHEAD = 32
@@ -29,8 +30,6 @@ MAX_BATCHES_AHEAD = 32
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
 _KEYS = count()
-_PROXY = torch._C._TorchDispatchModeKey.PROXY
-_is_exporting = getattr(torch.compiler, "is_exporting", lambda: False)  # Older versions lack it.
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
@@ -197,7 +196,7 @@ class TableModule(nn.Module):
 
     def _pull(self, ids: list[Ids]) -> list[Rows]:
         """The rows of these ids, for each table."""
-        self._refuse_export()
+        refuse_export(*self._gradients.names)
         anchor, with_grad = self.anchor, torch.is_grad_enabled()
         call = self._call_for(key_of(ids), self.training and with_grad, with_grad and anchor.requires_grad)
         return [Rows(self, anchor, call, number) for number in range(len(ids))]
@@ -240,19 +239,6 @@ class TableModule(nn.Module):
             _anchor.refuse_changes(self)
         if training:
             _anchor.refuse_hooks(self)
-
-    def _refuse_export(self) -> None:
-        """A program that is written to a file would hold no rows, or only those of its example's ids."""
-        is_in_make_fx = not torch.compiler.is_compiling() and (
-            torch._C._get_dispatch_mode(_PROXY) is not None
-            or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None  # type: ignore[no-untyped-call]
-        )
-        if _is_exporting() or is_in_make_fx or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
-            raise WeightError(
-                f"an exported or traced program would not hold the rows of {self._gradients.names}. Give the "
-                "model PyTorch's own modules back with embank.torch.revert first, or serve the rows from "
-                "Client.export."
-            )
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()

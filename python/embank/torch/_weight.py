@@ -23,6 +23,7 @@ from embank.torch._anchor import MOVE_THE_PENALTY, WeightError, is_about_layout,
 from embank.torch._fingerprint import is_stored
 from embank.torch._job import flush_before_read
 from embank.torch._snapshot import Snapshot
+from embank.torch._tracing import is_asked_by_the_compiler
 
 _LEAVE_DENSE = "leave the table dense: convert(..., include=lambda name, module: name != ...)"
 _OF_THE_ANCHOR = {"dtype", "device", "is_cpu", "is_cuda", "is_meta", "element_size", "get_device"}
@@ -147,7 +148,7 @@ class Weight(nn.Parameter):
         if is_about_layout(name):
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
-        if name == "grad" and torch.compiler.is_compiling():  # The compiler asks this of every tensor.
+        if name == "grad" and is_asked_by_the_compiler():  # It asks this of every tensor.
             return None
         if name in _OF_THE_GRADIENT:
             raise WeightError(

@@ -1,0 +1,51 @@
+"""What older versions of PyTorch do differently, imitated so that every commit meets it.
+
+`make test-old-torch` runs all the tests on a real one.
+"""
+
+import pytest
+import torch
+from torch import nn
+from twins import assert_close
+
+from embank.torch import WeightError, convert
+
+IDS = torch.arange(5)
+
+
+@pytest.fixture
+def model(client):
+    """The compiler has run before anything is patched, since it keeps tables of PyTorch's functions."""
+    torch.compile(lambda it: it + torch.compiler.is_compiling(), backend="eager")(IDS)
+    torch.compiler.reset()
+    yield convert(nn.Sequential(nn.Embedding(len(IDS), 4)), client)
+    torch.compiler.reset()
+
+
+def make_false(monkeypatch, name):
+    """It stays the same function, which is how the compiler knows it."""
+    if function := getattr(torch.compiler, name, None):
+        monkeypatch.setattr(function, "__code__", (lambda: False).__code__)
+
+
+def test_a_model_compiles_where_the_compiler_says_that_it_exports(model, monkeypatch):
+    """In 2.11, ``is_exporting()`` is true in all code that is compiled."""
+    monkeypatch.setattr(
+        torch.compiler, "is_exporting", lambda: torch.compiler.is_dynamo_compiling(), raising=False
+    )
+    assert_close(torch.compile(model, backend="eager", fullgraph=True)(IDS), model(IDS))
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_an_export_is_refused_where_pytorch_does_not_say_that_it_exports(model, monkeypatch, strict):
+    """2.6 has no ``is_exporting()``."""
+    make_false(monkeypatch, "is_exporting")
+    with pytest.raises((WeightError, torch._dynamo.exc.TorchDynamoException), match="revert"):
+        torch.export.export(model.eval(), (IDS,), strict=strict)
+
+
+def test_a_compiled_function_reads_a_weight_where_the_compiler_does_not_say_that_it_runs(model, monkeypatch):
+    """In 2.11, ``is_compiling()`` is false in the compiler's own code."""
+    make_false(monkeypatch, "is_compiling")
+    with torch.no_grad():
+        assert_close(torch.compile(lambda: 2 * model[0].weight, backend="eager")(), 2 * model(IDS))
