@@ -3,6 +3,7 @@
 import torch
 import torch.distributed as dist
 import torch.multiprocessing
+from fsdp_on_cpu import allow_fsdp_on_cpu
 
 
 def on_ranks(ranks, function, table, folder):
@@ -14,6 +15,7 @@ def on_ranks(ranks, function, table, folder):
 
 def _run_rank(rank, ranks, function, table, folder):
     torch.set_num_threads(1)
+    allow_fsdp_on_cpu()
     dist.init_process_group("gloo", f"file://{folder / 'store'}", rank=rank, world_size=ranks)
     with table.client:
         torch.save(function(table, rank), folder / f"result-{rank}")

@@ -3,12 +3,16 @@
 `make test-old-torch` runs all the tests on a real one.
 """
 
+import gc
+
 import pytest
 import torch
 from torch import nn
 from twins import assert_close
 
-from embank.torch import WeightError, convert
+from embank.torch import Optimizer, WeightError, convert
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
 IDS = torch.arange(5)
 
@@ -49,3 +53,42 @@ def test_a_compiled_function_reads_a_weight_where_the_compiler_does_not_say_that
     make_false(monkeypatch, "is_compiling")
     with torch.no_grad():
         assert_close(torch.compile(lambda: 2 * model[0].weight, backend="eager")(), 2 * model(IDS))
+
+
+def step(model):
+    model(IDS).sum().backward()
+    Optimizer(model).step()
+
+
+def test_rows_that_have_fallen_behind_are_not_viewed_with_wrong_strides(model):
+    """That is what ``to_dlpack`` does in 2.6."""
+    rows = model.state_dict()["0.weight"]
+    step(model)
+    with pytest.raises(WeightError, match="detach"), torch._C.DisableTorchFunctionSubclass():
+        rows.as_strided(rows.shape, (0, 0))
+    assert_close(rows.as_strided(rows.shape, rows.stride()), model(IDS))
+
+
+def test_garbage_that_has_a_states_memory_does_not_make_steps_read_the_table(model):
+    """In 2.6, ``torch.save`` leaves its storages in a cycle. The reads would come with a warning."""
+    gc.disable()
+    try:
+        cycle = [model.state_dict()["0.weight"].untyped_storage()]
+        cycle.append(cycle)
+        del cycle
+        step(model)
+    finally:
+        gc.enable()
+
+
+def test_rows_that_only_dlpack_holds_leave_no_freed_tensor_behind(model):
+    """Only a real old version shows this, by a crash: there Python's tensor is then only borrowed."""
+    for _ in range(5):
+        lent = torch.from_dlpack(model.state_dict()["0.weight"])
+        with pytest.warns(RuntimeWarning, match="shares its memory"):
+            step(model)
+        assert_close(lent, model(IDS))
+        del lent
+        view = model.state_dict()["0.weight"][1:3]
+        step(model)
+        assert_close(view, model(IDS)[1:3])

@@ -18,7 +18,7 @@ from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 from torch.distributed.algorithms.join import Join
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FSDPModule, MixedPrecisionPolicy, fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 import embank
@@ -90,8 +90,8 @@ def whole(tensor):
     return tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor
 
 
-def sharded(model):
-    return fully_shard(model, mesh=init_device_mesh("cpu", (RANKS,)))
+def sharded(model, **options):
+    return fully_shard(model, mesh=init_device_mesh("cpu", (RANKS,)), **options)
 
 
 def clip(client, wrap=DistributedDataParallel):
@@ -266,11 +266,27 @@ def accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision(client):
     return job.weights()["items.weight"] - first
 
 
-def divide_by_fsdps_own_factor(client):
-    job = Job(client, sharded)
-    job.model.set_gradient_divide_factor(8.0)
-    job.model.set_force_sum_reduction_for_comms(True)
+def divide_by_fsdps_own_factor(client, wrap=sharded):
+    job = Job(client, wrap)
+    if hasattr(job.model, "set_gradient_divide_factor"):
+        job.model.set_gradient_divide_factor(8.0)
+        job.model.set_force_sum_reduction_for_comms(True)
+    else:
+        job.model.set_reduce_scatter_divide_factor(8.0)
     return job.train(max_norm=100), job.weights()
+
+
+def divide_by_that_factor_among_replicas(client):
+    """Only the older call averages over them too. And with a single shard, 2.11 itself divides twice."""
+    if hasattr(FSDPModule, "set_gradient_divide_factor"):
+        return None
+    mesh = init_device_mesh("cpu", (RANKS, 1), mesh_dim_names=("copy", "shard"))
+    return divide_by_fsdps_own_factor(client, partial(fully_shard, mesh=mesh))
+
+
+def divide_by_that_factor_in_another_dtype(client):
+    policy = MixedPrecisionPolicy(reduce_dtype=torch.float64)
+    return divide_by_fsdps_own_factor(client, partial(sharded, mp_policy=policy))
 
 
 def step_while_fsdp_has_the_weights_gathered(client):
@@ -328,6 +344,8 @@ SCRIPTS = [
     average_the_ranks_parameters,
     accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision,
     divide_by_fsdps_own_factor,
+    divide_by_that_factor_among_replicas,
+    divide_by_that_factor_in_another_dtype,
     step_while_fsdp_has_the_weights_gathered,
     divide_by_the_ranks_that_are_left,
     copy_earlier_parameters_back,

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 import torch
 import torch.distributed as dist
+from fsdp_on_cpu import allow_fsdp_on_cpu
 from torch import nn
 from torch.distributed.algorithms.join import Join
 from torch.distributed.device_mesh import init_device_mesh
@@ -183,6 +184,7 @@ def train(client: embank.Client, name: str, case: Case) -> embank.Stats:
 if __name__ == "__main__":
     address, name, hosts = sys.argv[1:]
     torch.set_num_threads(1)
+    allow_fsdp_on_cpu()
     warnings.simplefilter("error", RuntimeWarning)
     warnings.filterwarnings("ignore", "staleness may have hurt")  # See tests/conftest.py.
     dist.init_process_group("gloo")

@@ -75,6 +75,13 @@ def _share(reduced: list[tuple[PendingGradients, Any]]) -> None:
 
 def _factor_of(module: Any) -> float | None:
     group = _group_of(module)
+    if (operation := getattr(group, "reduce_scatter_reduce_op", None)) is not None:
+        # 2.6 keeps only an operation that multiplies. It still averages over replicas, and in other dtypes
+        # than these over all ranks.
+        dtype = group.mp_policy.reduce_dtype or group.mp_policy.param_dtype or stepped_anchor(module).dtype
+        mesh = group.mesh_info
+        shards = mesh.shard_mesh_size if dtype in (torch.float32, torch.bfloat16) else 1
+        return float(mesh.mesh.size() / shards / operation.__getstate__()[1])
     return getattr(group, "gradient_divide_factor", getattr(group, "reduce_scatter_divide_factor", None))
 
 

@@ -78,6 +78,11 @@ class Behind(Tensor):
 
     @classmethod
     def __torch_dispatch__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        if function is torch.ops.aten.as_strided.default:  # From 2.6's `to_dlpack`, with strides of 0.
+            raise WeightError(
+                "these rows of a state dict have fallen behind their table, so their memory cannot be taken "
+                "as it is. Pass rows.detach(), which brings them up to date."
+            )
         _use((args, kwargs))
         with torch._C._DisableTorchDispatch():
             return function(*args, **kwargs or {})
@@ -180,7 +185,7 @@ def note_loaded(table: Table, rows: Tensor) -> None:
 def guard() -> None:
     """Is called after any table has changed, to deal with the rows that this leaves behind."""
     for known in _HANDED_OUT.keyrefs():
-        if (storage := known()) is None or (given := _HANDED_OUT[storage]).is_guarded:
+        if (storage := _owned(known())) is None or (given := _HANDED_OUT[storage]).is_guarded:
             continue
         given.is_guarded = given.changes != given.past.changes
         if has_fallen_behind(storage):
@@ -192,6 +197,9 @@ def guard() -> None:
             )
             _its_tensor = torch.empty(0, device="cpu").set_(usual) if tensors else None
             is_kept = sys.getrefcount(storage) > sys.getrefcount(usual) + watched
+            if is_kept and not given.has_warned:
+                gc.collect()  # Garbage may have it, such as what 2.6's `torch.save` leaves.
+                is_kept = sys.getrefcount(storage) > sys.getrefcount(usual) + watched
             is_lent = is_kept or _is_lent(storage, tensors)
             for tensor in tensors:
                 _make_behind(tensor)
@@ -240,19 +248,30 @@ def has_fallen_behind(storage: UntypedStorage) -> bool:
 def _note_current(storage: UntypedStorage, given: _HandedOut) -> None:
     given.changes, given.checksum, given.is_guarded = given.past.changes, _checksum(storage), False
     _watch(storage, given.weight())
-    for tensor in (it for known in given.tensors if type(it := known()) is Behind):
+    for tensor in (it for known in given.tensors if type(it := _owned(known())) is Behind):
         _make_plain(tensor)
 
 
 def _tensors_on(storage: UntypedStorage, given: _HandedOut) -> list[Tensor]:
     """``detach()`` and its like make others. Only if there are any must all objects be searched."""
-    tensors = [it for known in given.tensors if (it := known()) is not None]
+    tensors = [it for known in given.tensors if (it := _owned(known())) is not None]
     if torch._C._storage_Use_Count(storage._cdata) > len(tensors) + 1:
         with torch._C.DisableTorchFunctionSubclass():
             found = (it for it in gc.get_objects() if type(it) in (Tensor, Behind, nn.Parameter))
-            tensors = [it for it in found if torch._C._has_storage(it) and _is_on(it, storage)]
+            tensors = [_owned(it) for it in found if torch._C._has_storage(it) and _is_on(it, storage)]
         given.tensors[1:] = [ref(it) for it in tensors if it is not given.tensors[0]()]
     return tensors
+
+
+def _owned(found: T) -> T:
+    """For a tensor or a storage that was reached by a weak reference, or through the garbage collector.
+
+    In older versions, such as 2.6, one that Python had let go of only borrows its C++ object until this call.
+    Its counts of references are then off by one, and that object may be freed under it.
+    """
+    if found is not None:
+        found._fix_weakref()  # type: ignore[attr-defined]
+    return found
 
 
 def _is_lent(storage: UntypedStorage, tensors: list[Tensor]) -> bool:
