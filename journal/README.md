@@ -270,6 +270,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
+- [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
+- [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
 - [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)

@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import embank
@@ -38,3 +39,20 @@ def test_a_restore_refuses_a_name_that_no_table_may_have(tmp_path: Path, bad: st
             restore_as(bad)
         assert "\x1b" not in str(raised.value)
         assert {table.name for table in client.tables()} == {"a", "b", "renamed"}
+
+
+@pytest.mark.parametrize(("corrects_eps", "formats"), [(False, [3, 1]), (True, [4, 2])])
+def test_files_have_a_format_that_the_earlier_build_refuses_only_if_it_would_misread_their_optimizer(
+    tmp_path: Path, corrects_eps: bool, formats: list[int]
+) -> None:
+    optimizer = embank.Adam(lr=0.1, corrects_eps=corrects_eps)
+    with embank.local() as client:
+        client.table("ads", dim=1, optimizer=optimizer).update([1], np.ones((1, 1), np.float32))
+        client.checkpoint(tmp_path / "saved")
+        client.export("ads", tmp_path / "served")
+        written = [tmp_path / "saved/checkpoint-000001.json", tmp_path / "served/index.json"]
+        assert [json.loads(it.read_text())["format"] for it in written] == formats
+        client.drop_table("ads")
+        client.restore(tmp_path / "saved")
+        client.import_table("copy", tmp_path / "served")
+        assert client.table("ads").optimizer == client.table("copy").optimizer == optimizer

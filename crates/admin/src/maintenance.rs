@@ -58,7 +58,7 @@ pub fn verify_added(location: &Location, id: u64, interrupted: fn() -> bool) -> 
     read_unshared(location, &checkpoint, &old, &mut BTreeSet::new(), interrupted)
 }
 
-/// Removes all but the latest `keep` checkpoints, and the files that only they needed.
+/// Removes all but the latest `keep` checkpoints and those that are being restored, and the files that only they needed.
 ///
 /// It refuses unless the oldest and the latest that it would keep are as sound as any that it would remove. Manifests
 /// go first, so a prune that is cut short leaves no checkpoint without its files.
@@ -118,10 +118,16 @@ fn remove_old(
     }
     let kept = old.split_off(first_kept).into_iter();
     let kept = kept.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
-    let kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
+    let mut kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
     let mut read = BTreeSet::new();
     for checkpoint in kept.last().into_iter().chain(kept.first()).filter(|it| Some(it.id) != verified) {
         read_unshared(location, checkpoint, &old, &mut read, interrupted).map_err(refuse)?;
+    }
+    // As late as can be, since the reading above may have taken hours.
+    let held = location.held_checkpoints()?;
+    for (id, checkpoint) in old.extract_if(.., |(id, _)| held.contains(id)) {
+        tracing::warn!("checkpoint {id} stays, since a restore of it is running, or has failed within a day");
+        kept.push(checkpoint.map_err(refuse)?);
     }
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
     let released: BTreeSet<_> =

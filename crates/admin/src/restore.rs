@@ -10,10 +10,10 @@ use embank_checkpoint::manifest::Checkpoint;
 use embank_checkpoint::row_file;
 use embank_planted::planted;
 use embank_rows::{ShardId, ShardSalt, TableId};
-use embank_wire::Cause;
 use embank_wire::transfer::{RestorePlan, RestoredTable, ResumedTable, TransferRequest};
+use embank_wire::{Cause, frame};
 
-use crate::staging::{NewHistory, NewTable, SwapOptions};
+use crate::staging::{NewHistory, NewTable, SwapOptions, check_free};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
@@ -79,7 +79,11 @@ impl Transfers {
             Some(_) if options.new_history_if_alone => NewHistory::IfAlone,
             Some(_) => NewHistory::Never,
         };
-        self.load_tables(&tables, SwapOptions { overwrite: options.overwrite, new_history }, |ids| {
+        let swap = SwapOptions { overwrite: options.overwrite, new_history };
+        // A restore that is refused has nothing to repeat, and must leave no hold.
+        let catalog = self.catalog()?;
+        tables.iter().try_for_each(|table| check_free(&catalog, table.name, swap))?;
+        let fill = |ids: &[TableId]| {
             let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
             self.for_each_shard("restore", threads, |shard, on_progress| {
                 for tables in resumed(&checkpoint, ids, shard, self.shards).chunks(TABLES_PER_RESUME) {
@@ -105,7 +109,9 @@ impl Transfers {
                 }
             })?;
             self.check_counts(&checkpoint, ids)
-        })?;
+        };
+        let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
+        location.with_hold(checkpoint.id, key, || self.load_tables(&tables, swap, fill))?;
         Ok(checkpoint)
     }
 

@@ -13,6 +13,7 @@ use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo};
 
+use crate::staging::name_to_be;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
 use crate::{Error, Result};
 
@@ -119,6 +120,12 @@ impl Transfers {
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        // A job saves for the sake of its own tables, which are there.
+        let earlier = latest.filter(|_| needed.is_none()).and_then(|id| Checkpoint::read(location, id).ok());
+        let check_supersedes = |names: Vec<&str>| {
+            earlier.as_ref().map_or(Ok(()), |earlier| self.check_supersedes(location, earlier, &names))
+        };
+        check_supersedes(at_first.tables.iter().map(|table| &*table.name).collect())?;
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
         location.check_interrupt()?;
         let base = base.map(|base| self.without_damaged_files(location, base, !relay)).transpose()?;
@@ -135,6 +142,10 @@ impl Transfers {
 
         let written =
             save.write_passes(created, needed.as_deref()).inspect_err(|error| location.note_interrupt(error));
+        // A table may have been dropped meanwhile, to make room for its restore.
+        let written = written.and_then(|new| {
+            check_supersedes(new.tables.iter().map(|table| &*table.name).collect()).map(|()| new)
+        });
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
@@ -144,6 +155,35 @@ impl Transfers {
         }
         save.remove_files_but_those_of(None);
         Ok(None)
+    }
+
+    /// Refuses to follow the `latest` with a checkpoint of the tables `names`, if the cluster is waiting for a restore.
+    ///
+    /// A restore takes the latest checkpoint and a prune keeps it, so the lacking rows would soon be gone for good.
+    fn check_supersedes(&self, location: &Location, latest: &Checkpoint, names: &[&str]) -> Result<()> {
+        let names = BTreeSet::from_iter(names.iter().copied());
+        let lacking: BTreeSet<_> =
+            latest.tables.iter().map(|table| &*table.name).filter(|name| !names.contains(name)).collect();
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let (id, catalog) = (latest.id, self.catalog()?);
+        let is_awaited = |table: &&TableInfo| name_to_be(table).is_some_and(|name| lacking.contains(name));
+        let why = if let Some(table) = catalog.tables.iter().find(is_awaited) {
+            format!(
+                "it would lack a table of checkpoint {id} that is being loaded. Wait for that restore or import. \
+                 If it was killed, repeat it, or drop the table {:?}",
+                table.name
+            )
+        } else if names.is_empty() {
+            format!(
+                "it would have no table, and take the place of checkpoint {id}. Restore that, or use another \
+                 URL than {location}"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Cause::Other(format!("no checkpoint was taken, because {why}")).into())
     }
 
     /// Whether a new history has followed `before`, and with new tables, which an accepted loss does not bring.

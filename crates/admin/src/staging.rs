@@ -132,10 +132,7 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             continue;
         }
         // What an earlier call left behind would take up memory for good. If that call lives, it now fails.
-        let is_leftover = |table: &TableInfo| {
-            table.loading && table.name.rsplit_once(LOADING).is_some_and(|it| it.0 == *name)
-        };
-        catalog.tables.retain(|table| !is_leftover(table));
+        catalog.tables.retain(|table| name_to_be(table) != Some(name));
         catalog.last_table = catalog.last_table.next();
         let (id, revision) = (catalog.last_table, catalog.revision + 1);
         catalog.tables.push(TableInfo {
@@ -187,7 +184,12 @@ fn put_in_place(
     Ok(())
 }
 
-fn check_free(catalog: &Catalog, name: &str, swap: SwapOptions) -> Result<()> {
+/// The name that a hidden table is to have.
+pub(crate) fn name_to_be(table: &TableInfo) -> Option<&str> {
+    table.name.rsplit_once(LOADING).filter(|_| table.loading).map(|(name, _)| name)
+}
+
+pub(crate) fn check_free(catalog: &Catalog, name: &str, swap: SwapOptions) -> Result<()> {
     if swap.overwrite || catalog.named(name).is_none() {
         return Ok(());
     }

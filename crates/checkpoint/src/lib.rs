@@ -5,6 +5,7 @@
 //! [`CheckpointRoots`] to use, and otherwise by the caller, with the rows relayed.
 
 pub mod export;
+mod hold;
 mod location;
 mod lock;
 pub mod manifest;

@@ -26,6 +26,8 @@ use crate::{Error, Result, WriteLock, row_file};
 pub const ROWS: &str = "rows";
 
 const FORMAT: u32 = 3;
+/// The same, with a table whose optimizer a release that reads only [`FORMAT`] would take for another.
+const FORMAT_OF_EXACT_ADAM: u32 = 4;
 
 /// A file that no manifest names may belong to a checkpoint that is still being taken, until it is this old.
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -171,8 +173,11 @@ impl Checkpoint {
     pub fn parse(text: &[u8]) -> Result<Self, String> {
         let envelope: Envelope =
             serde_json::from_slice(text).map_err(|why| format!("it is truncated or corrupt ({why})"))?;
-        if envelope.format != FORMAT {
-            return Err(format!("it has format {}, and this release reads {FORMAT}", envelope.format));
+        if !(FORMAT..=FORMAT_OF_EXACT_ADAM).contains(&envelope.format) {
+            let found = envelope.format;
+            return Err(format!(
+                "it has format {found}, and this release reads {FORMAT} to {FORMAT_OF_EXACT_ADAM}"
+            ));
         }
         if frame::checksum(envelope.checkpoint.get().as_bytes()) != envelope.checksum {
             return Err("it is corrupt and fails its checksum".into());
@@ -307,7 +312,9 @@ impl Checkpoint {
     fn text(&self) -> String {
         let checkpoint = serde_json::to_string_pretty(self).expect("a manifest is plain data");
         let checksum = frame::checksum(checkpoint.as_bytes());
-        format!("{{\"format\": {FORMAT}, \"checksum\": {checksum}, \"checkpoint\": {checkpoint}}}\n")
+        let is_exact = self.tables.iter().any(|table| table.spec.optimizer.is_exact_adam());
+        let format = if is_exact { FORMAT_OF_EXACT_ADAM } else { FORMAT };
+        format!("{{\"format\": {format}, \"checksum\": {checksum}, \"checkpoint\": {checkpoint}}}\n")
     }
 }
 

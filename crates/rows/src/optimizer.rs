@@ -312,6 +312,11 @@ impl Optimizer {
         })
     }
 
+    /// Whether this is Adam with a setting that follows `torch.optim.Adam`, which earlier releases do not know.
+    pub fn is_exact_adam(&self) -> bool {
+        matches!(self, Self::Adam { corrects_eps: true, .. } | Self::Adam { decays_first: true, .. })
+    }
+
     /// Adam moves a value by `scale * mean / (squares.sqrt() + eps)`. These are that `scale` and that `eps`.
     #[inline(always)]
     fn adam_terms(&self, corrections: &[f32], lr: f32) -> (f32, f32) {

@@ -11,6 +11,8 @@ use crate::{Location, Result};
 pub const INDEX: &str = "index.json";
 
 const FORMAT: u32 = 1;
+/// The same, of a table whose optimizer a release that reads only [`FORMAT`] would take for another.
+const FORMAT_OF_EXACT_ADAM: u32 = 2;
 
 /// What a full export or a delta holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,8 +105,10 @@ impl ExportIndex {
         }
         let corrupt = |why| format!("it is truncated or corrupt ({why})");
         let Seal { format, checksum } = serde_json::from_slice(text).map_err(corrupt)?;
-        if format != FORMAT {
-            return Err(format!("it has format {format}, and this release reads {FORMAT}"));
+        if !(FORMAT..=FORMAT_OF_EXACT_ADAM).contains(&format) {
+            return Err(format!(
+                "it has format {format}, and this release reads {FORMAT} to {FORMAT_OF_EXACT_ADAM}"
+            ));
         }
         if text.splitn(2, |&byte| byte == b'\n').nth(1).map(frame::checksum) != Some(checksum) {
             return Err("it is corrupt and fails its checksum".into());
@@ -118,7 +122,8 @@ impl ExportIndex {
     pub fn text(&self) -> String {
         let json = serde_json::to_string_pretty(self).expect("an index is plain data");
         let fields = json.strip_prefix("{\n").expect("an index is an object");
-        format!("{{\"format\": {FORMAT}, \"checksum\": {},\n{fields}", frame::checksum(fields.as_bytes()))
+        let format = if self.spec.optimizer.is_exact_adam() { FORMAT_OF_EXACT_ADAM } else { FORMAT };
+        format!("{{\"format\": {format}, \"checksum\": {},\n{fields}", frame::checksum(fields.as_bytes()))
     }
 
     fn is_consistent(&self) -> bool {

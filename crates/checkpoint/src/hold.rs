@@ -1,0 +1,63 @@
+//! Keeps a prune from removing a checkpoint that is being restored.
+//!
+//! A hold is an empty file called `restoring-NUMBER-KEY.RANDOM`. A restore adds one every hour, and removes them when
+//! it has succeeded. After a failure or a kill they stay for a day, so that the restore can be repeated.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::Result;
+use crate::location::{FileInfo, Location};
+use crate::manifest::ABANDONED_AFTER;
+
+const PREFIX: &str = "restoring-";
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+
+impl Location {
+    /// Runs `restore` while checkpoint `id` is held. Its success also ends the holds of earlier tries with this `key`.
+    ///
+    /// A restore needs no right to write, so one that cannot add its hold goes on without.
+    pub fn with_hold<T>(&self, id: u64, key: u32, restore: impl FnOnce() -> Result<T>) -> Result<T> {
+        let stem = &format!("{PREFIX}{id:06}-{key:08x}.");
+        let add = || self.publish(&format!("{stem}{:08x}", embank_link::random::<u32>()), Bytes::new());
+        if let Err(why) = add() {
+            self.check_interrupt()?;
+            tracing::warn!("checkpoint {id} is not safe from a prune while it is restored: {why}");
+        }
+        let restored = std::thread::scope(|scope| {
+            let (_until_done, done) = channel::<()>();
+            scope.spawn(move || {
+                while done.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    let _ = add();
+                }
+            });
+            restore()
+        })?;
+        // Whatever cannot be removed expires.
+        for file in self.list("").unwrap_or_default().iter().filter(|file| file.name.starts_with(stem)) {
+            let _ = self.remove(&file.name);
+        }
+        Ok(restored)
+    }
+
+    /// The numbers of the checkpoints that are held. It removes the holds that have expired.
+    pub fn held_checkpoints(&self) -> Result<BTreeSet<u64>> {
+        let mut held = BTreeSet::new();
+        for (file, id) in self.list("")?.iter().filter_map(|file| Some((file, checkpoint_of(file)?))) {
+            if file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER) {
+                self.remove(&file.name)?;
+            } else {
+                held.insert(id);
+            }
+        }
+        Ok(held)
+    }
+}
+
+fn checkpoint_of(file: &FileInfo) -> Option<u64> {
+    let (id, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?;
+    id.parse().ok().filter(|_| file.bytes == 0)
+}

@@ -1,0 +1,131 @@
+"""Checkpoints and prunes on a timer do not take away what a restore is bringing back."""
+
+import os
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+from trained import IDS, contents, train
+
+import embank
+from harness import NO_CACHE
+from harness.faulty_s3 import FaultyS3
+from harness.process import PATIENCE_S
+
+URL = "s3://models/saved"
+
+
+@pytest.fixture
+def s3(monkeypatch: pytest.MonkeyPatch) -> Iterator[FaultyS3]:
+    with FaultyS3() as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def client() -> Iterator[embank.Client]:
+    with embank.local(shards=1, cache=NO_CACHE) as client:
+        train(client, 1, IDS[:100])
+        yield client
+
+
+@contextmanager
+def restoring(s3: FaultyS3, client: embank.Client, **options: Any) -> Iterator[None]:
+    """Holds a restore up at its first rows, and at the end sees it through."""
+    is_stuck, is_over = threading.Event(), threading.Event()
+
+    def fault(method: str, key: str, stage: str) -> None:
+        if method == "GET" and key.endswith(".rows") and not is_stuck.is_set():
+            is_stuck.set()
+            is_over.wait()
+
+    s3.fault = fault
+    with embank.connect(client.address, cache=NO_CACHE) as operator, ThreadPoolExecutor() as pool:
+        restore = pool.submit(operator.restore, URL, **options)
+        try:
+            assert is_stuck.wait(PATIENCE_S)
+            yield
+        finally:
+            is_over.set()
+        restore.result()
+
+
+def test_no_checkpoint_is_taken_without_a_table_that_is_being_restored(
+    s3: FaultyS3, client: embank.Client
+) -> None:
+    train(client, 1, IDS[:100], name="other")
+    expected = contents(client)
+    client.checkpoint(URL)
+    client.drop_table("ads")
+    with restoring(s3, client, tables=["ads"]):
+        with pytest.raises(embank.Error, match="lack a table of checkpoint 1 that is being loaded"):
+            client.checkpoint(URL)
+        client.checkpoint("s3://models/elsewhere")
+    assert contents(client) == expected
+    client.drop_table("ads")
+    assert list(client.checkpoint(URL).tables) == ["other"], "a table that is only dropped is left out"
+
+
+def test_a_new_clusters_empty_checkpoint_does_not_follow_the_lost_ones(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url, expected = tmp_path / "saved", contents(client)
+    client.checkpoint(url)
+    with embank.local(cache=NO_CACHE) as new:
+        with pytest.raises(embank.Error, match="would have no table"):
+            new.checkpoint(url)
+        new.restore(url)
+        assert contents(new) == expected
+        new.checkpoint(url)
+    assert embank.prune_checkpoints(url, keep=1) == [1]
+
+
+def test_a_prune_spares_the_checkpoint_that_is_being_restored(s3: FaultyS3, client: embank.Client) -> None:
+    client.checkpoint(URL, full=True)
+    expected = contents(client)
+    train(client, 2, IDS[:100])
+    with restoring(s3, client, checkpoint=1, overwrite=True):
+        client.checkpoint(URL, full=True)
+        client.checkpoint(URL, full=True)
+        assert embank.prune_checkpoints(URL, keep=1) == [2]
+    assert contents(client) == expected
+    assert embank.prune_checkpoints(URL, keep=1) == [1]
+    assert not [it for it in s3.objects if "restoring" in it]
+
+
+@pytest.mark.parametrize("then", ["is repeated", "is a day ago"])
+def test_a_prune_spares_it_after_a_failed_restore_until_that(
+    client: embank.Client, tmp_path: Path, then: str
+) -> None:
+    url = tmp_path / "saved"
+    client.checkpoint(url)
+    [rows] = url.glob("rows/*")
+    sound = rows.read_bytes()
+    rows.write_bytes(b"?" + sound[1:])
+    with pytest.raises(embank.FileDamaged):
+        client.restore(url, overwrite=True)
+    rows.write_bytes(sound)
+    client.checkpoint(url, full=True)
+    assert embank.prune_checkpoints(url, keep=1) == []
+    if then == "is repeated":
+        client.restore(url, checkpoint=1, overwrite=True)
+    for hold in url.glob("restoring-*") if then == "is a day ago" else ():
+        os.utime(hold, (time.time() - 25 * 3600,) * 2)
+    assert embank.prune_checkpoints(url, keep=1) == [1]
+    assert not list(url.glob("restoring-*"))
+
+
+def test_a_restore_needs_no_right_to_write(s3: FaultyS3, client: embank.Client) -> None:
+    client.checkpoint(URL)
+    expected = contents(client)
+    train(client, 2, IDS[:100])
+    s3.fault = lambda method, *_: None if method in ("GET", "HEAD") else 403
+    client.restore(URL, overwrite=True)
+    assert contents(client) == expected
