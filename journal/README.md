@@ -44,6 +44,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
+- [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
 - [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, why public trainers ended apart from their originals, and stepping all rows.
@@ -269,6 +270,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
+- [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
+- [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
 - [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)
