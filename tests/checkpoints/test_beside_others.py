@@ -15,6 +15,7 @@ import embank.torch
 from harness import NO_CACHE, Cluster, embank_command
 from harness.disk import FaultyDisk
 from harness.faulty_s3 import FaultyS3
+from harness.wire_tap import WireTap
 
 URL = "s3://models/ads"
 
@@ -44,6 +45,32 @@ def in_each_snapshot(s3: FaultyS3, act: Callable[[int], object]) -> None:
                 act(len(seen))
 
     s3.fault = fault
+
+
+def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        rates = {"ads": 3.0, "users": 5.0}
+        for name, rate in rates.items():
+            client.import_table(name, np.zeros((1, 1), np.float32), optimizer=embank.Sgd(rate))
+        cluster.run("checkpoint", tmp_path / "saved")
+        rivals = ["ads"]
+
+        def passes_reply(_: bytes) -> bool:
+            """The answer to the staging is lost, and an import takes over the first table before the repeat."""
+            if rivals and b"(loading " in (cluster.coordinators[0].data / "cluster-map").read_bytes():
+                put(client, rivals.pop(), 7)
+                return False
+            return True
+
+        with WireTap(cluster.address, passes_reply) as tap:
+            command = [*embank_command(), "restore", tap.address, str(tmp_path / "saved"), "--overwrite"]
+            subprocess.run(command, check=True)
+        assert not rivals
+        with embank.connect(cluster.address, cache=NO_CACHE) as trainer:
+            for name, rate in rates.items():
+                table = trainer.table(name)
+                table.update([0], np.full((1, 1), -1, np.float32))
+                assert table.read([0])[0].item() == rate
 
 
 # Rows are relayed from 16 shards at a time, so the last of 17 finds the tables gone before it begins.

@@ -1,5 +1,6 @@
 //! Hidden tables that are filled and then put in place by one change of the map, or else dropped.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use embank_client::ControlClient;
@@ -65,8 +66,7 @@ impl Transfers {
         };
         let loaded = change_catalog(&self.control, |catalog| stage(catalog, tables, &token, swap)).and_then(
             |staged| {
-                let ids: Vec<_> =
-                    staged.tables.iter().filter(|table| is_ours(table)).map(|table| table.id).collect();
+                let ids = staged_ids(&staged, tables, &token);
                 Ok((fill(&ids)?, staged, ids))
             },
         );
@@ -148,6 +148,13 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
         });
     }
     Ok(())
+}
+
+/// The ids of the hidden `tables`, in their order. The catalog's may differ, if one of them had to be staged again.
+fn staged_ids(staged: &Catalog, tables: &[NewTable<'_>], token: &str) -> Vec<TableId> {
+    let ours = staged.tables.iter().filter_map(|table| Some((table.name.strip_suffix(token)?, table.id)));
+    let ids: HashMap<&str, TableId> = ours.collect();
+    tables.iter().map(|table| ids[table.name]).collect()
 }
 
 fn put_in_place(
