@@ -245,6 +245,43 @@ def test_a_server_whose_map_conflicts_is_refused_with_its_folder_untouched(tmp_p
         assert read(cluster.address, "first", "ads") == [5, 222]
 
 
+@pytest.mark.parametrize("far_ahead", ["the cluster", "the server"])
+def test_maps_conflict_however_far_one_of_them_has_gone_on(tmp_path: Path, far_ahead: str) -> None:
+    def make_changes() -> None:
+        """More than a map keeps checksums of."""
+        with embank.connect(cluster.address) as client:
+            for _ in range(260):
+                open_table(client, "trial")
+                client.drop_table("trial")
+
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        write(cluster.address, first=5)
+        holders = cluster.holders()
+        (other,) = (server for server in cluster.servers if server not in holders)
+        cluster.kill_all()
+        backup = back_up_map(cluster)
+        for server in holders:
+            shutil.copytree(server.data, server.data.with_suffix(".old"))
+        cluster.start_all()
+        if far_ahead == "the server":
+            make_changes()
+        write(cluster.address, unheard=1)
+        wait_until(lambda: b"unheard" in (other.data / "map").read_bytes(), "the map is saved")
+
+        cut_power_and_restore_map(cluster, backup)
+        for server in holders:
+            shutil.rmtree(server.data)
+            server.data.with_suffix(".old").rename(server.data)
+            server.start()
+        write(cluster.address, ads=222)
+        if far_ahead == "the cluster":
+            make_changes()
+        other.spawn()
+        wait_until(lambda: not other.running, "the server is refused")
+        assert "Two maps conflict" in cluster.run("status")
+        assert read(cluster.address, "first", "ads") == [5, 222]
+
+
 def test_accept_loss_says_what_the_shard_starts_from(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=1) as cluster:
         write(cluster.address, ads=222)

@@ -20,7 +20,7 @@ use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
 use crate::intents::{Intent, KnownIntents};
 use crate::lineage::Relation;
-use crate::map::{ClusterMap, CoordinatorId, Member, Pair, Placement, ServerState};
+use crate::map::{ClusterMap, CoordinatorId, Incarnation, Member, Pair, Placement, ServerState};
 use crate::marks::Mark;
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
@@ -55,6 +55,7 @@ pub struct Decision {
 #[derive(Debug)]
 pub struct Coordinator {
     id: CoordinatorId,
+    run: Incarnation,
     map: Arc<ClusterMap>,
     store_reached: Time,
     monitor: Monitor,
@@ -71,12 +72,13 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// A coordinator that has just loaded `map`.
-    pub fn new(id: CoordinatorId, map: Arc<ClusterMap>, now: Time) -> Self {
+    /// A coordinator that has just loaded `map`. No other may have the same `run`.
+    pub fn new(id: CoordinatorId, run: Incarnation, map: Arc<ClusterMap>, now: Time) -> Self {
         let mut intents = KnownIntents::new(id);
         intents.handle_map(now, &map);
         Self {
             id,
+            run,
             intents,
             monitor: Monitor::new(map.settings.failure_timeout, now),
             committed_due: now + (map.settings.failure_timeout * COMMITTED_TIMEOUTS).min(MAX_COMMITTED_AGE),
@@ -157,7 +159,7 @@ impl Coordinator {
     pub fn handle_offered(&mut self, now: Time, map: Arc<ClusterMap>) -> bool {
         let is_newer = map.relation_to(&self.map) == Relation::Newer;
         if is_newer && map.cluster != self.map.cluster {
-            *self = Self::new(self.id, map, now);
+            *self = Self::new(self.id, self.run, map, now);
         } else if is_newer {
             if map.amended != self.map.amended {
                 self.amended_at = now;
@@ -554,7 +556,7 @@ impl Coordinator {
 
     fn propose(&self, mut next: ClusterMap) -> Option<ClusterMap> {
         (next != *self.map).then(|| {
-            next.succeed(&self.map);
+            next.succeed(&self.map, self.run);
             next
         })
     }

@@ -117,7 +117,7 @@ pub enum Durability {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CoordinatorId(pub u64);
 
-/// Names one run of a server's process. It is drawn at random at every start.
+/// Names one run of a server's or a coordinator's process. It is drawn at random at every start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
@@ -481,11 +481,11 @@ impl ClusterMap {
         self.shards != previous.shards || self.catalog != previous.catalog
     }
 
-    /// Makes this edited copy of `previous` its next revision.
-    pub(crate) fn succeed(&mut self, previous: &ClusterMap) {
+    /// Makes this edited copy of `previous` its next revision. The `author` is the coordinator's run.
+    pub(crate) fn succeed(&mut self, previous: &ClusterMap, author: Incarnation) {
         self.revision += 1;
         if self.changes_shards_or_tables_of(previous) {
-            self.lineage.record(&(&self.shards, &self.catalog));
+            self.lineage.record(author, &(&self.shards, &self.catalog));
         }
     }
 

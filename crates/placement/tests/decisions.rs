@@ -40,7 +40,7 @@ impl Cluster {
         let map = Arc::new(ClusterMap::new(ClusterId(1), ClusterSettings::new(shards, servers)));
         let servers = (0..servers).map(|server| (server, server / per_machine)).collect();
         let mut cluster = Self {
-            coordinator: Coordinator::new(CoordinatorId(1), map, Time(0)),
+            coordinator: Coordinator::new(CoordinatorId(1), Incarnation(1), map, Time(0)),
             servers,
             now: Time(0),
             learners: 0,
@@ -623,7 +623,8 @@ fn a_repeated_acceptance_of_a_loss_gets_the_first_answer_and_accepts_no_later_lo
     lose_holders(&mut cluster);
     let (next, loss) = accept(&mut cluster, 7);
     // Another coordinator has only the map to go by.
-    cluster.coordinator = Coordinator::new(CoordinatorId(1), Arc::new(next.unwrap()), cluster.now);
+    cluster.coordinator =
+        Coordinator::new(CoordinatorId(1), Incarnation(2), Arc::new(next.unwrap()), cluster.now);
     assert_eq!(accept(&mut cluster, 7), (None, loss));
     cluster.run(3);
     lose_holders(&mut cluster);
@@ -931,7 +932,8 @@ fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_
         let now = cluster.now;
         // Another coordinator, or a later run of this one, cannot tell what became of it. Nor may it take it up.
         for id in [1, 2] {
-            let mut other = Coordinator::new(CoordinatorId(id), cluster.coordinator.map().clone(), now);
+            let mut other =
+                Coordinator::new(CoordinatorId(id), Incarnation(id), cluster.coordinator.map().clone(), now);
             (0..3).for_each(|server| other.handle_report(now, cluster.report(server)));
             assert!(!other.confirm_unchanged(now, &old));
             assert!(!other.change_asked_at(now, now, &late).unwrap().is_made);
@@ -968,7 +970,7 @@ fn a_table_is_declared_without_the_store_though_a_change_of_it_died_with_its_coo
     cluster.change(open.clone()).unwrap();
     let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
     let noted = cluster.coordinator.change_asked_at(now, now, &drop).unwrap().next.unwrap();
-    let mut standby = Coordinator::new(CoordinatorId(2), Arc::new(noted), now);
+    let mut standby = Coordinator::new(CoordinatorId(2), Incarnation(2), Arc::new(noted), now);
     (0..3).for_each(|server| standby.handle_report(now, cluster.report(server)));
     assert!(
         standby.confirm_unchanged(now, &open),

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{Change, ClusterMap, Coordinator, CoordinatorId, Placement, Relation, RowsHeld};
+use embank_placement::{
+    Change, ClusterMap, Coordinator, CoordinatorId, Incarnation, Placement, Relation, RowsHeld,
+};
 use embank_rows::ShardId;
 use embank_wire::Time;
 
@@ -92,7 +94,8 @@ impl Process {
             (Input::Message(Host::Etcd, Message::Map(map)), core) => {
                 self.stored = Some(map.clone());
                 let id = CoordinatorId(self.number as u64);
-                let core = core.get_or_insert_with(|| Coordinator::new(id, map.clone(), now));
+                let run = Incarnation(now.0 << 8 | id.0);
+                let core = core.get_or_insert_with(|| Coordinator::new(id, run, map.clone(), now));
                 let is_news = map.relation_to(core.map()) == Relation::Newer;
                 core.handle_stored(now, map);
                 if is_news {

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use embank_link::Security;
-use embank_placement::{ClusterMap, CoordinatorId, Durability};
+use embank_placement::{ClusterMap, CoordinatorId, Durability, Incarnation};
 use embank_wire::{Role, Routes, ServerId, frame};
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
@@ -128,9 +128,10 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     // The same after a restart, so that a coordinator that comes straight back still leads.
     let id =
         CoordinatorId(frame::checksum(format!("{} {}", host::name(), listeners.address).as_bytes()).into());
+    let run = Incarnation(embank_link::random());
     let (jobs, queue) = Jobs::new();
     let coordinator = Arc::new(Coordinator {
-        placement: Mutex::new(embank_placement::Coordinator::new(id, map.clone(), host::now())),
+        placement: Mutex::new(embank_placement::Coordinator::new(id, run, map.clone(), host::now())),
         routes: watch::Sender::new(Arc::new(map.routes())),
         map: watch::Sender::new(map.clone()),
         jobs,
