@@ -8,7 +8,10 @@ from harness.process import Node
 _SOURCE = r"""
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -29,6 +32,28 @@ static int dawdle(long call, int fd) {
 }
 int fsync(int fd) { return dawdle(SYS_fsync, fd); }
 int fdatasync(int fd) { return dawdle(SYS_fdatasync, fd); }
+
+static int lacks_room_for(const char *path) {
+    char part[64] = "";
+    if (readlink(getenv("NO_ROOM_FOR"), part, sizeof part - 1) < 0 || !strstr(path, part)) return 0;
+    close(syscall(SYS_openat, AT_FDCWD, getenv("REFUSED_FLAG"), O_CREAT | O_WRONLY, 0600));
+    errno = ENOSPC;
+    return 1;
+}
+int mkdir(const char *path, mode_t mode) {
+    return access(path, F_OK) && lacks_room_for(path) ? -1 : syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+int rename(const char *from, const char *to) {
+    return lacks_room_for(to) ? -1 : syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int mode = flags & O_CREAT ? va_arg(rest, int) : 0;
+    va_end(rest);
+    if (flags & O_CREAT && access(path, F_OK) && lacks_room_for(path)) return -1;
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
 """
 
 
@@ -41,6 +66,8 @@ class FaultyDisk:
         subprocess.run(compiler, input=_SOURCE, text=True, check=True)
         server.env |= {"LD_PRELOAD": str(library), "SLOW_SYNC_MS": str(slow_sync_ms)}
         server.env |= {"UNREADABLE_FILE": str(self._unreadable), "SLOW_FLAG": str(self._slow)}
+        self._no_room, self._refused = map(server.data.with_suffix, [".no-room", ".refused"])
+        server.env |= {"NO_ROOM_FOR": str(self._no_room), "REFUSED_FLAG": str(self._refused)}
 
     def lose_sectors_of(self, file: Path) -> None:
         """Fail every read of `file` with EIO. A new file of the same name is sound."""
@@ -49,3 +76,13 @@ class FaultyDisk:
     def slow_down(self) -> None:
         """Make every sync take `slow_sync_ms`."""
         self._slow.touch()
+
+    def refuse_new_names(self, part: str) -> None:
+        """Have no room for a new file or folder with `part` in its path, as when no block is left for it."""
+        self._no_room.symlink_to(part)
+
+    def has_refused(self) -> bool:
+        return self._refused.exists()
+
+    def make_room(self) -> None:
+        self._no_room.unlink()

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use embank_rows::ShardId;
-use embank_store::{Completion, Disk, DiskConfig, RealFs, Recovered};
+use embank_store::{Completion, Disk, DiskConfig, RealFs, Recovered, wait_for_room};
 
 use super::Server;
 use super::capacity::POLL_INTERVAL;
@@ -39,7 +39,8 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
 }
 
 fn open(server: &Server, shard: ShardId) -> io::Result<(Disk<RealFs>, Recovered)> {
-    let fs = RealFs::open(server.data_dir.replica_path(shard))?.keeping_open(server.replica_files);
+    let fs = wait_for_room(|| RealFs::open(server.data_dir.replica_path(shard)))?
+        .keeping_open(server.replica_files);
     let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
     let (disk, found) = Disk::open(fs, settings)?;
     Ok((disk.sharing(&server.disk_reserve), found))

@@ -140,8 +140,7 @@ impl LogFile {
         // Into new blocks if possible, since ext4 goes on counting those of a failed write as unwritten.
         let bytes = fs.read(&self.name, 0, self.bytes() as usize)?;
         let draft = format!("{}{DRAFT_SUFFIX}", self.name);
-        if fs.free_bytes()? >= 2 * self.bytes() {
-            fs.create(&draft)?;
+        if fs.free_bytes()? >= 2 * self.bytes() && fs.create_if_room(&draft)? {
             if fs.write_if_room(&draft, 0, &bytes)? {
                 fs.publish(&draft, &self.name)?;
                 return Self::open(fs, self.serial, &mut Watermarks::default());

@@ -14,10 +14,9 @@ const TIP: &str = "tip";
 /// Notes the `last` record of a log that is synced, unless the disk is full.
 pub(super) fn write(fs: &mut impl Fs, last: LogIndex) -> io::Result<()> {
     let draft = format!("{TIP}{DRAFT_SUFFIX}");
-    if fs.free_bytes()? == 0 {
+    if fs.free_bytes()? == 0 || !fs.create_if_room(&draft)? {
         return Ok(());
     }
-    fs.create(&draft)?;
     match fs.write_if_room(&draft, 0, &checked::wrap(&last.0.to_le_bytes()))? {
         true => fs.publish(&draft, TIP),
         false => fs.remove(&draft),

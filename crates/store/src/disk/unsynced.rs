@@ -37,7 +37,7 @@ impl UnsyncedNote {
     /// Notes that `file` is about to be written up to its seal.
     pub fn note_append(&mut self, fs: &mut impl Fs, file: &LogFile) -> io::Result<()> {
         if !self.exists && fs.free_bytes()? > 0 {
-            self.exists = fs.create(NOTE).is_ok();
+            self.exists = fs.create_if_room(NOTE).unwrap_or(false);
         }
         let of = file.serial ^ fs.boot_id().unwrap_or_default();
         let note = [of, self.synced_bytes, file.sealed_bytes()].map(U64::new);

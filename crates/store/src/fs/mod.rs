@@ -8,7 +8,7 @@ mod simulated;
 use std::io::{self, IoSlice};
 
 pub use folders::{close_to_others, create_folder, sync_folder_and_parents};
-pub use real::RealFs;
+pub use real::{RealFs, wait_for_room};
 pub use simulated::SimFs;
 
 /// One flat folder of files.
@@ -19,8 +19,13 @@ pub trait Fs {
     /// The names of all files, sorted.
     fn list(&mut self) -> io::Result<Vec<String>>;
 
-    /// Makes an empty file, in place of any that has this name.
+    /// Makes an empty file, in place of any that has this name. On a full disk it may wait for room.
     fn create(&mut self, name: &str) -> io::Result<()>;
+
+    /// The same, but it never waits for room. Returns false if there was none.
+    fn create_if_room(&mut self, name: &str) -> io::Result<bool> {
+        found_room(self.create(name))
+    }
 
     /// The length of a file in bytes.
     fn size(&mut self, name: &str) -> io::Result<u64>;
@@ -49,7 +54,7 @@ pub trait Fs {
     /// Starts writing a file out without waiting, and forgets what is written. It promises nothing.
     fn write_behind(&mut self, name: &str) -> io::Result<()>;
 
-    /// Renames a file, atomically replacing `to`.
+    /// Renames a file, atomically replacing `to`. On a full disk it may wait for room.
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file, if it exists.
@@ -80,6 +85,10 @@ impl<F: Fs> Fs for &mut F {
 
     fn create(&mut self, name: &str) -> io::Result<()> {
         (**self).create(name)
+    }
+
+    fn create_if_room(&mut self, name: &str) -> io::Result<bool> {
+        (**self).create_if_room(name)
     }
 
     fn size(&mut self, name: &str) -> io::Result<u64> {

@@ -62,6 +62,11 @@ impl RealFs {
         Ok(&self.open[name])
     }
 
+    fn create_now(&mut self, name: &str) -> io::Result<()> {
+        self.remove(name)?;
+        with_handle(|| File::create_new(self.folder.join(name))).map(drop)
+    }
+
     fn file_to_change(&mut self, name: &str) -> io::Result<&File> {
         self.file(name)?;
         if !self.unsynced.contains(name) {
@@ -108,8 +113,11 @@ impl Fs for RealFs {
     }
 
     fn create(&mut self, name: &str) -> io::Result<()> {
-        self.remove(name)?;
-        with_handle(|| File::create_new(self.folder.join(name))).map(drop)
+        wait_for_room(|| self.create_now(name))
+    }
+
+    fn create_if_room(&mut self, name: &str) -> io::Result<bool> {
+        found_room(self.create_now(name))
     }
 
     fn size(&mut self, name: &str) -> io::Result<u64> {
@@ -170,7 +178,7 @@ impl Fs for RealFs {
         self.open.remove(from);
         self.unsynced.remove(from);
         let from = self.folder.join(from);
-        self.unlinking(to, |to| fs::rename(from, to))
+        self.unlinking(to, |to| wait_for_room(|| fs::rename(&from, to)))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -191,6 +199,16 @@ impl Fs for RealFs {
 
     fn boot_id(&mut self) -> Option<u64> {
         self.boot_id
+    }
+}
+
+/// Repeats a `change` of names for as long as it finds the disk full. A new folder, file or name may need a block.
+pub fn wait_for_room<T>(mut change: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match change() {
+            Err(error) if is_full(&error) => std::thread::sleep(FULL_DISK_RETRY_DELAY),
+            outcome => return outcome,
+        }
     }
 }
 
