@@ -226,6 +226,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
 - [A shard stayed lost after `rewrite-map`](bug-shard-lost-after-rewrite-map.md)
+- [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
+- [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)
+- [Two conflicting maps were merged if they were over 512 changes apart](bug-far-apart-maps-were-merged.md)
+- [The rescue of an `orphan-N` exported no rows after a restore](bug-rescued-orphan-had-no-rows.md)
 - [A shard waited for ever when a server from before an accepted loss returned](bug-shard-waited-after-a-second-loss.md)
 - [An empty server that started first after a lost map was shut out](bug-empty-server-shut-out-after-a-lost-map.md)
 - [A primary whose TCP port was blocked was never replaced](bug-primary-with-a-blocked-port-stayed.md)

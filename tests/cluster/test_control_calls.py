@@ -51,6 +51,27 @@ def states(cluster: Cluster) -> list[str]:
     return [shard["state"] for shard in cluster.status()["shards"]]
 
 
+def rescue(folder: Path, orphan: Path, others: list[int]) -> float:
+    """The total of the rows in `orphan`, got at as the runbook has it."""
+    with Cluster(folder, servers=1, shards=1) as cluster:
+        cluster.kill_all()
+        (server,) = cluster.servers
+        for node in cluster.coordinators[0], server:
+            shutil.rmtree(node.data)
+        shutil.copytree(orphan, server.data / "shard-0")
+        for file in orphan.parent / "identity", orphan / "map":
+            shutil.copy(file, server.data)
+        cluster.coordinators[0].start()
+        server.start()
+        rewrite = ["rewrite-map", cluster.address, "--without", ",".join(map(str, others))]
+        wait_until(lambda: run_embank(*rewrite).returncode == 0, "the map is written")
+        cluster.id_of(cluster.new_server().start())
+        for words in [["forget", cluster.address, other] for other in others]:
+            wait_until(lambda words=words: run_embank(*words).returncode == 0, "a server is forgotten")
+        wait_until(lambda: run_embank("accept-loss", cluster.address, 0).returncode == 0, "the copy is taken")
+        return total(cluster.address)
+
+
 @contextlib.contextmanager
 def tapped(cluster: Cluster) -> Iterator[dict[Node, WireTap]]:
     """Runs the cluster, and gives each server's link to its coordinator."""
@@ -182,24 +203,44 @@ def test_a_copy_that_turns_up_after_an_accepted_loss_is_set_aside(tmp_path: Path
         add_one(cluster.address, IDS[:7])
         assert total(cluster.address) == 7
 
-    # As the runbook has it.
-    with Cluster(tmp_path / "rescue", servers=1, shards=1) as rescue:
-        rescue.kill_all()
-        (server,) = rescue.servers
-        for node in rescue.coordinators[0], server:
-            shutil.rmtree(node.data)
-        shutil.copytree(orphan, server.data / "shard-0")
-        for name in "identity", "map":
-            shutil.copy(unheard.data / name, server.data)
-        rescue.coordinators[0].start()
-        server.start()
-        rewrite = ["rewrite-map", rescue.address, "--without", ",".join(map(str, others))]
-        wait_until(lambda: run_embank(*rewrite).returncode == 0, "the map is written")
-        rescue.id_of(rescue.new_server().start())
-        for words in [["forget", rescue.address, other] for other in others]:
-            wait_until(lambda words=words: run_embank(*words).returncode == 0, "a server is forgotten")
-        wait_until(lambda: run_embank("accept-loss", rescue.address, 0).returncode == 0, "the copy is taken")
-        assert total(rescue.address) == len(IDS)
+    assert rescue(tmp_path / "rescue", orphan, others) == len(IDS)
+
+
+@pytest.mark.parametrize("catalog_is_in", ["the log", "the manifest"])
+def test_a_copy_that_is_set_aside_after_a_restore_still_has_its_tables(
+    tmp_path: Path, catalog_is_in: str
+) -> None:
+    with Cluster(tmp_path / "real", servers=2, shards=1) as cluster:
+        add_one(cluster.address, dim=256)
+        cluster.run("checkpoint", tmp_path / "saved")
+        add_one(cluster.address, dim=256)
+        late, gone = cluster.servers
+        (log,) = (late.data / "shard-0").glob("log-*")
+
+        def is_log_trimmed() -> bool:
+            add_one(cluster.address, len(IDS) + np.arange(25_000), dim=256)
+            return not log.exists()
+
+        if catalog_is_in == "the manifest":
+            wait_until(is_log_trimmed, "the first entries are gone")
+        late_id, others = cluster.id_of(late), [cluster.id_of(gone)]
+        late.kill()
+        gone.destroy()
+        others += [cluster.id_of(cluster.new_server().start()) for _ in range(2)]
+        accept = ["accept-loss", cluster.address, 0, "--without", f"{late_id},{others[0]}"]
+        wait_until(lambda: "EMPTY" in run_embank(*accept).stdout, "it is accepted")
+        cluster.wait_until_redundant(without=[late, gone])
+        cluster.run("restore", tmp_path / "saved", "--overwrite")
+        late.start()
+        orphan = late.data / "orphan-0"
+        wait_until(orphan.exists, "the copy is set aside")
+        if catalog_is_in == "the manifest":
+            # As if the disk had been full.
+            late.kill()
+            (orphan / "map").unlink(missing_ok=True)
+            late.start()
+            wait_until((orphan / "map").exists, "the next start makes up for it")
+    assert rescue(tmp_path / "rescue", orphan, others) == 2 * 256 * len(IDS)
 
 
 def test_an_accepted_loss_overwrites_no_damaged_copy(tmp_path: Path) -> None:

@@ -109,12 +109,12 @@ impl LockedDir {
 
     /// Stores `contents` twice over, each with a checksum, for a file that no peer could make good.
     pub(crate) fn replace_twice(&self, name: &str, contents: &[u8]) -> Result<()> {
-        self.replace(name, &sealed(contents).repeat(2))
+        self.replace(name, &sealed_twice(contents))
     }
 
     /// Whether both halves of such a file are intact, and hold `contents`.
     pub(crate) fn holds_twice(&self, name: &str, contents: &[u8]) -> Result<bool> {
-        Ok(self.read(name)? == Some(sealed(contents).repeat(2)))
+        Ok(self.read(name)? == Some(sealed_twice(contents)))
     }
 
     /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
@@ -129,6 +129,11 @@ impl LockedDir {
         };
         steps().with_context(|| format!("cannot write {:?}", self.path.join(name)))
     }
+}
+
+/// The bytes of a file that [`LockedDir::read_either`] reads as `contents`.
+pub(crate) fn sealed_twice(contents: &[u8]) -> Vec<u8> {
+    sealed(contents).repeat(2)
 }
 
 fn sealed(contents: &[u8]) -> Vec<u8> {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use embank_store::{ExtentId, Manifest};
-use embank_wire::{LogIndex, Malformed, frame};
+use embank_wire::{Catalog, LogIndex, Malformed, frame};
 
 use crate::config::{SaveConfig, ShardConfig};
 use crate::entry::LogEntry;
@@ -28,11 +28,14 @@ pub struct Loader {
 impl Loader {
     /// Starts from a manifest's header, or from the first block of a scan.
     pub fn new(shard: ShardConfig, config: SaveConfig, header: Bytes) -> Result<Self, Malformed> {
-        let Block::Header(head) = frame::deserialize(&header)? else {
-            return Err(Malformed::Content("rows came before their header"));
-        };
+        let head = decode_header(&header)?;
         let position = head.position;
         Ok(Self { shard: without_rows(shard, *head)?, position, header, config, extents: Extents::default() })
+    }
+
+    /// The catalog in such a `header`.
+    pub fn catalog_in(header: &Bytes) -> Result<Catalog, Malformed> {
+        Ok(decode_header(header)?.catalog)
     }
 
     /// Takes the next block of the manifest's extents.
@@ -95,6 +98,13 @@ impl Loader {
         }
         let saver = Saver::resume(self.config, self.extents, self.position, self.header);
         Ok((Shard { consistent_at, ..self.shard }, saver))
+    }
+}
+
+fn decode_header(header: &Bytes) -> Result<Box<ScanHeader>, Malformed> {
+    match frame::deserialize(header)? {
+        Block::Header(head) => Ok(head),
+        _ => Err(Malformed::Content("rows came before their header")),
     }
 }
 

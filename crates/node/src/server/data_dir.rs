@@ -7,6 +7,7 @@
 //! shard-7/       one replica's log, extents and manifest
 //! former-7/      one that was too old to catch up, until the copy in shard-7 is whole
 //! orphan-7/      one that had no identity, or that an accepted loss gave up, kept for an operator. The next is orphan-7.2
+//! orphan-7/map   the map to rescue it with, which lists its own tables
 //! ```
 
 use std::net::SocketAddr;
@@ -15,16 +16,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use embank_placement::{ClusterMap, Mark};
 use embank_rows::ShardId;
+use embank_store::wait_for_room;
 use embank_wire::{ServerId, frame};
 use serde::{Deserialize, Serialize};
 
 use super::former_copy::remove_note;
+use super::orphan;
 use crate::locked_dir::Damaged;
 use crate::messages::Identity;
 use crate::{LockedDir, host};
 
 const FILE: &str = "identity";
-const MAP_FILE: &str = "map";
+pub(super) const MAP_FILE: &str = "map";
 const MAP_MAGIC: &[u8] = b"embank last map 1\n";
 const MARKS_FILE: &str = "marks";
 const MARKS_MAGIC: &[u8] = b"embank marks 1\n";
@@ -57,7 +60,7 @@ impl DataDir {
         let is_ours = |name: &str| {
             let stem = name.split('.').next().unwrap_or(name);
             [MAP_FILE, MARKS_FILE].contains(&stem)
-                || number(stem, ORPHAN).is_some()
+                || is_orphan(name)
                 || [REPLICA, FORMER, RETIRED].iter().any(|kind| number(name, kind).is_some())
         };
         let folder = LockedDir::open_knowing(path, FILE, is_ours)?;
@@ -92,6 +95,12 @@ impl DataDir {
     /// Makes the folder `identity`'s, and returns whether the last run stopped cleanly.
     pub fn begin_run(&mut self, identity: Identity) -> Result<bool> {
         let was_clean = std::mem::take(&mut self.record.stopped_cleanly);
+        for entry in std::fs::read_dir(self.path())? {
+            let (name, folder) = entry.map(|it| (it.file_name(), it.path()))?;
+            if name.to_str().is_some_and(is_orphan) && folder.is_dir() && !folder.join(MAP_FILE).exists() {
+                self.keep_map_with(&folder);
+            }
+        }
         for shard in self.numbered(FORMER)? {
             // The last run ended before it had made the new folder.
             if !self.replica_path(shard).exists() {
@@ -119,18 +128,15 @@ impl DataDir {
 
     /// The map that an earlier run saved. A server can do without, since the others have it too.
     pub fn saved_map(&self) -> Option<ClusterMap> {
-        let read = || -> Result<Option<ClusterMap>> {
-            let Some(bytes) = self.folder.read_either(MAP_FILE)? else { return Ok(None) };
-            Ok(Some(frame::deserialize(bytes.strip_prefix(MAP_MAGIC).context("it has another format")?)?))
-        };
-        let map =
-            read().inspect_err(|error| tracing::error!("cannot read the saved map: {error:#}")).ok()??;
+        let map = self
+            .read_map()
+            .inspect_err(|error| tracing::error!("cannot read the saved map: {error:#}"))
+            .ok()??;
         (map.cluster == self.identity()?.cluster).then_some(map)
     }
 
     pub fn save_map(&self, map: &ClusterMap) -> Result<()> {
-        let mut bytes = MAP_MAGIC.to_vec();
-        frame::serialize(map, &mut bytes);
+        let bytes = encode_map(map);
         self.folder.replace_twice(MAP_FILE, &bytes)
     }
 
@@ -168,7 +174,7 @@ impl DataDir {
 
     /// Moves a replica's folder to [`Self::former_path`].
     pub fn supersede(&self, shard: ShardId) -> std::io::Result<()> {
-        std::fs::rename(self.replica_path(shard), self.former_path(shard))?;
+        wait_for_room(|| std::fs::rename(self.replica_path(shard), self.former_path(shard)))?;
         std::fs::File::open(self.path())?.sync_all()
     }
 
@@ -184,7 +190,7 @@ impl DataDir {
         while retired.exists() {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
-        std::fs::rename(folder, &retired)?;
+        wait_for_room(|| std::fs::rename(folder, &retired))?;
         std::fs::File::open(self.path())?.sync_all()?;
         Ok(retired)
     }
@@ -199,9 +205,23 @@ impl DataDir {
         let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!(".{number}")));
         let mut names = suffixes.map(|suffix| self.path().join(format!("{ORPHAN}{shard}{suffix}")));
         let orphan = names.find(|name| !name.exists()).expect("some name is free");
-        std::fs::rename(folder, &orphan)?;
+        self.keep_map_with(folder);
+        wait_for_room(|| std::fs::rename(folder, &orphan))?;
         std::fs::File::open(self.path())?.sync_all()?;
         Ok(orphan)
+    }
+
+    /// The rows are kept even if this fails. The next start then tries again.
+    fn keep_map_with(&self, folder: &Path) {
+        let keep = || orphan::save_map(folder, self.read_map()?.context("the server has no map yet")?);
+        if let Err(error) = keep() {
+            tracing::warn!(?folder, "cannot keep a map with a replica that is set aside: {error:#}");
+        }
+    }
+
+    fn read_map(&self) -> Result<Option<ClusterMap>> {
+        let Some(bytes) = self.folder.read_either(MAP_FILE)? else { return Ok(None) };
+        Ok(Some(frame::deserialize(bytes.strip_prefix(MAP_MAGIC).context("it has another format")?)?))
     }
 
     /// With no identity, nobody knows which cluster the replicas are of. The server joins as a new one.
@@ -230,6 +250,16 @@ impl DataDir {
         let text = serde_json::to_vec(record)?;
         if self.folder.holds_twice(FILE, &text)? { Ok(()) } else { self.folder.replace_twice(FILE, &text) }
     }
+}
+
+pub(super) fn encode_map(map: &ClusterMap) -> Vec<u8> {
+    let mut bytes = MAP_MAGIC.to_vec();
+    frame::serialize(map, &mut bytes);
+    bytes
+}
+
+fn is_orphan(name: &str) -> bool {
+    name.split('.').next().is_some_and(|stem| number(stem, ORPHAN).is_some())
 }
 
 fn number(name: &str, prefix: &str) -> Option<ShardId> {

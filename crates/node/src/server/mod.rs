@@ -25,6 +25,7 @@ mod map_file;
 mod marks_file;
 mod metrics;
 mod operators;
+mod orphan;
 mod peers;
 mod replies;
 mod reports;
