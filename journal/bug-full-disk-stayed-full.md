@@ -35,8 +35,8 @@ With this change alone, forty runs, twenty at a time on nine cores, all passed, 
 
 A program that goes on writing takes the room that a drop frees, as it takes any other. The runbook says to stop it first.
 
-**Still open.** The room ends with the process, so a disk that loses its last byte while its server is down stays full after a drop, until some of it is freed. So does one whose file system cannot hold room.
-A file with a name would outlast a crash, but every copy of a data folder would then carry it, and a restart would no longer have its room for rewriting the log. That was not tried.
+**Left open then.** The room ended with the process, so a disk that lost its last byte while its server was down stayed full after a drop, until some of it was freed. So does one whose file system cannot hold room.
+A file with a name would outlast a crash, but every copy of a data folder would then carry it, and a restart would no longer have its room for rewriting the log. It was [done later](bug-disk-filled-while-server-was-down.md).
 
 **What it cost.** More compaction while writes are refused anyway. A disk counts as full sooner, by the unsaved rows and 17 to 65 MiB at the default reserve. No format changed.
 

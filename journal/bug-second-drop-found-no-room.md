@@ -48,7 +48,7 @@ With less, shards that all have to compact can still wait for each other until s
 | 16 MiB | 1, 4 | to the last byte | 56 of 400 |
 
 So it takes less than two extents of room for each shard, with which [a server waits](../docs/storage.md) by design.
-A program that fills the disk in the second or third state gets the room, which is a [known issue](../README.md#known-issues).
+A program that fills the disk in the second or third state got the room, until it was [lent and no longer given up](bug-disk-filled-during-a-removal.md).
 
 **What it cost.** After a removal from a full disk, writes resume later if it frees little: up to 16 MiB more must be free for each shard that is still saving, or a 48th of its rows.
 A shard that finds the last quarter in use tries again after a second. No format changed.

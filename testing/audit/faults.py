@@ -104,10 +104,10 @@ class Faults:
 
     @contextmanager
     def corrupt(self, server: Process, draw: random.Random) -> Iterator[None]:
-        """Damages a few of a stopped server's files, whatever they are, but for a harmless note."""
+        """Damages a few of a stopped server's files, whatever they are, but for a harmless note and the held room."""
         with self._down("corrupt", [server], signal.SIGKILL):
             files = sorted(path for path in self._data(server).rglob("*") if path.is_file())
-            files = [path for path in files if path.stat().st_size and path.name != "unsynced"]
+            files = [path for path in files if path.stat().st_size and path.name not in ("unsynced", "room")]
             for path in draw.sample(files, min(len(files), draw.randint(1, 4))):
                 self._cluster.recorder.note("damage", name=f"{_damage(path, draw)} {path}")
             yield

@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -309,8 +310,60 @@ def test_so_does_a_limit_on_its_rows(tmp_path: Path) -> None:
         wait_until_writable(cluster, open_table(client))
 
 
-@known_issue("A drop makes no room on a disk that lost its last byte while the server was down")
-def test_and_so_does_a_drop_after_the_server_was_down_while_its_disk_filled(tmp_path: Path) -> None:
+def test_and_though_it_fills_again_after_a_drop_that_freed_too_little(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "4MiB"])
+    [server] = cluster.servers
+    on_a_small_disk(server, "96m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=20) as client:
+        for name, rows in ("first", 10), ("second", 10), ("last", 60_000):
+            client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        wait_until(lambda: held_bytes(server) > 15 << 20, "it holds room for the rows")
+        for name in "first", "second", "last":
+            fill(server)
+            client.drop_table(name)
+        wait_until_writable(cluster, open_table(client))
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGINT], ids=["killed", "stopped"])
+def test_and_so_does_a_drop_after_the_server_was_down_while_its_disk_filled(tmp_path: Path, how: int) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "1MiB"])
+    [server] = cluster.servers
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        for name, rows in ("kept", 2000), ("dropped", 20_000):
+            client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        wait_until(lambda: held_bytes(server) > 6 << 20, "it holds room for the rows")
+        server.stop(how)
+        files = server.data.rename(tmp_path / "files")
+        on_a_small_disk(server, "96m", f'cp -r --sparse=never {files}/. "$0" && ! cat /dev/zero >"$0/clutter"')
+        server.start()
+        wait_until(lambda: server.log.read_text().count("opened a replica") == 2, "the log is open")
+        fill(server)
+        assert client.table("kept").read(np.arange(2000))[0].all()
+        client.drop_table("dropped")
+        wait_until(lambda: shutil.disk_usage(disk_of(server)).free > 1 << 20, "there is room")
+        wait_until_writable(cluster, open_table(client))
+
+
+@pytest.mark.parametrize(("servers", "shards"), [(2, 1), (2, 4), (3, 4)])
+def test_and_a_drop_when_no_holder_has_a_byte_free(tmp_path: Path, servers: int, shards: int) -> None:
+    """Nothing is being written, so no log has had to wait."""
+    cluster = Cluster(tmp_path, servers=servers, shards=shards, server_flags=["--disk-reserve", "4MiB"])
+    for server in cluster.servers:
+        on_a_small_disk(server, "96m")
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        for name, rows in ("kept", 2000), ("dropped", 60_000):
+            client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        wait_until(lambda: min(map(held_bytes, cluster.servers)) > 5 << 20, "all hold room for the rows")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(fill, cluster.servers))
+        time.sleep(2.5)  # Past the 2 s after which the coordinator tries to relieve a full disk.
+        client.drop_table("dropped")
+        wait_until_writable(cluster, open_table(client))
+        assert client.table("kept").read(np.arange(2000))[0].all()
+
+
+@known_issue("A drop makes no room on a disk with no byte free, if the server holds none")
+def test_and_a_drop_on_a_server_that_holds_no_room(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "1MiB"])
     [server] = cluster.servers
     with cluster, embank.connect(cluster.address) as client:
@@ -318,6 +371,7 @@ def test_and_so_does_a_drop_after_the_server_was_down_while_its_disk_filled(tmp_
             client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
         server.kill()
         files = server.data.rename(tmp_path / "files")
+        (files / "room").unlink(missing_ok=True)
         on_a_small_disk(server, "96m", f'cp -r {files}/. "$0" && ! cat /dev/zero >"$0/clutter"')
         server.start()
         wait_until(lambda: server.log.read_text().count("opened a replica") == 2, "the log is open")
@@ -331,10 +385,8 @@ def test_and_so_does_a_drop_after_the_server_was_down_while_its_disk_filled(tmp_
 
 
 def held_bytes(server: Node) -> int:
-    """What is used of the disk, and is in no file that has a name."""
     with contextlib.suppress(FileNotFoundError):
-        used = shutil.disk_usage(disk_of(server)).used
-        return used - sum(file.stat().st_size for file in disk_of(server).rglob("*"))
+        return (disk_of(server) / "room").stat().st_blocks * 512
     return 0
 
 

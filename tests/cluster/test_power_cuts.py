@@ -113,6 +113,7 @@ def test_a_server_opens_its_log_on_a_disk_with_no_room_for_the_seal(tmp_path: Pa
         # As a power cut would. The next seal then needs a page of its own.
         os.truncate(log, log.stat().st_size - seal_bytes)
         files = server.data.rename(tmp_path / "files")
+        (files / "room").unlink(missing_ok=True)
         server.data.mkdir()
         fill = f'mount -t tmpfs -o size=1m full "$0" && cp -r {files}/. "$0" && ! cat /dev/zero >"$0/.filler"'
         server.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'{fill} && exec "$@"']

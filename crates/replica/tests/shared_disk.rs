@@ -162,6 +162,19 @@ impl Server {
         self.disk_bytes.saturating_sub(used_bytes + self.held_bytes)
     }
 
+    /// What the server's own writes may take.
+    fn usable_bytes(&mut self) -> u64 {
+        self.free_bytes() + if self.room.is_lent() { self.held_bytes } else { 0 }
+    }
+
+    /// Takes off the held room what the last writes have borrowed of it.
+    fn count_borrowed(&mut self) {
+        if self.room.is_lent() {
+            let used_bytes: u64 = self.shards.iter_mut().map(Shard::used_bytes).sum();
+            self.held_bytes = self.held_bytes.min(self.disk_bytes.saturating_sub(used_bytes));
+        }
+    }
+
     /// Lets 10 ms pass, in which some of the server's threads run.
     fn step(&mut self) {
         self.now = self.now + Duration::from_millis(10);
@@ -170,7 +183,7 @@ impl Server {
         }
         if self.saved.catalog.revision < self.map.catalog.revision {
             self.has_removal |= self.map.catalog.may_remove_rows_of(&self.saved.catalog);
-            if self.free_bytes() > 0 {
+            if self.usable_bytes() > 0 {
                 self.saved = self.map.clone();
             }
         }
@@ -178,7 +191,7 @@ impl Server {
         for at in 0..self.shards.len() {
             // Two threads may both see the room that one of them is about to take.
             if at % 2 == 0 || self.rng.random_bool(0.7) {
-                free_bytes = self.free_bytes();
+                free_bytes = self.usable_bytes();
             }
             let shard = &mut self.shards[at];
             if shard.revision < self.saved.catalog.revision && self.rng.random_bool(shard.speed / 2.0) {
@@ -192,6 +205,7 @@ impl Server {
             shard.settle(self.now);
             let removals = shard.ours().stats().removals;
             self.has_removal |= std::mem::replace(&mut shard.removals, removals) < removals;
+            self.count_borrowed();
         }
     }
 
@@ -204,6 +218,7 @@ impl Server {
             unsaved_bytes: sum(Replica::unsaved_bytes),
             compaction_bytes: sum(Replica::compaction_bytes),
             has_removal: std::mem::take(&mut self.has_removal),
+            is_starting: false,
         };
         let (held_bytes, left_bytes) = self.room.adjust(self.held_bytes, needs);
         (self.held_bytes, self.has_room) = (held_bytes, left_bytes > RESERVE_BYTES);
@@ -388,9 +403,6 @@ fn many_shards_that_all_have_to_compact_do_not_each_stop_halfway() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A program that fills the disk during a removal leaves no room for the next"
-)]
 fn a_drop_makes_room_after_the_disk_filled_during_an_earlier_one() {
     let mut server = Server::new(0, 1);
     let tables = [1, 100, 400].map(|pushes| (server.add_table(), ROWS_A_PUSH * pushes));
@@ -411,6 +423,24 @@ fn a_drop_makes_room_after_the_disk_filled_during_an_earlier_one() {
 
     drop_table(&mut server, 1);
     (0..2000).for_each(|_| server.step());
-    let title = "A program that fills the disk during a removal leaves no room for the next";
-    assert!(server.free_bytes() > 0, "known issue: {title}");
+    assert!(server.free_bytes() > 0, "the second drop has made no room");
+}
+
+#[test]
+fn and_so_does_any_removal_whenever_that_happened() {
+    for_seeds(0..24, |seed| {
+        let mut server = Server::new(seed, 1 + seed % 8);
+        let tables = [(); 3].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));
+        let pushes = 1 << server.rng.random_range(4..9);
+        server.train(&tables, pushes);
+        server.look_at_disk();
+        let left_bytes = server.rng.random_range(0..3 * RESERVE_BYTES).saturating_sub(RESERVE_BYTES);
+        server.fill(left_bytes);
+        server.change_map(|map| drop(map.catalog.tables.remove(0)));
+        (0..server.rng.random_range(0..100)).for_each(|_| server.step());
+        // Once. A program that goes on takes what each compaction gives back, and can wear the room down.
+        server.disk_bytes -= server.free_bytes();
+        (0..server.rng.random_range(0..100)).for_each(|_| server.step());
+        server.remove_one([tables[1], tables[2]]);
+    });
 }

@@ -11,7 +11,7 @@ pub use disk::{
     Command, Completion, Damaged, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifest, Record, Recovered, Save,
     SharedReserve,
 };
-pub use fs::{Fs, RealFs, SimFs, close_to_others, create_folder, sync_folder_and_parents};
+pub use fs::{Fs, Lender, RealFs, SimFs, close_to_others, create_folder, is_full, sync_folder_and_parents};
 pub use memory::{
     ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, SpareSlots,
     drop_in_background,

@@ -12,14 +12,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Result;
-use embank_placement::Space;
+use embank_placement::{RowsHeld, Space};
 use embank_replica::{DiskNeeds, Headroom, HeldRoom};
 use embank_wire::Time;
 use embank_wire::status::Usage;
 use parking_lot::Mutex;
 
 use super::Server;
-use super::ballast::Ballast;
 use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
@@ -49,11 +48,13 @@ pub(super) struct Capacity {
     unsaved_bytes: AtomicU64,
     /// See [`embank_replica::Replica::compaction_bytes`].
     compaction_bytes: AtomicU64,
-    /// Besides the room that the [`Ballast`] holds, or should hold.
+    /// Besides the room that the [ballast](super::ballast) holds, or should hold.
     disk_free_bytes: AtomicU64,
     /// Files that go as soon as their room is needed.
     reclaimable_bytes: AtomicU64,
     has_removal: AtomicBool,
+    /// The replicas that the last run left are open, if not yet loaded.
+    has_opened: AtomicBool,
 }
 
 impl Capacity {
@@ -72,6 +73,7 @@ impl Capacity {
             disk_free_bytes,
             reclaimable_bytes: 0.into(),
             has_removal: false.into(),
+            has_opened: false.into(),
         })
     }
 
@@ -157,9 +159,13 @@ impl Capacity {
         }
     }
 
-    /// Has the [`Ballast`] give up its room if the disk is short of it, because rows are about to be removed.
+    /// Has the [ballast](super::ballast) lend its room if the disk is short of it, because rows are about to be removed.
     pub fn make_way_for_removal(&self) {
         self.has_removal.store(true, Release);
+    }
+
+    pub fn note_all_opened(&self) {
+        self.has_opened.store(true, Release);
     }
 
     /// How many replicas share the memory.
@@ -202,7 +208,7 @@ impl Capacity {
 pub(super) fn watch(server: Arc<Server>) -> Result<()> {
     let watch = move || {
         let (capacity, mut had) = (&server.capacity, Headroom::AMPLE);
-        let mut ballast = Ballast::new(server.data_dir.path());
+        let mut is_starting = true;
         let mut room = HeldRoom::new(capacity.disk_reserve_bytes, server.config.batch_bytes);
         let mut next_release = host::now() + RELEASE_INTERVAL;
         loop {
@@ -219,12 +225,19 @@ pub(super) fn watch(server: Arc<Server>) -> Result<()> {
                 rows_bytes: capacity.rows_bytes.load(Relaxed),
                 unsaved_bytes: capacity.unsaved_bytes.load(Relaxed),
                 compaction_bytes: capacity.compaction_bytes.load(Relaxed),
-                free_bytes: host::free_disk_bytes(server.data_dir.path())
-                    .unwrap_or(0)
-                    .saturating_add(ballast.allocated_bytes()),
+                is_starting,
+                free_bytes: 0,
             };
-            let (held_bytes, left_bytes) = room.adjust(ballast.bytes, needs);
-            ballast.resize(held_bytes);
+            // For the next look, by which time their figures have come in.
+            is_starting = is_starting
+                && (!capacity.has_opened.load(Acquire)
+                    || server.all_replicas().iter().any(|it| it.summary().report.rows == RowsHeld::Loading));
+            let mut left_bytes = 0;
+            server.data_dir.ballast.adjust(|held_bytes, free_bytes| {
+                let next_bytes;
+                (next_bytes, left_bytes) = room.adjust(held_bytes, DiskNeeds { free_bytes, ..needs });
+                (next_bytes, room.is_lent())
+            });
             capacity.disk_free_bytes.store(left_bytes, Relaxed);
             let (headroom, Usage { memory_bytes, disk_free_bytes, .. }) =
                 (capacity.headroom(), capacity.usage());

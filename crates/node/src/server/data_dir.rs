@@ -4,6 +4,7 @@
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! map            the newest cluster map that the server has seen
 //! marks          how far other servers' shards have got, by which their old disks are noticed
+//! room           no contents: it only holds room on the disk, for the removal of rows
 //! shard-7/       one replica's log, extents and manifest
 //! former-7/      one that was too old to catch up, until the copy in shard-7 is whole
 //! orphan-7/      one that had no identity, or that an accepted loss gave up, kept for an operator. The next is orphan-7.2
@@ -11,13 +12,16 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use embank_placement::{ClusterMap, Mark};
 use embank_rows::ShardId;
+use embank_store::{Lender, RealFs, is_full};
 use embank_wire::{ServerId, frame};
 use serde::{Deserialize, Serialize};
 
+use super::ballast::{self, Ballast};
 use super::former_copy::remove_note;
 use crate::locked_dir::Damaged;
 use crate::messages::Identity;
@@ -49,6 +53,7 @@ struct Record {
 pub(crate) struct DataDir {
     folder: LockedDir,
     record: Record,
+    pub ballast: Arc<Ballast>,
 }
 
 impl DataDir {
@@ -56,7 +61,7 @@ impl DataDir {
     pub fn open(path: &Path, machine: Option<String>) -> Result<DataDir> {
         let is_ours = |name: &str| {
             let stem = name.split('.').next().unwrap_or(name);
-            [MAP_FILE, MARKS_FILE].contains(&stem)
+            [MAP_FILE, MARKS_FILE, ballast::FILE].contains(&stem)
                 || number(stem, ORPHAN).is_some()
                 || [REPLICA, FORMER, RETIRED].iter().any(|kind| number(name, kind).is_some())
         };
@@ -70,7 +75,7 @@ impl DataDir {
         let new = || Record { format: FORMAT, identity: None, machine: None, stopped_cleanly: false };
         let mut record = found.unwrap_or_else(new);
         record.machine = machine.or(record.machine);
-        Ok(DataDir { folder, record })
+        Ok(DataDir { ballast: Arc::new(Ballast::find(folder.path())), folder, record })
     }
 
     pub fn path(&self) -> &Path {
@@ -131,7 +136,7 @@ impl DataDir {
     pub fn save_map(&self, map: &ClusterMap) -> Result<()> {
         let mut bytes = MAP_MAGIC.to_vec();
         frame::serialize(map, &mut bytes);
-        self.folder.replace_twice(MAP_FILE, &bytes)
+        self.replace(MAP_FILE, &bytes)
     }
 
     /// The marks that an earlier run saved. A server can do without, since there are other witnesses.
@@ -156,6 +161,16 @@ impl DataDir {
     /// The shards that have a folder.
     pub fn shards(&self) -> Result<Vec<ShardId>> {
         self.numbered(REPLICA)
+    }
+
+    /// Opens a replica's folder, or makes it.
+    pub fn open_replica(&self, shard: ShardId) -> std::io::Result<RealFs> {
+        loop {
+            match RealFs::open(self.replica_path(shard)) {
+                Err(error) if is_full(&error) && self.ballast.lend(0) => {}
+                opened => return Ok(opened?.borrowing_from(self.ballast.clone())),
+            }
+        }
     }
 
     pub fn replica_path(&self, shard: ShardId) -> PathBuf {
@@ -228,7 +243,18 @@ impl DataDir {
     /// Writes only if it must, so that a server that crashed can come back on a disk with no room at all.
     fn save(&self, record: &Record) -> Result<()> {
         let text = serde_json::to_vec(record)?;
-        if self.folder.holds_twice(FILE, &text)? { Ok(()) } else { self.folder.replace_twice(FILE, &text) }
+        if self.folder.holds_twice(FILE, &text)? { Ok(()) } else { self.replace(FILE, &text) }
+    }
+
+    fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
+        loop {
+            match self.folder.replace_twice(name, contents) {
+                Err(error)
+                    if error.downcast_ref().is_some_and(is_full)
+                        && self.ballast.lend(2 * contents.len() as u64) => {}
+                outcome => return outcome,
+            }
+        }
     }
 }
 

@@ -39,7 +39,7 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
 }
 
 fn open(server: &Server, shard: ShardId) -> io::Result<(Disk<RealFs>, Recovered)> {
-    let fs = RealFs::open(server.data_dir.replica_path(shard))?.keeping_open(server.replica_files);
+    let fs = server.data_dir.open_replica(shard)?.keeping_open(server.replica_files);
     let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
     let (disk, found) = Disk::open(fs, settings)?;
     Ok((disk.sharing(&server.disk_reserve), found))

@@ -324,6 +324,7 @@ impl Server {
         for shard in shards {
             self.replica_when_open(shard).await;
         }
+        self.capacity.note_all_opened();
         Ok(())
     }
 

@@ -8,7 +8,7 @@ mod simulated;
 use std::io::{self, IoSlice};
 
 pub use folders::{close_to_others, create_folder, sync_folder_and_parents};
-pub use real::RealFs;
+pub use real::{Lender, RealFs};
 pub use simulated::SimFs;
 
 /// One flat folder of files.
@@ -139,6 +139,7 @@ fn found_room(written: io::Result<()>) -> io::Result<bool> {
     }
 }
 
-fn is_full(error: &io::Error) -> bool {
+/// Whether a write failed for lack of room.
+pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

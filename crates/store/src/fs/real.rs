@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::{Fs, close_to_others, create_folder, found_room, is_full};
@@ -18,6 +19,15 @@ const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
 const NO_HANDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const NO_HANDLE_RETRY_DELAY: Duration = Duration::from_millis(5);
 
+/// Holds room on a disk, and at times lets our writes have it. It frees only what each needs, since what is free is anyone's.
+pub trait Lender: std::fmt::Debug + Send + Sync {
+    /// The sum of `free_bytes` and all that it would lend, at one moment.
+    fn add_lent(&self, free_bytes: &dyn Fn() -> io::Result<u64>) -> io::Result<u64>;
+
+    /// Frees room for a write of so many `bytes`, which has found none. Returns false if it has nothing to lend.
+    fn lend(&self, bytes: u64) -> bool;
+}
+
 /// A folder on a real disk. A write that finds the disk full waits for room.
 #[derive(Debug)]
 pub struct RealFs {
@@ -27,6 +37,7 @@ pub struct RealFs {
     max_open: usize,
     /// The open files whose writes have yet to be synced. The error of such a write could go with its handle.
     unsynced: BTreeSet<String>,
+    lender: Option<Arc<dyn Lender>>,
 }
 
 impl RealFs {
@@ -43,12 +54,17 @@ impl RealFs {
         close_to_others(&folder);
         let (boot_id, open, unsynced) =
             (boot_id(&folder, Path::new("/sys")), BTreeMap::new(), BTreeSet::new());
-        Ok(Self { boot_id, folder, open, max_open: Self::USUAL_OPEN_FILES, unsynced })
+        Ok(Self { boot_id, folder, open, max_open: Self::USUAL_OPEN_FILES, unsynced, lender: None })
     }
 
     /// The same, but it keeps only so many `files` open.
     pub fn keeping_open(self, files: usize) -> Self {
         Self { max_open: files.max(Self::FEWEST_OPEN_FILES), ..self }
+    }
+
+    /// The same, but it asks `lender` when the disk is full.
+    pub fn borrowing_from(self, lender: Arc<dyn Lender>) -> Self {
+        Self { lender: Some(lender), ..self }
     }
 
     fn file(&mut self, name: &str) -> io::Result<&File> {
@@ -109,7 +125,7 @@ impl Fs for RealFs {
 
     fn create(&mut self, name: &str) -> io::Result<()> {
         self.remove(name)?;
-        with_handle(|| File::create_new(self.folder.join(name))).map(drop)
+        with_room(&self.lender, 0, || with_handle(|| File::create_new(self.folder.join(name)))).map(drop)
     }
 
     fn size(&mut self, name: &str) -> io::Result<u64> {
@@ -130,10 +146,12 @@ impl Fs for RealFs {
     }
 
     fn write(&mut self, name: &str, mut offset: u64, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
-        let file = self.file_to_change(name)?;
+        self.file_to_change(name)?;
+        let file = &self.open[name];
         IoSlice::advance_slices(&mut parts, 0);
         while !parts.is_empty() {
-            match rustix::io::pwritev(file, parts, offset).map_err(io::Error::from) {
+            let bytes = parts.iter().map(|part| part.len()).sum();
+            match with_room(&self.lender, bytes, || Ok(rustix::io::pwritev(file, parts, offset)?)) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => {
                     IoSlice::advance_slices(&mut parts, written);
@@ -149,7 +167,8 @@ impl Fs for RealFs {
     }
 
     fn write_if_room(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<bool> {
-        found_room(self.file(name)?.write_all_at(bytes, offset))
+        self.file(name)?;
+        found_room(with_room(&self.lender, bytes.len(), || self.open[name].write_all_at(bytes, offset)))
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
@@ -169,8 +188,8 @@ impl Fs for RealFs {
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.open.remove(from);
         self.unsynced.remove(from);
-        let from = self.folder.join(from);
-        self.unlinking(to, |to| fs::rename(from, to))
+        let (from, lender) = (self.folder.join(from), self.lender.clone());
+        self.unlinking(to, |to| with_room(&lender, 0, || fs::rename(&from, to)))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -185,12 +204,29 @@ impl Fs for RealFs {
     }
 
     fn free_bytes(&mut self) -> io::Result<u64> {
-        let disk = rustix::fs::statvfs(&self.folder)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        let free_bytes = || {
+            let disk = rustix::fs::statvfs(&self.folder)?;
+            Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        };
+        self.lender.as_ref().map_or_else(free_bytes, |lender| lender.add_lent(&free_bytes))
     }
 
     fn boot_id(&mut self) -> Option<u64> {
         self.boot_id
+    }
+}
+
+/// Repeats a `write` of so many `bytes` for as long as it finds the disk full, and there is room to borrow.
+fn with_room<T>(
+    lender: &Option<Arc<dyn Lender>>,
+    bytes: usize,
+    write: impl Fn() -> io::Result<T>,
+) -> io::Result<T> {
+    loop {
+        match write() {
+            Err(error) if is_full(&error) && lender.as_ref().is_some_and(|it| it.lend(bytes as u64)) => {}
+            outcome => return outcome,
+        }
     }
 }
 
