@@ -311,16 +311,23 @@ def test_so_does_a_limit_on_its_rows(tmp_path: Path) -> None:
 
 
 def test_and_though_it_fills_again_after_a_drop_that_freed_too_little(tmp_path: Path) -> None:
-    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "4MiB"])
+    """Each filling waits for the last drop's flush. One that races with that takes the blocks that it borrows."""
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "8MiB"])
     [server] = cluster.servers
     on_a_small_disk(server, "96m")
-    with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=20) as client:
-        for name, rows in ("first", 10), ("second", 10), ("last", 60_000):
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        for name, rows in ("first", 10), ("second", 10), ("third", 10), ("last", 60_000):
             client.import_table(name, np.ones((rows, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
-        wait_until(lambda: held_bytes(server) > 15 << 20, "it holds room for the rows")
-        for name in "first", "second", "last":
+        wait_until(lambda: held_bytes(server) > 18 << 20, "it holds room for the rows")
+        # The first drop frees the log with the last table's rows, and the next two free next to nothing.
+        for name in "first", "second", "third", "last":
+            [log] = disk_of(server).glob("shard-0/log-*")
             fill(server)
+            wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
             client.drop_table(name)
+            wait_until(lambda log=log: not log.exists(), "its log goes")
+            if name == "first":
+                wait_until(lambda: "is full" not in cluster.run("status"), "its room is free")
         wait_until_writable(cluster, open_table(client))
 
 
@@ -334,7 +341,9 @@ def test_and_so_does_a_drop_after_the_server_was_down_while_its_disk_filled(tmp_
         wait_until(lambda: held_bytes(server) > 6 << 20, "it holds room for the rows")
         server.stop(how)
         files = server.data.rename(tmp_path / "files")
-        on_a_small_disk(server, "96m", f'cp -r --sparse=never {files}/. "$0" && ! cat /dev/zero >"$0/clutter"')
+        on_a_small_disk(
+            server, "96m", f'cp -r --sparse=never {files}/. "$0" && ! cat /dev/zero >"$0/clutter"'
+        )
         server.start()
         wait_until(lambda: server.log.read_text().count("opened a replica") == 2, "the log is open")
         fill(server)
