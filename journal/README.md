@@ -209,6 +209,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
+- [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
+- [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
+- [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
+- [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
 - [Two overlapping saves left nothing to resume](bug-two-saves-leave-nothing.md)
 - [A state dict kept without a copy mixed two models](bug-uncopied-state-dict-mixes-models.md)

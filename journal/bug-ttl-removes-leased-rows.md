@@ -33,6 +33,9 @@ The other had the name of a job that was given up, and lost a connection in its 
 Waiting a whole `ttl` for every host was tried: it doubles the life of mature rows after each crash. Waiting only until another job trains the table does so for every crashed job that is not started again.
 Nobody could put the row back either: a host lacks the optimizer's state, and a server that kept the row aside would keep data beyond its `ttl`.
 
+A second reader found the proof sound wherever the hosts reach no node at all: the test of the crash finds the row gone before anybody returns, so nothing that a host says later can help.
+It does not cover hosts that are reset by one server and still reach another, or a coordinator, which could pass on that they live. That has not been tried.
+
 Hosts also asked for news only once in `max_read_delay`, or not at all about a table that they had stopped looking up, and so missed the notice of a new `ttl`. They now ask after a second without news of any table whose updates they hold.
 
 Sparing only the rows that moved within their last period would not do. A row that is used every 75 steps may reach its shard 124 steps apart. Nor does a row's present period tell what is held, since it shrinks when one host pushes early.
@@ -44,8 +47,7 @@ and a shard waits that much longer. It sweeps 16 times in a `ttl` and not 8, so 
 Under a `ttl` a push now says by when it was made, as a position in the shard's log and the time since (`PushedRows::made_by`). That stays true in a socket's buffer, and an outage of the shard does not count. A shard refuses a late push
 with an id that has expired since (`crates/shard/src/late.rs`). The host sends it again without the date, and reports its updates as of unknown fate. A shard's time used to stop with its last row, so that no push was late for an emptied shard. It now goes on for long enough. Its copies cannot put the rows back, since not every row has one.
 
-**A shorter cut stays open.** The first attempt told a worker after 2 s. But the error ends a job, and under a `ttl` of seconds some row expires in every pause or cut, while the audit demands that such faults cost no job an error.
-So a push is late only after a minute, which matters under a `ttl` of less than 16 minutes. The date is that of the last step before the push, so updates that a host still holds when it steps again pass for new. `docs/retention.md` has the other corners.
+A shorter cut, and the corners that this left, have [a file of their own](bug-expiry-in-a-cut-went-untold.md).
 
 **The cost.** Twice as many sweeps, and under a `ttl` of less than eight minutes more frequent flushes. In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
 After a job's crash they go later by up to an eighth of `ttl` or two minutes, and by up to `ttl` if its machine went silent, or the primary fails at that time too. A host that holds updates reads each shard's clock at least once a second.

@@ -36,6 +36,11 @@ No bounded memory closes that. The resumed process is in a state that it has rea
 one that an honest trainer has seen last. To accept each honest trainer and refuse the others it has to keep some bits for every entry, for ever. Refusing what it cannot check would end every trainer that was only idle.
 Saving the last 65,536 checksums too would move the bound for a restart, and no more, at 400 kB for each flush of every shard. A mark for each connection, or each minute, would use up the 1,024 that checkpoints and deltas rely on.
 
+That holds for a trainer that only reads. One that has written [is known by its writer](bug-writer-of-another-log-passed-for-expired.md).
+
+To tell a reader that it cannot be vouched for was tried: the shard refused every position whose checksum it had forgotten. After an ordinary restart that is any position before the last flush, so honest trainers
+were refused too, and `a_resumed_pair_whose_wall_clock_catches_up_...` in `pair.rs` failed for that. An idle trainer could keep asking until the log has passed a milestone. That was not tried, and would not help one that is paused or cut off.
+
 The kernel's notice of a new generation of its virtual machine is not used, since we had no such machine to try it on. For the same reason the leap of the wall clock is tested on the replica, and not on a real server.
 
 ## What it cost

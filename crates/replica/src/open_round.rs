@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::TableId;
+use embank_rows::{RowId, TableId};
 use embank_shard::{Admission, Growth, LogEntry, Preview, Round, Shard};
 use embank_wire::{
     History, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId,
@@ -253,6 +253,12 @@ impl OpenRound {
         for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
             self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
         }
+    }
+
+    /// The ids of a table that its parts update.
+    pub fn ids(&self, table: TableId) -> impl Iterator<Item = RowId> {
+        let blocks = self.parts.iter().flat_map(|part| &part.push.tables);
+        blocks.filter(move |it| it.table == table).flat_map(|it| it.rows.ids())
     }
 
     pub fn members(&self) -> &BTreeMap<u32, Member> {

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use embank_rows::{RowId, TableId};
 use embank_shard::Shard;
 use embank_wire::{
     JobId, LogIndex, Part, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time, WriterId,
@@ -63,6 +64,11 @@ impl Rounds {
     /// Since when a job has had its open round, if it has one.
     pub fn opened_at(&self, job: JobId) -> Option<Time> {
         self.open.get(&job).map(|round| round.opened_at)
+    }
+
+    /// The ids of a table whose updates wait in any round.
+    pub fn ids(&self, table: TableId) -> impl Iterator<Item = RowId> {
+        self.open.values().flat_map(move |round| round.ids(table))
     }
 
     /// Stages a part that follows the writer's last `logged` push, or repeats one that is staged.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::LogEntry;
+use embank_shard::{LogEntry, Shard};
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
@@ -31,6 +31,8 @@ pub(crate) struct ServiceTime {
     last_tick: LogIndex,
     /// The time that has been logged since the last entry of any other kind.
     idle: Duration,
+    /// [`Shard::longest_tick`], as of the last tick.
+    longest_tick: Option<Duration>,
     /// The last entry applied, and since when the next has been waiting.
     progress: (LogIndex, Time),
 }
@@ -43,8 +45,8 @@ impl ServiceTime {
         if applied != self.progress.0 || applied == core.log.tip() {
             self.progress = (applied, now);
         }
-        // After so long a shard that commits nothing refuses its writes.
-        let (stalled, patience) = (now - self.progress.1, timeout * HOLD_TIMEOUTS);
+        // After so long a shard that commits nothing refuses its writes. If that is under a hitch, it may only be slow.
+        let (stalled, patience) = (now - self.progress.1, (timeout * HOLD_TIMEOUTS).max(LONGEST_HITCH));
         let is_serving = primary.is_open(core) && primary.has_lease(core) && stalled < patience;
         planted!(Bug::OutageAgesRows, let is_serving = true);
         core.wake_by(now + LONGEST_HITCH / 2);
@@ -74,7 +76,8 @@ impl ServiceTime {
 
     pub fn is_tick_due(&self, core: &Core) -> bool {
         let idle = if self.last_tick == core.log.tip() { self.idle } else { Duration::ZERO };
-        self.unlogged >= (idle / IDLE_PART).clamp(BUSY_TICK, IDLE_TICK) && !self.is_pending(core)
+        let longest = self.longest_tick.map_or(IDLE_TICK, |it| it.min(IDLE_TICK));
+        self.unlogged >= (idle / IDLE_PART).min(longest).max(BUSY_TICK) && !self.is_pending(core)
     }
 
     /// Logs the time that has been counted, if any.
@@ -86,6 +89,7 @@ impl ServiceTime {
         let elapsed = Duration::from_millis(elapsed_ms.into());
         self.idle = if self.last_tick == core.log.tip() { self.idle + elapsed } else { Duration::ZERO };
         self.unlogged -= elapsed;
+        self.longest_tick = core.state.shard().and_then(Shard::longest_tick);
         self.last_tick = primary.log(&LogEntry::Tick { elapsed_ms }, core);
     }
 }

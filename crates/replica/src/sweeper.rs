@@ -138,6 +138,7 @@ impl Sweeper {
                 }
             }
             Stage::Removing(mut sweep) if is_quiet => {
+                sweep.spare(rounds.ids(sweep.table().owner()));
                 removals = shard.take_victims(&mut sweep);
                 self.next_step = core.now + SLICE_PAUSE;
                 Stage::Walking(sweep)

@@ -189,7 +189,7 @@ impl Shard {
             LogEntry::Push(push) => self.push(at, push),
             LogEntry::Round(round) => self.take_round(at, round),
             LogEntry::Close { writer } => {
-                self.writers.close(*writer, self.config.tombstones);
+                self.writers.close(*writer, index, self.config.tombstones);
                 self.writers.jobs.note_close(*writer, index);
             }
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
@@ -236,6 +236,7 @@ impl Shard {
             (_, WriterState::Closed { applied }) => Ok(ReplyBody::Closed { writer, applied }),
             // A later primary opened it: this replica has been deposed and does not know it yet.
             (_, WriterState::Unknown) if writer.0 > self.applied.0 => Err(Refusal::NotPrimary),
+            (_, WriterState::Unknown) if self.disowns(writer) => Err(Refusal::GoneBack),
             (_, WriterState::Unknown) => Err(Refusal::UnknownWriter),
         }
     }
@@ -250,6 +251,7 @@ impl Shard {
         let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {
             None => Sequence(0),
             Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
+            Some((writer, WriterState::Unknown)) if self.disowns(writer) => return Err(Refusal::GoneBack),
             Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
         };
         let (overlap, mut place, has_forgotten_forecast) = match read.kind {
@@ -303,6 +305,11 @@ impl Shard {
         for table in self.tables.values() {
             table.check_invariants(self.applied, self.applied.max(self.consistent_at));
         }
+    }
+
+    /// Whether the entry that names an unknown writer has opened none, so that its worker has known another log.
+    fn disowns(&self, writer: WriterId) -> bool {
+        writer.0 <= self.applied.0 && self.writers.was_never_opened(writer, self.config.tombstones)
     }
 
     /// Makes the tables match `catalog`, if it is newer than ours.
@@ -417,7 +424,11 @@ impl Shard {
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
         let Some(()) = owner.begin_generation() else { return };
         if !id.is_candidates() {
-            owner.push_stats.retention.add_removed(cause, ids.len());
+            let stats = &mut owner.push_stats;
+            stats.retention.add_removed(cause, ids.len());
+            if let (RemovalCause::Expired, Some(ttl)) = (cause, owner.retention.ttl) {
+                stats.expiries.add(at.index, stats.first_version, ttl);
+            }
         }
         self.tables.note_removal(id);
         if let Some(table) = self.tables.get_mut(&id) {

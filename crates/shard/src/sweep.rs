@@ -81,6 +81,16 @@ impl Sweep {
         self.take_back(|it| is_back(it.job));
     }
 
+    /// These ids have updates that have come and are not logged yet, so their rows have not expired.
+    pub fn spare(&mut self, ids: impl Iterator<Item = RowId>) {
+        let mut ids = ids.peekable();
+        if !self.expired.is_empty() && ids.peek().is_some() {
+            self.expired.sort_unstable();
+            let spared = BTreeSet::from_iter(ids.filter(|id| self.expired.binary_search(id).is_ok()));
+            self.expired.retain(|id| !spared.contains(id));
+        }
+    }
+
     fn take_back(&mut self, is_back: impl Fn(&Undrained) -> bool) {
         for (Undrained { job, .. }, is_harmed) in self.may_return.extract_if(.., |(it, _)| is_back(it)) {
             self.undrained.insert(job);

@@ -17,6 +17,7 @@ pub(crate) use self::stored::Tombstone;
 use crate::ages::changed_at;
 use crate::config::ShardConfig;
 use crate::holds::Holds;
+use crate::late::Expiries;
 use crate::lease::RowUsage;
 use crate::removed::RemovedIds;
 use crate::round::{RoundTerms, Stepper};
@@ -54,6 +55,7 @@ pub(crate) struct PushStats {
     pub fenced_at: LogIndex,
     /// The latest fence that a [`crate::LogEntry::ShutOut`] has followed.
     pub shut_out_before: LogIndex,
+    pub expiries: Expiries,
 }
 
 impl PushStats {

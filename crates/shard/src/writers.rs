@@ -53,6 +53,8 @@ pub(crate) struct Writers {
     pub deletions: SettledDeletions,
     pub jobs: Jobs,
     pub given_up: GivenUpJobs,
+    /// No later writer has been forgotten. The files of an earlier release do not say.
+    forgotten_through: Option<WriterId>,
 }
 
 impl Writers {
@@ -81,6 +83,13 @@ impl Writers {
     /// Why a writer that is neither open nor has a tombstone is refused.
     pub fn refuse_unknown(&self, id: WriterId) -> Refusal {
         if id.0 < self.history_began.0 { Refusal::HistoryChanged } else { Refusal::UnknownWriter }
+    }
+
+    /// Whether a writer that is neither open nor has a tombstone is known not to have been opened in this history.
+    pub fn was_never_opened(&self, id: WriterId, max_tombstones: usize) -> bool {
+        let is_remembered =
+            self.forgotten_through.map_or(self.tombstones.len() < max_tombstones, |it| id > it);
+        id.0 > self.history_began.0 && is_remembered
     }
 
     /// The memory of the open writers. Tombstones are few and small, and nobody could free them.
@@ -118,14 +127,15 @@ impl Writers {
         assert!(self.tombstones.len() <= max_tombstones.max(1), "tombstones are bounded");
     }
 
-    /// Closes a writer if it is open.
-    pub fn close(&mut self, id: WriterId, max_tombstones: usize) {
+    /// Closes a writer at entry `index`, if it is open.
+    pub fn close(&mut self, id: WriterId, index: LogIndex, max_tombstones: usize) {
         let Some(applied) = self.open.remove(&id) else { return };
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));
         for oldest in self.closing_order.drain(..excess) {
             self.tombstones.remove(&oldest);
+            self.forgotten_through = Some(self.forgotten_through.unwrap_or(WriterId(index.0)).max(oldest));
         }
     }
 

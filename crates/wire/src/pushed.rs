@@ -107,7 +107,7 @@ pub struct PushedRows {
     /// In a plain push: the synchronous job whose host held these rows when it lost its connection. If that job has been
     /// given up meanwhile, they are refused with [`crate::Refusal::TakenForDead`].
     pub held_by: Option<JobId>,
-    /// Under a `ttl`: the updates were made at most so many milliseconds after the shard's log had last ended at this
+    /// The oldest of the updates was made at most so many milliseconds after the shard's log had last ended at this
     /// entry. If they come late and a row of theirs has expired since, they are refused with [`crate::Refusal::Outlived`].
     pub made_by: Option<(LogIndex, u32)>,
 }

@@ -23,6 +23,8 @@ impl Retention {
     /// A shard looks through a table several times in each `ttl`.
     const MIN_TTL_SECONDS: f64 = 0.1;
     const HOLDS_A_TTL: u32 = 16;
+    /// A busy machine or network may delay any update by this much.
+    const HITCH: Duration = Duration::from_secs(2);
 
     /// Whether it keeps all rows for ever.
     pub fn keeps_all(&self) -> bool {
@@ -45,10 +47,20 @@ impl Retention {
         Duration::try_from_secs_f64(self.ttl?).ok()
     }
 
-    /// For how long a worker that goes by the clock may hold an update. A row is kept that much longer than its `ttl`,
-    /// since an update that was made in time may still be on its way.
+    /// How long an update may take to reach its shard, if its worker goes by the clock. A row is kept that much longer
+    /// than its `ttl`, since an update that was made in time may still be on its way.
     pub fn longest_hold(&self) -> Option<Duration> {
         self.time_to_live().map(|ttl| ttl / Self::HOLDS_A_TTL)
+    }
+
+    /// Such a worker sends what it holds within this time. The rest of [`Self::longest_hold`] is left for the way.
+    pub fn flush_interval(&self) -> Option<Duration> {
+        self.longest_hold().map(|hold| (hold / 2).max(hold.min(Self::HITCH)))
+    }
+
+    /// Whether that rest is so long that an ordinary delay costs no row its life. It is from a `ttl` of 64 s on.
+    pub fn outlasts_hitches(&self) -> bool {
+        self.longest_hold().is_none_or(|hold| hold / 2 >= Self::HITCH)
     }
 
     /// Refuses settings under which a table would keep nothing.

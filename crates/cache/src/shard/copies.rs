@@ -12,6 +12,7 @@ use std::ops::{Index, IndexMut};
 use embank_rows::{HeldSteps, RowId, Uses, Version, mix, prefetch};
 
 use super::buffers::{Buffer, Buffers};
+use super::dating::Date;
 use super::index::{self, Slot, Tag};
 use super::pages::Pages;
 use super::reports::Reports;
@@ -81,6 +82,8 @@ pub(super) struct Held {
     pub due: u64,
     /// The steps that they came from, as seen from step 0. A solo host notes none, since it decays the row itself.
     pub uses: Uses,
+    /// When the first was made. A synchronous host notes none.
+    pub date: Date,
 }
 
 impl Entry {

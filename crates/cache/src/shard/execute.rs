@@ -8,6 +8,7 @@ use embank_rows::{
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{Copies, Flags};
+use super::dating::Date;
 use super::index::Slot;
 use super::joint::{Joint, Row};
 use super::plan::Plan;
@@ -57,6 +58,7 @@ impl<'a> Summands<'a> {
 /// Adds this step's gradients to what the plan's held rows hold, and takes them off its list. A solo host also takes
 /// the optimizer's step on their copies.
 pub(super) fn hold(plan: &mut Plan, state: &mut State) {
+    let date = if state.mode == Mode::Synchronous { Date::default() } else { state.dating.step };
     for rows in std::mem::take(&mut plan.held).chunk_by(|a, b| a.table == b.table) {
         let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts the step that has it");
         let (spec, is_solo) = (known.table.spec(), state.mode == Mode::Solo);
@@ -68,6 +70,7 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
             let (entry, gradient) = (&mut entries[row.slot as usize], summands.sum(rows, i, None));
             if !entry.held.exists() {
                 entry.held = held.take(if is_solo { spec.row_floats() } else { spec.dim });
+                held.get_mut(entry.held).1.date = date;
                 newly_dirty += 1;
             }
             let (floats, held) = held.get_mut(entry.held);
@@ -120,6 +123,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     let (noise, mut to_amend) = (mix(table.noise ^ mix(state.step)), Vec::new());
     let has_moves = is_solo && spec.optimizer.sends_moves(format);
     let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
+    let mut date = Date::default();
 
     for (i, row) in rows.iter().enumerate() {
         if !room.holds(i + 1, builder.bytes() + most_for_a_row) {
@@ -171,6 +175,8 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
                 state.copies.drop_copy(row.slot);
             }
         }
+        // What a row holds is older than what it gets now.
+        date = date.or_earlier(if held.date.known().is_some() { held.date } else { state.dating.step });
         all_updates += u64::from(updates);
         most_steps = most_steps.max(u64::from(held.steps.steps()) + u64::from(row.updates > 0));
         cleaned += usize::from(entry.held.exists());
@@ -206,7 +212,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     push.bytes += rows.bytes() + entries.len() * table.row_bytes as usize;
     let mut push = TablePush { table: table.info.id, rows };
     push.rows.trains_since = known.training.since();
-    push.rows.made_by = known.stepped_by.filter(|_| known.retention.ttl.is_some());
+    push.rows.made_by = date.known();
     Block { handle: table.handle, push, updates: all_updates, entries }
 }
 

@@ -19,6 +19,7 @@ impl FlushTimer {
     const TICKS_A_TURN: u64 = 2048;
     /// Updates move the sweep. A timer does so only when there has been none for this many ticks.
     const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 32;
+    const OVERDUE: Duration = Duration::from_secs(1);
 
     pub fn new(flush_interval: Duration) -> Self {
         // The rest of `flush_interval` is for the idle ticks, a late timer and the way to the socket.
@@ -36,6 +37,11 @@ impl FlushTimer {
 
     pub fn deadline(&self) -> Time {
         Time((self.next + Self::TICKS_IDLE).saturating_mul(self.tick_nanos))
+    }
+
+    /// Whether it has stood still for a while, as it does in a pause of the process.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now - self.deadline() > Self::OVERDUE
     }
 
     /// Moves the sweep on while there is nothing for it to find.

@@ -8,6 +8,7 @@ mod asking;
 mod batches;
 mod buffers;
 mod copies;
+mod dating;
 mod execute;
 mod flush_timer;
 mod forecast;
@@ -32,6 +33,7 @@ use embank_rows::ShardId;
 use embank_wire::{Cause, Error, InForecast, Landmark, ReadKind, Refusal, ReplyBody, RequestBody, Time};
 
 use self::asking::{Occasion, Wanted};
+use self::dating::{Date, Dating};
 use self::flush_timer::FlushTimer;
 use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
@@ -107,7 +109,7 @@ impl ShardCache {
     }
 
     pub fn handle_order(&mut self, now: Time, order: &Arc<Order>) {
-        let State { stream, mode, .. } = &mut self.state;
+        let State { stream, mode, dating, .. } = &mut self.state;
         stream.pushes.heard.note_time(now);
         match &**order {
             Order::Step(step) if !step.tables.is_empty() => {
@@ -122,8 +124,11 @@ impl ShardCache {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
-            Order::AskWhoIsMissing => self.state.stream.pushes.asks_who_is_missing = true,
-            Order::Step(_) => self.state.stream.pushes.asks_who_is_missing = false,
+            Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
+            Order::Step(_) => {
+                dating.note_given_step(now, stream.is_connected);
+                stream.pushes.asks_who_is_missing = false;
+            }
             _ => {}
         }
         self.orders.push_back(order.clone());
@@ -143,6 +148,10 @@ impl ShardCache {
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
         if std::mem::take(&mut state.stream.pushes.has_closed_round) {
             state.tables.values_mut().for_each(|known| known.training.note_position(state.position));
+            state.dating.step = Date::default();
+        }
+        if let Some(as_of) = state.stream.pushes.acknowledged_as_of.take() {
+            state.dating.note_answer(state.position, as_of);
         }
         if state.stream.take_gone_back() || is_disowned {
             state.reports.add(Report::GoneBack(self.seen.history));
@@ -157,10 +166,10 @@ impl ShardCache {
         match news {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
+                state.dating.note_answer(answer.position, as_of);
                 for section in question.sections.iter().filter(|_| state.mode != Mode::Synchronous) {
                     if let Some(known) = state.tables.get_mut(&section.table.handle) {
                         known.training.note_answer(now, question.number, answer.position);
-                        known.answered = Some((answer.position, as_of));
                     }
                 }
                 if matches!(
@@ -199,6 +208,7 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
+        self.state.dating.was_cut_off = true;
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -299,17 +309,22 @@ impl ShardCache {
 
     /// The first half of a step: all that the next step's lookups need, and nothing else.
     fn begin_step(&mut self, step: Arc<JointStep>) {
+        // A push has the date of its oldest update, which must not be taken for that of this step's.
+        let may_expire = |known: &TableState| known.dirty_rows > 0 && known.retention.ttl.is_some();
+        if self.state.mode != Mode::Synchronous
+            && self.flush_timer.is_overdue(self.state.now)
+            && self.state.tables.values().any(may_expire)
+        {
+            self.push_old_gradients();
+        }
         let state = &mut self.state;
+        state.dating.begin_half(state.now, state.mode);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
         for gradients in &step.tables {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
-                // A synchronous host notes no answers. A shard keeps its rows, or gives its job up as a whole.
-                known.stepped_by = known.answered.and_then(|(position, as_of)| {
-                    Some((position, (state.now - as_of).as_millis().try_into().ok()?))
-                });
             }
         }
         training::note_step(&step, state);
@@ -338,6 +353,7 @@ impl ShardCache {
     /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
+        state.dating.begin_half(state.now, state.mode);
         plan.add_cold_rows(state);
         execute::hold(&mut plan, state);
         if state.mode != Mode::FreeRunning {
@@ -383,6 +399,7 @@ impl ShardCache {
             Order::Open(table) => {
                 if self.seen.history != table.history {
                     self.seen = Landmark { history: table.history, ..Landmark::default() };
+                    state.dating = Dating::default();
                 }
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
@@ -390,6 +407,9 @@ impl ShardCache {
                 let known =
                     state.tables.entry(table.handle).or_insert_with(|| TableState::new(table.clone()));
                 (known.table, known.is_unreadable) = (table.clone(), false);
+                if table.info.retention.ttl.is_some() {
+                    dating::ask_for_position(state);
+                }
             }
             Order::Forget(table) => {
                 writing::forget(*table, &Cause::TableDropped { table: None }.into(), state)
@@ -398,6 +418,7 @@ impl ShardCache {
                 self.give_up(&Error::HistoryChanged);
                 self.state.stream.pushes.end_history();
                 self.state.stream.reads.end_history();
+                self.state.dating = Dating::default();
                 self.seen = Landmark { history: self.seen.history, ..Landmark::default() };
             }
             Order::Prefetch(batches) => {
@@ -568,7 +589,11 @@ impl ShardCache {
         let is_due = self.news_deadline().is_some_and(|deadline| deadline <= self.state.now);
         let mut wanted = is_due.then(|| Wanted::new(self.state.step, &self.state));
         for (&table, known) in self.state.tables.iter().filter(|(_, known)| known.dirty_rows > 0) {
-            known.retention.longest_hold().into_iter().for_each(|longest| self.flush_timer.shorten(longest));
+            known
+                .retention
+                .flush_interval()
+                .into_iter()
+                .for_each(|longest| self.flush_timer.shorten(longest));
             if let Some(wanted) = wanted.as_mut().filter(|_| !known.is_unreadable) {
                 wanted.add_table(table, &self.state);
             }

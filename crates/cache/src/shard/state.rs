@@ -7,6 +7,7 @@ use embank_rows::{ShardId, TypicalGradient, Version};
 use embank_wire::{FoundRows, LogIndex, Retention, Time};
 
 use super::copies::Copies;
+use super::dating::Dating;
 use super::reports::Reports;
 use super::training::Training;
 use crate::command::Report;
@@ -25,6 +26,7 @@ pub(super) struct State {
     pub now: Time,
     /// The latest entry of its log that the shard has named.
     pub position: LogIndex,
+    pub dating: Dating,
     pub tables: BTreeMap<Handle, TableState>,
     pub copies: Copies,
     pub stream: Stream,
@@ -68,10 +70,6 @@ pub(super) struct TableState {
     /// How many rows hold gradients.
     pub dirty_rows: usize,
     pub training: Training,
-    /// Where the shard's log ended in its latest answer, and as of when.
-    pub answered: Option<(LogIndex, Time)>,
-    /// When the latest step was taken: see [`embank_wire::PushedRows::made_by`].
-    pub stepped_by: Option<(LogIndex, u32)>,
 }
 
 impl State {
@@ -83,6 +81,7 @@ impl State {
             left_after: 0,
             now: Time::default(),
             position: LogIndex::default(),
+            dating: Dating::default(),
             tables: BTreeMap::new(),
             copies: Copies::new(config.cache.row_budget() / u64::from(config.shards), config.seed),
             stream: Stream::default(),
@@ -180,8 +179,6 @@ impl TableState {
             typical: Arc::default(),
             dirty_rows: 0,
             training: Training::default(),
-            answered: None,
-            stepped_by: None,
             table,
         }
     }

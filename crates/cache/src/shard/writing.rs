@@ -95,10 +95,10 @@ pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], state: &mut State) {
         }
         let (bytes, push) = (rows.bytes(), TablePush { table, rows: rows.finish().into_overwrite() });
         let blocks = vec![Block { handle, push, updates: positions.len() as u64, entries: Vec::new() }];
-        state
-            .stream
-            .pushes
-            .add(state.now, Outgoing { tag: None, blocks, last_step: u64::MAX, bytes, outlived: None });
+        state.stream.pushes.add(
+            state.now,
+            Outgoing { tag: None, blocks, last_step: u64::MAX, bytes, ..Outgoing::default() },
+        );
     }
 }
 

@@ -34,6 +34,7 @@ pub(crate) struct Outgoing {
     pub bytes: usize,
     /// Why the shard has said that rows of its updates have expired.
     pub outlived: Option<Error>,
+    pub added_at: Time,
 }
 
 impl Outgoing {
@@ -99,6 +100,8 @@ pub(crate) struct Pushes {
     pub heard: Heard,
     /// A synchronous round has closed, until that is noted.
     pub has_closed_round: bool,
+    /// The latest acknowledgement is from no sooner than this, until that is noted.
+    pub acknowledged_as_of: Option<Time>,
     /// How many pushes had been added when the host was last [cut off](RoundTag::was_cut_off), until a later one's round
     /// has closed. The acknowledgement of an earlier one may tell of a round from before the cut.
     cut_off_at: Option<u64>,
@@ -135,7 +138,7 @@ impl Pushes {
         if now - self.last_answer > LONGEST_IDLE {
             self.retire();
         }
-        self.queue.push_back(push);
+        self.queue.push_back(Outgoing { added_at: now, ..push });
     }
 
     /// Adds a `forecast` to the last part that was just added.
@@ -326,6 +329,7 @@ impl Pushes {
             self.cut_off_at.take_if(|at| *at <= self.settled + last_part as u64);
         }
         for _ in 0..count {
+            self.acknowledged_as_of = Some(self.queue[0].added_at);
             // Nobody knows which of its updates have found their rows.
             let doubt = self.taken_for_dead.clone().filter(|_| self.held_by(0).is_some());
             let doubt = doubt.or_else(|| self.queue[0].outlived.take());

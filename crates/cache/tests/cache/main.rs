@@ -5,6 +5,7 @@
 mod copies;
 mod early_rows;
 mod exactness;
+mod expiry;
 mod free_running;
 mod hostile_network;
 mod loads;

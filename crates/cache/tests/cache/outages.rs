@@ -367,6 +367,32 @@ fn a_shard_that_has_lost_what_it_acknowledged_is_an_error() {
     }
 }
 
+/// These shards take no marks and keep no checksums, like those that have forgotten the entry which a worker shows.
+#[test]
+fn a_worker_whose_writer_was_opened_in_another_log_is_told_though_no_landmark_tells() {
+    let rows = batch(0..10);
+    for (begins_with_read, were_forgotten) in [(true, 0), (false, 0), (true, 5), (false, 5)] {
+        let [mut rig, snapshot] = [(); 2].map(|()| {
+            let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached(), uncached()]);
+            for _ in 0..=were_forgotten {
+                rig.wait(Duration::from_secs(30));
+                rig.update(1, &rows);
+            }
+            rig
+        });
+        rig.step(0, &rows);
+        rig.flush(0);
+        rig.shards = snapshot.shards;
+        (0..20).for_each(|_| rig.update(1, &rows));
+        rig.wait(Duration::from_secs(30));
+        if !begins_with_read {
+            rig.try_update(0, &rows);
+        }
+        let Some(Err(error)) = rig.try_lookup(0, &rows) else { panic!("the loss goes unnoticed") };
+        assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
+    }
+}
+
 #[test]
 fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
     let row = batch([1]);
@@ -503,7 +529,11 @@ fn a_job_that_is_cut_off_in_its_first_step_is_not_taken_for_a_dead_one_of_its_na
 
 /// Under a `ttl` of 200 s a worker updates row 7, which exists, and a new row. The updates reach their shards so many
 /// `seconds` later. Just before that, the shard of row 7 loses rows. Returns what the worker's flush says.
-fn flush_after_cut(mut rig: Rig, seconds: u32, removals: &[(Vec<RowId>, RemovalCause)]) -> Result<(), Error> {
+pub fn flush_after_cut(
+    mut rig: Rig,
+    seconds: u32,
+    removals: &[(Vec<RowId>, RemovalCause)],
+) -> Result<(), Error> {
     let (shard, table) = (shard_of(RowId(7)), rig.table.id);
     let retention = Retention { ttl: Some(200.0), ..Retention::default() };
     let tables = vec![TableInfo { retention, ..rig.table.clone() }];
@@ -539,7 +569,7 @@ fn flush_after_cut(mut rig: Rig, seconds: u32, removals: &[(Vec<RowId>, RemovalC
     told
 }
 
-fn workers_that_go_by_the_clock() -> [Rig; 3] {
+pub fn workers_that_go_by_the_clock() -> [Rig; 3] {
     [
         Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]),
         Rig::new(SGD, fixed(1000, 64), &[uncached()]),
@@ -576,17 +606,4 @@ fn a_cut_that_has_cost_no_row_its_life_raises_nothing() {
             flush_after_cut(rig, seconds, &[(vec![RowId(id)], cause)]).unwrap();
         }
     }
-}
-
-#[test]
-#[should_panic(
-    expected = "known issue: Other workers are not always told that a row expired while they were cut off"
-)]
-fn a_worker_is_told_after_a_cut_of_under_a_minute_too() {
-    let rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
-    let told = flush_after_cut(rig, 50, &[(vec![RowId(7)], RemovalCause::Expired)]);
-    assert!(
-        told.is_err(),
-        "known issue: Other workers are not always told that a row expired while they were cut off"
-    );
 }

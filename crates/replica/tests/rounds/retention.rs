@@ -353,22 +353,43 @@ fn a_shard_that_has_lost_its_last_row_still_knows_that_an_update_is_late() {
     assert!(matches!(refusals(cluster.push(host, push))[..], [Refusal::Outlived(_)]));
 }
 
-/// The worker makes its second update at 190 s. The shard sees just what it sees of one that is made at 250 s.
+/// It makes its update a second before the row's `ttl` is over, on a shard that has long been idle.
 #[test]
-#[should_panic(
-    expected = "known issue: Other workers are not always told that a row expired while they were cut off"
-)]
 fn a_lone_worker_whose_update_was_cut_off_finds_its_row_or_is_told() {
+    let mut outcomes = BTreeSet::new();
+    for (phase_s, cut_s) in (0..12).flat_map(|phase| [10, 14, 20, 26, 59].map(|cut| (phase, cut))) {
+        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
+        cluster.set_retention(Some(200.0), None);
+        cluster.update(100..101, 1);
+        cluster.wait(phase_s * SECOND);
+        cluster.update(7..8, 1);
+        cluster.wait(199 * SECOND);
+        let position = cluster.shard().applied();
+        cluster.wait(cut_s * SECOND);
+        let [host, _] = cluster.job(1);
+        let mut push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
+        push.tables[0].rows.made_by = Some((position, 0));
+        let is_told = matches!(refusals(cluster.push(host, push))[..], [Refusal::Outlived(_)]);
+        assert_eq!(cluster.row().1, if is_told { 0.0 } else { -2.0 }, "phase {phase_s}, {cut_s} s");
+        outcomes.insert(is_told);
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[test]
+fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
     let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
     cluster.set_retention(Some(200.0), None);
-    cluster.update(7..8, 1);
-    cluster.wait(250 * SECOND);
-    cluster.update(7..8, 1);
-    assert_eq!(
-        cluster.row().1,
-        -2.0,
-        "known issue: Other workers are not always told that a row expired while they were cut off"
-    );
+    cluster.update(7..9, 1);
+    cluster.wait(190 * SECOND);
+    for number in 0..2 {
+        let host = cluster.open(JobId(1), number, 2);
+        for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+            assert_eq!(refusals(cluster.push(host, host.part(sequence, 0, part, 1.0))), []);
+        }
+        cluster.wait(50 * SECOND);
+    }
+    assert_eq!((cluster.rows(), cluster.row()), (1, (2, -5.0)));
 }
 
 #[test]
@@ -541,6 +562,27 @@ fn stops_of_a_server_without_a_backup_do_not_age_rows_once_they_outlast_the_fail
         cluster.wait(10 * SECOND);
         assert_eq!(cluster.rows(), 0, "stops of {stop_ms} ms");
     }
+}
+
+/// Each commit takes longer than two failure timeouts, and yet every update is acknowledged.
+#[test]
+fn a_short_failure_timeout_does_not_keep_rows_from_ageing_on_a_slow_disk() {
+    let mut cluster = Cluster::new();
+    cluster.map.settings.failure_timeout = SECOND / 10;
+    cluster.obey();
+    cluster.set_retention(Some(10.0), None);
+    cluster.update(100..200, 1);
+    let [host, _] = cluster.job(1);
+    for sequence in 1..=56 {
+        cluster.stalled_disk = Some(Vec::new());
+        cluster.push(host, Push { tag: None, ..host.part(sequence, 0, Part::Last, 1.0) });
+        cluster.wait(SECOND / 4);
+        for (at, command) in cluster.stalled_disk.take().unwrap() {
+            cluster.run_on_disk(at, command);
+        }
+        cluster.settle();
+    }
+    assert_eq!((cluster.rows(), cluster.row().1), (1, -56.0));
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! When updates were made, which pushes say so that a shard can tell whether their rows have expired since.
+//!
+//! The clocks of hosts and shards cannot be compared, and a shard's stands still while it is out of service. So a date
+//! is a position in the shard's log, and the time since the host was told of that.
+
+use embank_wire::{LogIndex, ReadKind, Time};
+
+use super::state::State;
+use crate::config::Mode;
+use crate::stream::{Question, ReadNumber};
+
+/// See [`embank_wire::PushedRows::made_by`]. The default is none.
+#[derive(Clone, Copy, Default)]
+#[repr(Rust, packed(4))]
+pub(super) struct Date(LogIndex, u32);
+
+impl Date {
+    #[inline]
+    pub fn known(self) -> Option<(LogIndex, u32)> {
+        Some((self.0, self.1)).filter(|it| it.0 > LogIndex(0))
+    }
+
+    #[inline]
+    pub fn or_earlier(self, other: Self) -> Self {
+        if other.known().is_some_and(|other| self.known().is_none_or(|it| other < it)) { other } else { self }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Dating {
+    /// Where the shard's log ended in its latest answer, and as of when.
+    answered: Option<(LogIndex, Time)>,
+    /// When the trainers gave their latest step, and whether the connection has been lost or replaced since.
+    given: Date,
+    pub was_cut_off: bool,
+    /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
+    /// keeps the rows whose updates it holds, or gives its job up as a whole.
+    pub step: Date,
+}
+
+impl Dating {
+    /// Notes that the log has ended at this `position`, no sooner than `as_of`.
+    pub fn note_answer(&mut self, position: LogIndex, as_of: Time) {
+        let (known, known_as_of) = self.answered.unwrap_or_default();
+        self.answered = Some((position.max(known), as_of.max(known_as_of)));
+    }
+
+    pub fn note_given_step(&mut self, now: Time, is_connected: bool) {
+        (self.given, self.was_cut_off) = (self.date(now), !is_connected);
+    }
+
+    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job.
+    pub fn begin_half(&mut self, now: Time, mode: Mode) {
+        self.step = if mode == Mode::Synchronous && !self.was_cut_off { self.date(now) } else { self.given };
+    }
+
+    fn date(&self, now: Time) -> Date {
+        let later_ms = |as_of: Time| (now - as_of).as_millis().try_into().unwrap_or(u32::MAX);
+        self.answered.map(|(position, as_of)| Date(position, later_ms(as_of))).unwrap_or_default()
+    }
+}
+
+/// Asks the shard where its log ends, unless it has said so or is about to. The first update may need that.
+pub(super) fn ask_for_position(state: &mut State) {
+    if state.dating.answered.is_none() && state.stream.reads.pending().next().is_none() {
+        state.stream.reads.add(Question {
+            number: ReadNumber::default(),
+            kind: ReadKind::Plain,
+            after: 0,
+            confirm: false,
+            step: state.step,
+            sections: Vec::new(),
+            answer_bytes: 0,
+        });
+    }
+}

@@ -1,0 +1,338 @@
+//! Whether a worker is told that a row has expired while its update was on its way, and only then.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, Call, PendingCall, Rank};
+use embank_rows::{RowId, ShardId};
+use embank_shard::{GivenUpJob, LogEntry};
+use embank_wire::{Catalog, Error, RemovalCause, Retention};
+
+use crate::outages::{flush_after_cut, workers_that_go_by_the_clock};
+use crate::rig::{Message, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
+
+const ROW: RowId = RowId(7);
+const MOMENT: Duration = Duration::from_millis(100);
+
+/// Another id on the shard of [`ROW`].
+fn neighbour() -> u64 {
+    (8..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap()
+}
+
+impl Rig {
+    fn set_ttl(&mut self, ttl: f64) {
+        self.table.retention = Retention { ttl: Some(ttl), ..Retention::default() };
+        let (tables, revision) = (vec![self.table.clone()], self.shards[0].catalog().revision + 1);
+        let catalog = Catalog { revision, last_table: self.table.id, tables, ..Catalog::default() };
+        (0..SHARDS).for_each(|it| self.commit(ShardId(it), LogEntry::Catalog(catalog.clone())).unwrap());
+    }
+
+    /// The worker trains a table with this `ttl`. Another has made the rows of [`ROW`] and its neighbour.
+    fn with_ttl(mut self, ttl: f64) -> Self {
+        self.set_ttl(ttl);
+        self.add_worker(uncached(), None);
+        self.update(1, &batch([ROW.0, neighbour()]));
+        self.flush(1);
+        self
+    }
+
+    /// The first update that a worker holds under a `ttl` is sent at once.
+    fn warmed_up(mut self) -> Self {
+        self.step(0, &batch([ROW.0]));
+        self.pass(1);
+        self.flush(0);
+        self
+    }
+
+    fn tick(&mut self, seconds: u32) {
+        self.commit(shard_of(ROW), LogEntry::Tick { elapsed_ms: 1000 * seconds }).unwrap();
+    }
+
+    fn pass(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.wait(Duration::from_secs(1));
+            self.tick(1);
+        }
+    }
+
+    /// The workers do not run meanwhile.
+    fn pause(&mut self, seconds: u32) {
+        self.now = self.now + Duration::from_secs(seconds.into());
+        (0..seconds).for_each(|_| self.tick(1));
+    }
+
+    fn remove(&mut self, ids: impl IntoIterator<Item = u64>, cause: RemovalCause) {
+        let (table, ids) = (self.table.id, ids.into_iter().map(RowId).collect());
+        self.commit(shard_of(ROW), LogEntry::Remove { table, ids, cause }).unwrap();
+    }
+
+    /// So many rows go that the shard forgets which have gone before.
+    fn flood(&mut self) {
+        self.remove(1000..70_000, RemovalCause::Evicted);
+    }
+
+    /// Ends any cut, and says whether the worker's `call` tells of an expiry.
+    fn is_told_by(&mut self, call: Call) -> bool {
+        let mut pending = PendingCall::new(self.now, Rank(0), call);
+        self.stalled.clear();
+        self.wait(10 * MOMENT);
+        for _ in 0..100 {
+            match self.workers[0].group.poll(self.now, &mut pending) {
+                Poll::Pending => self.wait(MOMENT),
+                Poll::Ready(Ok(_)) => return false,
+                Poll::Ready(Err(error)) => return tells_of_expiry(&error),
+            }
+        }
+        panic!("the call blocked")
+    }
+
+    fn is_told(&mut self) -> bool {
+        self.is_told_by(Call::Flush(None))
+    }
+}
+
+fn tells_of_expiry(error: &Error) -> bool {
+    assert!(
+        matches!(error, Error::UpdatesLost(lost) if lost.reason.to_string().contains("expired")),
+        "{error}"
+    );
+    true
+}
+
+fn lone_worker(ttl: f64) -> Rig {
+    Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]).with_ttl(ttl).warmed_up()
+}
+
+#[test]
+fn a_worker_is_told_after_a_cut_of_under_a_minute_too() {
+    for seconds in [13, 50] {
+        for rig in workers_that_go_by_the_clock() {
+            let told = flush_after_cut(rig, seconds, &[(vec![ROW], RemovalCause::Expired)]);
+            assert!(told.as_ref().is_err_and(tells_of_expiry), "{seconds} s");
+        }
+    }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: Other workers are not always told that a row expired while they were cut off"
+)]
+fn it_is_told_under_a_ttl_of_under_64_s_too() {
+    let mut rig = lone_worker(32.0);
+    rig.lookup(0, &batch([ROW.0]));
+    rig.stalled.insert(shard_of(ROW));
+    rig.update(0, &batch([ROW.0]));
+    rig.pass(10);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    assert!(
+        rig.is_told(),
+        "known issue: Other workers are not always told that a row expired while they were cut off"
+    );
+}
+
+/// It steps before its timer runs, as a process may that wakes from a pause.
+#[test]
+fn a_later_step_does_not_make_held_updates_pass_for_new_nor_they_its_own_for_old() {
+    for (expired, is_harmed) in [(ROW.0, true), (neighbour(), false)] {
+        for rig in workers_that_go_by_the_clock().into_iter().step_by(2) {
+            let mut rig = rig.with_ttl(200.0).warmed_up();
+            rig.lookup(0, &batch([ROW.0, neighbour()]));
+            rig.step(0, &batch([ROW.0]));
+            rig.wait(MOMENT);
+            assert_eq!(rig.workers[0].stats().dirty_rows, 1);
+            rig.pause(100);
+            rig.remove([expired], RemovalCause::Expired);
+            rig.update(0, &batch([neighbour()]));
+            assert_eq!(rig.is_told(), is_harmed);
+        }
+    }
+}
+
+#[test]
+fn an_update_is_dated_by_its_own_step_and_not_by_the_last_before_its_push() {
+    for phase in 0..6 {
+        let mut rig = lone_worker(200.0);
+        rig.pass(phase);
+        rig.lookup(0, &batch([ROW.0, neighbour()]));
+        rig.stalled.insert(shard_of(ROW));
+        rig.update(0, &batch([ROW.0]));
+        for _ in 0..13 {
+            rig.pass(1);
+            rig.update(0, &batch([neighbour()]));
+        }
+        rig.remove([ROW.0], RemovalCause::Expired);
+        assert!(rig.is_told(), "phase {phase}");
+    }
+}
+
+#[test]
+fn a_worker_that_never_reads_is_told_even_after_an_outage_of_the_shard() {
+    for outage_s in [0, 1000] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[]);
+        rig.set_ttl(200.0);
+        rig.add_worker(CacheConfig::default(), None);
+        let mut rig = rig.with_ttl(200.0);
+        if outage_s > 0 {
+            rig.wait(Duration::from_secs(outage_s));
+            rig.update(0, &batch([neighbour()]));
+            rig.pass(1);
+        }
+        rig.stalled.insert(shard_of(ROW));
+        rig.update(0, &batch([ROW.0]));
+        rig.pass(100);
+        rig.remove([ROW.0], RemovalCause::Expired);
+        assert!(rig.is_told(), "{outage_s} s");
+    }
+}
+
+#[test]
+fn a_worker_is_told_that_has_not_heard_of_the_ttl() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+    rig.step(0, &batch([ROW.0]));
+    rig.flush(0);
+    rig.stalled.insert(shard_of(ROW));
+    rig.update(0, &batch([ROW.0]));
+    rig.set_ttl(200.0);
+    rig.pass(100);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    assert!(rig.is_told());
+}
+
+#[test]
+fn an_expiry_is_judged_by_the_ttl_of_its_time() {
+    for (before, after, is_harmed) in [(200.0, 1e6, true), (1e6, 200.0, false)] {
+        let mut rig = lone_worker(before);
+        rig.lookup(0, &batch([ROW.0]));
+        rig.stalled.insert(shard_of(ROW));
+        rig.update(0, &batch([ROW.0]));
+        rig.pass(100);
+        rig.remove([ROW.0], RemovalCause::Expired);
+        rig.set_ttl(after);
+        assert_eq!(rig.is_told(), is_harmed);
+    }
+}
+
+#[test]
+fn a_shard_that_logs_its_time_seldom_misses_no_expiry() {
+    let mut rig = lone_worker(3200.0);
+    rig.read(0, &batch([ROW.0]));
+    rig.stalled.insert(shard_of(ROW));
+    rig.update(0, &batch([ROW.0]));
+    for seconds in [50, 50, 50, 51] {
+        rig.wait(Duration::from_secs(seconds.into()));
+        rig.tick(seconds);
+    }
+    rig.remove([ROW.0], RemovalCause::Expired);
+    assert!(rig.is_told());
+}
+
+/// The rows are all past their `ttl` when they are updated, and the shard logs its time as seldom as it may.
+#[test]
+fn an_update_that_is_only_held_raises_nothing_whenever_its_row_expires() {
+    for phase in 0..40 {
+        let mut rig = lone_worker(320.0);
+        rig.wait(Duration::from_millis(500 * phase + 4900));
+        rig.tick(phase as u32 / 2);
+        rig.step(0, &batch([ROW.0]));
+        rig.holds_pushes = true;
+        rig.tick(5);
+        while rig.workers[0].stats().dirty_rows > 0 {
+            rig.pass(1);
+        }
+        rig.pass(2);
+        rig.remove([ROW.0], RemovalCause::Expired);
+        rig.holds_pushes = false;
+        assert!(!rig.is_told(), "phase {phase}");
+    }
+}
+
+#[test]
+fn a_shard_that_has_forgotten_which_rows_it_removed_raises_no_alarm_if_none_has_expired_in_the_cut() {
+    let mut rig = lone_worker(200.0);
+    rig.remove([neighbour()], RemovalCause::Expired);
+    rig.lookup(0, &batch([ROW.0, neighbour()]));
+    rig.stalled.insert(shard_of(ROW));
+    rig.update(0, &batch([ROW.0, neighbour()]));
+    rig.pass(100);
+    rig.flood();
+    assert!(!rig.is_told());
+}
+
+#[test]
+fn such_a_shard_tells_a_row_that_has_lived_through_the_cut_from_one_that_was_made_again() {
+    for (expired, is_harmed) in [(ROW.0, true), (neighbour(), false)] {
+        let mut rig = lone_worker(200.0);
+        rig.lookup(0, &batch([ROW.0]));
+        rig.stalled.insert(shard_of(ROW));
+        rig.update(0, &batch([ROW.0]));
+        rig.pass(100);
+        rig.remove([expired], RemovalCause::Expired);
+        rig.flood();
+        let cut_off = std::mem::take(&mut rig.network);
+        rig.stalled.clear();
+        rig.update(1, &batch([ROW.0, neighbour()]));
+        rig.flush(1);
+        rig.network = cut_off;
+        assert_eq!(rig.is_told(), is_harmed);
+    }
+}
+
+#[test]
+fn a_synchronous_host_that_leaves_is_told_though_it_never_heard_that_its_first_round_had_closed() {
+    let (mut rig, shard) = (Rig::in_job(fixed(1000, 64)).with_ttl(200.0), shard_of(ROW));
+    rig.lookup(0, &batch([ROW.0]));
+    rig.holds_pushes = true;
+    rig.update(0, &batch([ROW.0]));
+    rig.wait(MOMENT);
+    assert_eq!(rig.workers[0].stats().dirty_rows, 1);
+    rig.stalled.insert(shard);
+    rig.holds_pushes = false;
+    rig.settle();
+    for packet in std::mem::take(&mut rig.network) {
+        assert!(matches!(packet.message, Message::Request(_)));
+        rig.deliver(packet);
+    }
+    rig.network.clear();
+    rig.workers[0].partition.handle_link(shard, false);
+    rig.pass(130);
+    let job = GivenUpJob { job: embank_cache::JobSpec::id_of("job"), table: rig.table.id };
+    rig.commit(shard, LogEntry::GiveUp(job)).unwrap();
+    rig.remove([ROW.0], RemovalCause::Expired);
+
+    let mut leaving = PendingCall::new(rig.now, Rank(0), Call::Leave);
+    assert!(rig.workers[0].group.poll(rig.now, &mut leaving).is_pending());
+    rig.pass(2);
+    rig.stalled.clear();
+    rig.workers[0].partition.handle_link(shard, true);
+    rig.pass(2);
+    let told = rig.workers[0].group.poll(rig.now, &mut leaving);
+    assert!(matches!(&told, Poll::Ready(Err(error)) if tells_of_expiry(error)), "{told:?}");
+    assert_eq!(rig.truth(ROW).0[0].round(), 1.0);
+}
+
+/// A shard does not keep rows for a job that could not have held their updates.
+#[test]
+fn a_synchronous_host_is_told_of_a_row_that_expired_while_its_step_was_cut_off() {
+    let mut rig = Rig::in_job(fixed(1000, 1)).with_ttl(200.0);
+    rig.step(0, &batch([neighbour()]));
+    rig.wait(MOMENT);
+    rig.lookup(0, &batch([ROW.0]));
+    rig.stalled.insert(shard_of(ROW));
+    rig.update(0, &batch([ROW.0]));
+    rig.pass(100);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    assert!(rig.is_told());
+    assert_eq!(rig.truth(ROW).0[0].round(), 1.0);
+}
+
+#[test]
+fn a_synchronous_job_that_pauses_for_longer_than_the_ttl_is_not_ended_for_what_it_holds() {
+    for call in [Call::Flush(None), Call::Leave] {
+        let mut rig = Rig::in_job(fixed(1000, 64)).with_ttl(200.0);
+        rig.step(0, &batch([ROW.0]));
+        rig.pass(250);
+        assert_eq!(rig.workers[0].stats().dirty_rows, 1);
+        rig.remove([ROW.0], RemovalCause::Expired);
+        assert!(!rig.is_told_by(call));
+    }
+}
