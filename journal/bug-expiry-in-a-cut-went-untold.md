@@ -40,10 +40,13 @@ A shard could spare the rows that a forecast names instead. That was not tried.
 
 - A cut of between a sixteenth of `ttl` and a minute can now end a job, if a row has expired in it. So can a longer one in a synchronous step.
 - Under a `ttl` of 1 to 16 minutes workers send what they hold twice as often, and under one of up to an hour an idle shard logs its time more often.
-- About 8 bytes for each table in a push and in the log, with or without a `ttl`. 16 bytes for each row that holds updates.
+- About 8 bytes for each table in a push and in the log, with or without a `ttl`. 8 bytes for each row that holds updates.
 - A shard's header has up to 32 spells of expiries for each table, in a new field. A sweep looks through the open rounds before each batch.
 
 ## The tests
 
 `crates/cache/tests/cache/expiry.rs`, which also has the expected failure for a short `ttl`. `a_lone_worker_whose_update_was_cut_off_...` and `a_row_whose_update_waits_in_a_round_...` in `crates/replica/tests/rounds/retention.rs`.
 The first of those two used to send an update without a date, which no shard can tell from a new one, and now sends the date as a worker does.
+
+On real processes, under a `ttl` of 64 s, a worker updated rows that were 62 s old and was then stopped for 16 s. It used to get no error, and now gets `UpdatesLost`.
+Another that trained all the while got none, in 4,000 steps during which 41,000 of its table's rows expired.
