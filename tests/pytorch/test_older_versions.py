@@ -10,6 +10,7 @@ import torch
 from torch import nn
 from twins import assert_close
 
+import embank
 from embank.torch import Optimizer, WeightError, convert
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -53,6 +54,20 @@ def test_a_compiled_function_reads_a_weight_where_the_compiler_does_not_say_that
     make_false(monkeypatch, "is_compiling")
     with torch.no_grad():
         assert_close(torch.compile(lambda: 2 * model[0].weight, backend="eager")(), 2 * model(IDS))
+
+
+def test_backward_for_a_weight_trains_its_rows_where_it_asks_no_subclass(client, monkeypatch):
+    def backward_of_2_6(loss, inputs):
+        arguments = (loss,), (torch.ones_like(loss),), False, False, tuple(inputs)
+        torch.autograd._engine_run_backward(*arguments, allow_unreachable=True, accumulate_grad=True)
+
+    monkeypatch.setattr(torch.autograd, "backward", backward_of_2_6)
+    monkeypatch.setattr(torch.autograd, "_engine_run_backward", torch.autograd.graph._engine_run_backward)
+    model = convert(nn.Sequential(nn.Embedding(len(IDS), 4)), client, optimizer=embank.Sgd(1))
+    before = model(IDS)
+    torch.autograd.backward(before.sum(), inputs=[model[0].weight])
+    Optimizer(model).step()
+    assert_close(model(IDS), before - 1)
 
 
 def step(model):

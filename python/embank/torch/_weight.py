@@ -7,6 +7,7 @@ or another layer that kept it holds no dead copy: every use comes through :meth:
 from __future__ import annotations
 
 import gc
+import inspect
 import warnings
 from collections.abc import Callable
 from typing import Any
@@ -48,6 +49,7 @@ class Weight(nn.Parameter):
 
     @staticmethod
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
+        _see_inputs_of_backward()
         old_memory = ref(parameter.untyped_storage()), parameter.data_ptr()
         # What gets past `__torch_function__`, as a C++ extension does, finds NaN and can leave no gradient.
         parameter.grad, parameter.data = None, parameter.new_full((1, 1), torch.nan).expand(parameter.shape)
@@ -142,7 +144,7 @@ class Weight(nn.Parameter):
             result = function(weight.owner().anchor, *args[1:], **kwargs)
             return weight if name == "requires_grad_" else result
         if name == "backward" and kwargs.get("inputs") is not None:
-            inputs = tree_map(lambda it: it.owner().anchor if isinstance(it, cls) else it, kwargs["inputs"])
+            inputs = _with_anchors(kwargs["inputs"])
             if not any(isinstance(it, cls) for it in tree_leaves((args, kwargs | {"inputs": None}))):
                 return function(*args, **kwargs | {"inputs": inputs})
         if is_about_layout(name):
@@ -220,6 +222,29 @@ class _View(Tensor):
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
         return self.detach().clone()
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _with_anchors(inputs: Any) -> Any:
+    return tree_map(lambda it: it.owner().anchor if isinstance(it, Weight) else it, inputs)
+
+
+def _see_inputs_of_backward() -> None:
+    """In older versions, such as 2.6, ``backward(inputs=...)`` asks no subclass, and would skip the rows."""
+    autograd: Any = torch.autograd
+    code = getattr(inspect.unwrap(autograd.backward), "__code__", None)
+    if code and "handle_torch_function" in code.co_names:
+        return
+    if hasattr(run := autograd._engine_run_backward, "is_embanks"):
+        return
+
+    def run_with_anchors(*args: Any, **kwargs: Any) -> Any:
+        if len(args) > 4 and args[4]:  # The inputs.
+            args = (*args[:4], _with_anchors(args[4]), *args[5:])
+        return run(*args, **kwargs)
+
+    autograd._engine_run_backward = torch.compiler.disable(run_with_anchors, recursive=False)  # type: ignore[no-untyped-call]
+    autograd._engine_run_backward.is_embanks = True
 
 
 def _call_on_copies(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
