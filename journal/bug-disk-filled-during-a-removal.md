@@ -22,5 +22,5 @@ so only writing extents into the held file itself would close this. The runbook 
 **A suspicion that did not hold:** that a drop makes no room if both holders' disks lose their last byte before any log has had to wait. It made room before this fix too, with two servers and with three.
 `test_and_a_drop_when_no_holder_has_a_byte_free` keeps that so.
 
-**The tests.** `a_drop_makes_room_after_the_disk_filled_during_an_earlier_one` and the one after it in `crates/replica/tests/shared_disk.rs`, whose model of a server now lends too.
+**The tests.** `a_drop_makes_room_after_the_disk_filled_during_an_earlier_one` and the two after it in `crates/replica/tests/shared_disk.rs`, whose model of a server now lends too. The last is expected to fail.
 On a real disk, `test_and_though_it_fills_again_after_a_drop_that_freed_too_little` in `tests/cluster/test_full.py`.

@@ -311,7 +311,7 @@ def test_so_does_a_limit_on_its_rows(tmp_path: Path) -> None:
 
 
 def test_and_though_it_fills_again_after_a_drop_that_freed_too_little(tmp_path: Path) -> None:
-    """Each filling waits for the last drop's flush. One that races with that takes the blocks that it borrows."""
+    """Each filling waits for the last drop's flush, or it could take the blocks which that borrows."""
     cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=["--disk-reserve", "8MiB"])
     [server] = cluster.servers
     on_a_small_disk(server, "96m")

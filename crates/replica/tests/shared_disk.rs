@@ -426,21 +426,37 @@ fn a_drop_makes_room_after_the_disk_filled_during_an_earlier_one() {
     assert!(server.free_bytes() > 0, "the second drop has made no room");
 }
 
+/// Drops a table from a disk that is about full, has another program `interfere` soon after, and removes one more.
+fn remove_twice(seed: u64, interfere: fn(&mut Server)) {
+    let mut server = Server::new(seed, 1 + seed % 8);
+    let tables = [(); 3].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));
+    let pushes = 1 << server.rng.random_range(4..9);
+    server.train(&tables, pushes);
+    server.look_at_disk();
+    let left_bytes = server.rng.random_range(0..3 * RESERVE_BYTES).saturating_sub(RESERVE_BYTES);
+    server.fill(left_bytes);
+    server.change_map(|map| drop(map.catalog.tables.remove(0)));
+    (0..server.rng.random_range(0..100)).for_each(|_| server.step());
+    interfere(&mut server);
+    server.remove_one([tables[1], tables[2]]);
+}
+
 #[test]
 fn and_so_does_any_removal_whenever_that_happened() {
-    for_seeds(0..24, |seed| {
-        let mut server = Server::new(seed, 1 + seed % 8);
-        let tables = [(); 3].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));
-        let pushes = 1 << server.rng.random_range(4..9);
-        server.train(&tables, pushes);
-        server.look_at_disk();
-        let left_bytes = server.rng.random_range(0..3 * RESERVE_BYTES).saturating_sub(RESERVE_BYTES);
-        server.fill(left_bytes);
-        server.change_map(|map| drop(map.catalog.tables.remove(0)));
-        (0..server.rng.random_range(0..100)).for_each(|_| server.step());
-        // Once. A program that goes on takes what each compaction gives back, and can wear the room down.
+    let fill_once = |server: &mut Server| {
         server.disk_bytes -= server.free_bytes();
         (0..server.rng.random_range(0..100)).for_each(|_| server.step());
-        server.remove_one([tables[1], tables[2]]);
-    });
+    };
+    for_seeds(0..24, |seed| remove_twice(seed, fill_once));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: A program that keeps writing while a removal is at work can wear the held room down"
+)]
+fn and_though_the_other_program_kept_writing_for_seconds() {
+    let keep_filling = |server: &mut Server| (0..server.rng.random_range(1..10)).for_each(|_| server.fill(0));
+    let recovers = |seed| std::panic::catch_unwind(|| remove_twice(seed, keep_filling)).is_ok();
+    let title = "A program that keeps writing while a removal is at work can wear the held room down";
+    assert!([204, 239].into_iter().all(recovers), "known issue: {title}");
 }
