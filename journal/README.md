@@ -271,6 +271,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
+- [The audit blamed a job that was told of a full disk 5 ms after it](bug-audit-blames-a-loss-told-after-the-spell.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)

@@ -35,6 +35,8 @@ The records of the first failures were not kept, so it is likely, and not proved
 The rule also counts the time between a lookup that timed out and the next as waiting, though a trainer takes steps meanwhile. That is how a stall of 1.5 s
 was reported as one of 3.5 s. It stays, since nothing shows that the stall ended sooner.
 
+With eight cores of their own, seeds 131000 and 131101, the second with `--large-rows`, held promises 6 and 9 through 245 faults at `c3accf4`.
+
 ## A flaw that is left in the rule
 
 Under `--large-rows` a drain is allowed the usual pace of its job's drains, and that median takes in the calm repetition's, on an idle cluster: 6 to 8 ms a step in place of 70 to 80.

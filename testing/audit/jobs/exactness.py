@@ -34,10 +34,17 @@ def check(history: History, verdict: Verdict) -> None:
         verdict.calls(
             "10", "a job that drains counts nothing unrepeatable", events > 0, call, why=f"{events}"
         )
+    lookups = {(call.who, call.data.get("batch")): call for call in calls if call.kind == "lookup"}
     for call in calls:
         if call.error == "UpdatesLost" and call.earliest <= until:
+            # The step's lookup may have waited for the refusal, and outlasted the spell. It does not raise.
+            lookup = lookups.get((call.who, call.data.get("batch", -1)))
+            names_it = call.kind == "update" and "the cluster is full" in call.data.get("message", "")
+            waits = [call, lookup] if lookup and names_it else [call]
             full = history.spells_without_room
-            excused = any(each.earliest < call.latest and call.earliest < each.latest for each in full)
+            excused = any(
+                it.earliest < wait.latest and wait.earliest < it.latest for it in full for wait in waits
+            )
             verdict.calls("10", "only a full server cuts a job short", not excused, call)
 
 

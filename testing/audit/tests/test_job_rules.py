@@ -241,6 +241,21 @@ def repeatable_a_failover_cuts_the_job_short(story: Story, wrong: bool) -> str:
     return "10"
 
 
+def _told_after_a_spell(story: Story, *, lookup_is_in_it: bool, reason: str) -> str:
+    story.add("operator", "episode", name="fill_disk").latest += 1 if lookup_is_in_it else 0
+    story.add(story.ann, "lookup", seconds=1.1, batch=0, digest="one")
+    story.add(story.ann, "update", error="UpdatesLost", batch=0, message=reason)
+    return "10"
+
+
+def repeatable_a_full_server_ends_a_step_that_began_after_the_spell(story: Story, wrong: bool) -> str:
+    return _told_after_a_spell(story, lookup_is_in_it=not wrong, reason="the cluster is full")
+
+
+def repeatable_something_else_ends_a_step_that_began_in_the_spell(story: Story, wrong: bool) -> str:
+    return _told_after_a_spell(story, lookup_is_in_it=True, reason="no" if wrong else "the cluster is full")
+
+
 def _drains(story: Story, usual_s: float, longest_step_s: float = 0.1, is_saturated: bool = True) -> str:
     """One takes `usual_s`. The next takes 4 s, while a stranger is paused."""
     story.add("operator", "run", is_saturated=is_saturated)
