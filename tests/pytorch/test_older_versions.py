@@ -1,0 +1,94 @@
+"""What older versions of PyTorch do differently, imitated so that every commit meets it.
+
+`make test-old-torch` runs all the tests on a real one.
+"""
+
+import gc
+
+import pytest
+import torch
+from torch import nn
+from twins import assert_close
+
+from embank.torch import Optimizer, WeightError, convert
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+IDS = torch.arange(5)
+
+
+@pytest.fixture
+def model(client):
+    """The compiler has run before anything is patched, since it keeps tables of PyTorch's functions."""
+    torch.compile(lambda it: it + torch.compiler.is_compiling(), backend="eager")(IDS)
+    torch.compiler.reset()
+    yield convert(nn.Sequential(nn.Embedding(len(IDS), 4)), client)
+    torch.compiler.reset()
+
+
+def make_false(monkeypatch, name):
+    """It stays the same function, which is how the compiler knows it."""
+    if function := getattr(torch.compiler, name, None):
+        monkeypatch.setattr(function, "__code__", (lambda: False).__code__)
+
+
+def test_a_model_compiles_where_the_compiler_says_that_it_exports(model, monkeypatch):
+    """In 2.11, ``is_exporting()`` is true in all code that is compiled."""
+    monkeypatch.setattr(
+        torch.compiler, "is_exporting", lambda: torch.compiler.is_dynamo_compiling(), raising=False
+    )
+    assert_close(torch.compile(model, backend="eager", fullgraph=True)(IDS), model(IDS))
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_an_export_is_refused_where_pytorch_does_not_say_that_it_exports(model, monkeypatch, strict):
+    """2.6 has no ``is_exporting()``."""
+    make_false(monkeypatch, "is_exporting")
+    with pytest.raises((WeightError, torch._dynamo.exc.TorchDynamoException), match="revert"):
+        torch.export.export(model.eval(), (IDS,), strict=strict)
+
+
+def test_a_compiled_function_reads_a_weight_where_the_compiler_does_not_say_that_it_runs(model, monkeypatch):
+    """In 2.11, ``is_compiling()`` is false in the compiler's own code."""
+    make_false(monkeypatch, "is_compiling")
+    with torch.no_grad():
+        assert_close(torch.compile(lambda: 2 * model[0].weight, backend="eager")(), 2 * model(IDS))
+
+
+def step(model):
+    model(IDS).sum().backward()
+    Optimizer(model).step()
+
+
+def test_rows_that_have_fallen_behind_are_not_viewed_with_wrong_strides(model):
+    """That is what ``to_dlpack`` does in 2.6."""
+    rows = model.state_dict()["0.weight"]
+    step(model)
+    with pytest.raises(WeightError, match="detach"), torch._C.DisableTorchFunctionSubclass():
+        rows.as_strided(rows.shape, (0, 0))
+    assert_close(rows.as_strided(rows.shape, rows.stride()), model(IDS))
+
+
+def test_garbage_that_has_a_states_memory_does_not_make_steps_read_the_table(model):
+    """In 2.6, ``torch.save`` leaves its storages in a cycle. The reads would come with a warning."""
+    gc.disable()
+    try:
+        cycle = [model.state_dict()["0.weight"].untyped_storage()]
+        cycle.append(cycle)
+        del cycle
+        step(model)
+    finally:
+        gc.enable()
+
+
+def test_rows_that_only_dlpack_holds_leave_no_freed_tensor_behind(model):
+    """Only a real old version shows this, by a crash: there Python's tensor is then only borrowed."""
+    for _ in range(5):
+        lent = torch.from_dlpack(model.state_dict()["0.weight"])
+        with pytest.warns(RuntimeWarning, match="shares its memory"):
+            step(model)
+        assert_close(lent, model(IDS))
+        del lent
+        view = model.state_dict()["0.weight"][1:3]
+        step(model)
+        assert_close(view, model(IDS)[1:3])
