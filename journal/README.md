@@ -272,6 +272,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
 - [The audit blamed a job that was told of a full disk 5 ms after it](bug-audit-blames-a-loss-told-after-the-spell.md)
+- [A checkpoint saved an accepted loss as if nothing had happened](bug-checkpoint-hid-an-accepted-loss.md)
+- [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
+- [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)

@@ -6,6 +6,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
@@ -170,6 +171,22 @@ class Client:
         retention: Retention | None = None,
     ) -> Table:
         """`table`, for a caller who has listed the tables already, and found this `info` or none."""
+        if info is not None:
+            with suppress(TableNotFound):  # It has been dropped since, and its settings with it.
+                return self._open_as(info, name, dim, optimizer, init, staleness, retention)
+        return self._open_as(None, name, dim, optimizer, init, staleness, retention)
+
+    def _open_as(
+        self,
+        info: TableInfo | None,
+        name: str,
+        dim: int | None,
+        optimizer: Optimizer | None,
+        init: Init | None,
+        staleness: Staleness | None,
+        retention: Retention | None,
+    ) -> Table:
+        must_exist = info is not None
         lr, named = (
             None,
             {"optimizer": optimizer, "init": init, "staleness": staleness, "retention": retention},
@@ -200,7 +217,10 @@ class Client:
         }
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
         opened = self._connect().table(
-            replace(info, **given), set_staleness=staleness is not None, set_retention=retention is not None
+            replace(info, **given),
+            set_staleness=staleness is not None,
+            set_retention=retention is not None,
+            must_exist=must_exist,
         )
         table = Table(self, opened.info(), lr, {key: it for key, it in named.items() if it is not None})
         table._opened = opened

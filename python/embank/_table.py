@@ -1,6 +1,7 @@
 """One worker's view of one table."""
 
 import math
+from contextlib import suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
@@ -10,7 +11,7 @@ from numpy.typing import ArrayLike
 from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
-from embank._errors import TableDropped
+from embank._errors import TableDropped, TableNotFound
 from embank._stats import Stats, parse_shard_stats, parse_stats
 
 if TYPE_CHECKING:
@@ -249,11 +250,13 @@ class Table:
     def _open(self) -> _native.Table:
         if self._opened is None:
             now = self._client._existing(self.name)
-            if now is None:
+            if now is not None:
+                with suppress(TableNotFound):
+                    self._opened = self._client._connect().table(
+                        replace(now, dim=self.dim), set_staleness=False, set_retention=False, must_exist=True
+                    )
+            if self._opened is None:
                 raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)
-            self._opened = self._client._connect().table(
-                replace(now, dim=self.dim), set_staleness=False, set_retention=False
-            )
             self._info = self._opened.info()
         return self._opened
 

@@ -10,6 +10,7 @@ import pytest
 
 import embank
 from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
+from harness.disk import FaultyDisk
 
 
 def open_table(client: embank.Client, name: str) -> embank.Table:
@@ -268,3 +269,24 @@ def test_a_cluster_in_one_folder_rebuilds_its_map_by_itself(tmp_path: Path) -> N
     shutil.rmtree(up.data / "coordinator")
     with up:
         assert read(up.address, "ads") == [222]
+
+
+def test_an_empty_server_that_has_no_map_yet_when_the_old_ones_turn_up_exits(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        write(cluster.address, ads=1)
+        cluster.kill_all()
+        shutil.rmtree(cluster.coordinators[0].data)
+        cluster.coordinators[0].start()
+        old, new = list(cluster.servers), cluster.new_server()
+        FaultyDisk(new, slow_sync_ms=1000).slow_down()
+        new.start()
+        wait_until(lambda: list(new.data.glob("identity*")), "it has been given an id")
+        new.pause()
+        for server in old:
+            server.start()
+        wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is back")
+        new.resume()
+        wait_until(lambda: not new.running, "it exits")
+        new.start()
+        wait_until(lambda: cluster.describe(new), "it has joined")
+        assert read(cluster.address, "ads") == [1]

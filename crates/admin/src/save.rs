@@ -77,11 +77,16 @@ impl Transfers {
         options: SaveOptions,
         needed: Option<&Needed>,
     ) -> Result<Checkpoint> {
+        // Before any wait: that for a lost shard ends when its loss is accepted.
+        let last_loss = self.catalog()?.last_loss;
         let is_direct = !options.relay && self.is_direct(location)?;
         location.with_write_lock(self.pool.interrupted, |lock| {
             let (mut taken, mut restores) = (None, 0);
             loop {
                 let (latest, catalog) = (manifest::ids(location)?.last().copied(), self.live_catalog()?);
+                if catalog.last_loss != last_loss {
+                    return Err(Error::HistoryChanged);
+                }
                 let options = SaveOptions { relay: !is_direct, ..options };
                 match self.save(location, lock, latest, &catalog, options, needed) {
                     Ok(Some(checkpoint)) => return Ok(checkpoint),
@@ -126,6 +131,14 @@ impl Transfers {
             earlier.as_ref().map_or(Ok(()), |earlier| self.check_supersedes(location, earlier, &names))
         };
         check_supersedes(at_first.tables.iter().map(|table| &*table.name).collect())?;
+        if let Some(Checkpoint { id, .. }) = earlier.as_ref().filter(|it| self.has_lost_rows_of(it, at_first))
+        {
+            location.hold(*id)?;
+            tracing::warn!(
+                "a loss has been accepted since checkpoint {id}, which may have rows that this one lacks. No prune \
+                 removes it for a day: to go back to it, restore with `--checkpoint {id}`"
+            );
+        }
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
         location.check_interrupt()?;
         let base = base.map(|base| self.without_damaged_files(location, base, !relay)).transpose()?;
@@ -186,10 +199,17 @@ impl Transfers {
         Err(Cause::Other(format!("no checkpoint was taken, because {why}")).into())
     }
 
-    /// Whether a new history has followed `before`, and with new tables, which an accepted loss does not bring.
+    /// Whether a loss has been accepted since the `earlier` checkpoint, and not all its tables have been restored.
+    fn has_lost_rows_of(&self, earlier: &Checkpoint, catalog: &Catalog) -> bool {
+        earlier.cluster == self.id
+            && earlier.history < catalog.last_loss
+            && earlier.tables.iter().any(|table| catalog.table(table.id).is_some())
+    }
+
+    /// Whether a new history has followed `before`, and no loss has been accepted.
     fn was_restored(&self, before: &Catalog) -> Result<bool> {
         let now = self.live_catalog()?;
-        Ok(now.history != before.history && now.tables.iter().any(|table| before.table(table.id).is_none()))
+        Ok(now.history != before.history && now.last_loss == before.last_loss)
     }
 
     fn live_catalog(&self) -> Result<Catalog> {

@@ -1,4 +1,4 @@
-//! Keeps a prune from removing a checkpoint that is being restored.
+//! Keeps a prune from removing a checkpoint that is being restored, or that an operator may be about to restore.
 //!
 //! A hold is an empty file called `restoring-NUMBER-KEY.RANDOM`. A restore adds one every hour, and removes them when
 //! it has succeeded. After a failure or a kill they stay for a day, so that the restore can be repeated.
@@ -17,12 +17,17 @@ const PREFIX: &str = "restoring-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Location {
+    /// Holds checkpoint `id` for a day.
+    pub fn hold(&self, id: u64) -> Result<()> {
+        self.add_hold(&stem(id, 0))
+    }
+
     /// Runs `restore` while checkpoint `id` is held. Its success also ends the holds of earlier tries with this `key`.
     ///
     /// A restore needs no right to write, so one that cannot add its hold goes on without.
     pub fn with_hold<T>(&self, id: u64, key: u32, restore: impl FnOnce() -> Result<T>) -> Result<T> {
-        let stem = &format!("{PREFIX}{id:06}-{key:08x}.");
-        let add = || self.publish(&format!("{stem}{:08x}", embank_link::random::<u32>()), Bytes::new());
+        let stem = &stem(id, key);
+        let add = || self.add_hold(stem);
         if let Err(why) = add() {
             self.check_interrupt()?;
             tracing::warn!("checkpoint {id} is not safe from a prune while it is restored: {why}");
@@ -55,6 +60,14 @@ impl Location {
         }
         Ok(held)
     }
+
+    fn add_hold(&self, stem: &str) -> Result<()> {
+        self.publish(&format!("{stem}{:08x}", embank_link::random::<u32>()), Bytes::new()).map(drop)
+    }
+}
+
+fn stem(id: u64, key: u32) -> String {
+    format!("{PREFIX}{id:06}-{key:08x}.")
 }
 
 fn checkpoint_of(file: &FileInfo) -> Option<u64> {

@@ -53,9 +53,22 @@ impl Client {
         staleness: Option<Staleness>,
         retention: Option<Retention>,
     ) -> Result<Table> {
+        self.open_table(name, spec, staleness, retention, false)
+    }
+
+    /// As [`Self::table_with_retention`]. A table that `must_exist` is not created, even if it was dropped a moment ago.
+    pub fn open_table(
+        &self,
+        name: &str,
+        spec: TableSpec,
+        staleness: Option<Staleness>,
+        retention: Option<Retention>,
+        must_exist: bool,
+    ) -> Result<Table> {
         spec.check()?;
         self.caches.config.check(&spec)?;
-        let (description, routes) = self.control().open_table(name, spec, staleness, retention)?;
+        let (description, routes) =
+            self.control().open_table(name, spec, staleness, retention, must_exist)?;
         Ok(Table { key: self.caches.open(&description, routes)?, caches: self.caches.clone(), description })
     }
 

@@ -116,18 +116,20 @@ impl ControlClient {
     }
 
     /// Creates the table unless it exists with this `spec`, and sets whichever other settings are given.
+    /// If it `must_exist`, the error is [`Cause::TableNotFound`] where it would be created.
     pub fn open_table(
         &self,
         name: &str,
         spec: TableSpec,
         staleness: Option<Staleness>,
         retention: Option<Retention>,
+        must_exist: bool,
     ) -> Result<(TableInfo, Routes)> {
         TableInfo::check_name(name)?;
         spec.check()?;
         staleness.iter().try_for_each(Staleness::check)?;
         retention.iter().try_for_each(Retention::check)?;
-        match self.call(Call::OpenTable { name: name.into(), spec, staleness, retention })? {
+        match self.call(Call::OpenTable { name: name.into(), spec, staleness, retention, must_exist })? {
             Answer::Table(table, routes) => Ok((*table, routes)),
             other => Err(unexpected(other)),
         }

@@ -317,6 +317,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     let after = map.given_up.get(&shard).map_or(salvaged, |earlier| earlier.after.min(salvaged));
     map.given_up.insert(shard, GivenUp { after, before: epoch });
     map.catalog.history = map.catalog.history.next();
+    map.catalog.last_loss = map.catalog.history;
     map.catalog.revision += 1;
     Ok(())
 }

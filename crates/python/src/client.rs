@@ -74,12 +74,13 @@ impl Client {
         info: &Bound<'_, PyAny>,
         set_staleness: bool,
         set_retention: bool,
+        must_exist: bool,
     ) -> PyResult<Table> {
         let (client, (name, spec, staleness)) = (self.0.get()?, config::table(info)?);
         let staleness = set_staleness.then_some(staleness);
         let retention = set_retention.then_some(config::retention(&info.getattr("retention")?)?);
         Ok(Table(Unforked::new(detached(py, || {
-            client.table_with_retention(&name, spec, staleness, retention)
+            client.open_table(&name, spec, staleness, retention, must_exist)
         })?)))
     }
 

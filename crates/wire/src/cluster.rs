@@ -98,6 +98,8 @@ pub struct Catalog {
     pub last_table: TableId,
     /// In order of id.
     pub tables: Vec<TableInfo>,
+    /// The latest history that began with an accepted loss, and not with a restore. Zero if there is none.
+    pub last_loss: History,
 }
 
 impl Catalog {

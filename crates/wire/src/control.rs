@@ -35,6 +35,8 @@ pub enum Call {
         staleness: Option<Staleness>,
         #[serde(deserialize_with = "crate::strict")]
         retention: Option<Retention>,
+        /// The caller has taken some of these from the table that it found, so none may be made of them.
+        must_exist: bool,
     },
     /// For [`Answer::Status`].
     Status,

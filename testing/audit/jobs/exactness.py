@@ -34,7 +34,11 @@ def check(history: History, verdict: Verdict) -> None:
         verdict.calls(
             "10", "a job that drains counts nothing unrepeatable", events > 0, call, why=f"{events}"
         )
-    lookups = {(call.who, call.data.get("batch")): call for call in calls if call.kind == "lookup"}
+    lookups = {
+        (call.who, call.data.get("batch")): call
+        for call in calls
+        if call.kind == "lookup" and not call.data.get("ended")
+    }
     for call in calls:
         if call.error == "UpdatesLost" and call.earliest <= until:
             # The step's lookup may have waited for the refusal, and outlasted the spell. It does not raise.

@@ -245,6 +245,7 @@ def _told_after_a_spell(story: Story, *, lookup_is_in_it: bool, reason: str) -> 
     story.add("operator", "episode", name="fill_disk").latest += 1 if lookup_is_in_it else 0
     story.add(story.ann, "lookup", seconds=1.1, batch=0, digest="one")
     story.add(story.ann, "update", error="UpdatesLost", batch=0, message=reason)
+    story.add(story.ann, "lookup", batch=0, digest="one", ended=True)
     return "10"
 
 

@@ -61,7 +61,13 @@ impl Cluster {
         let mut link = connect(&self.address).await;
         let spec = TableSpec { dim, optimizer, init: Init::Zeros };
         loop {
-            let call = Call::OpenTable { name: name.into(), spec, staleness: None, retention: None };
+            let call = Call::OpenTable {
+                name: name.into(),
+                spec,
+                staleness: None,
+                retention: None,
+                must_exist: false,
+            };
             link.sender.send(&call).await.unwrap();
             match link.receiver.receive().await.unwrap() {
                 Answer::Table(info, routes) if routes.address(ShardId(0)).is_some() => {

@@ -174,7 +174,10 @@ async fn change(
                     (false, map)
                 }
             };
-            let table = map.catalog.named(name).expect("the change has just made it");
+            let Some(table) = map.catalog.named(name) else {
+                coordinator.placement.lock().check_confirmed()?;
+                return Err(Cause::TableNotFound { table: name.clone() }.into());
+            };
             if staleness.is_some() || retention.is_some() {
                 await_servers(coordinator, |placement| match is_old {
                     true if placement.map().catalog.revision == map.catalog.revision
@@ -348,7 +351,8 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<Clu
 /// Finds the change that `call` amounts to on a given map.
 fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
     move |map| match call.clone() {
-        Call::OpenTable { name, spec, staleness, retention } => {
+        Call::OpenTable { name, must_exist: true, .. } if map.catalog.named(&name).is_none() => None,
+        Call::OpenTable { name, spec, staleness, retention, .. } => {
             Some(Change::OpenTable { name, spec, staleness, retention })
         }
         Call::DropTable { table } => {

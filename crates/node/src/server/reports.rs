@@ -203,7 +203,7 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
         }
         CoordinatorMessage::Refused(_)
             if server.replicas.read().is_empty()
-                && reporter.newest_map().is_some_and(|map| map.is_blank()) =>
+                && reporter.newest_map().is_none_or(|map| map.is_blank()) =>
         {
             bail!(
                 "the coordinator no longer takes this server, whose cluster never had a shard, as when a lost map has \

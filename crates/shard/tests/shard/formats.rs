@@ -36,7 +36,8 @@ fn entries() -> Vec<LogEntry> {
         is_imported: false,
         starts_with_short_leases: false,
     }];
-    let catalog = Catalog { revision: 8, history: History(9), last_table: TableId(10), tables };
+    let catalog =
+        Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
 
     let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 1);
     let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0], uses: Uses(38) };
