@@ -210,6 +210,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
+- [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
+- [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
+- [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
+- [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
 - [Two overlapping saves left nothing to resume](bug-two-saves-leave-nothing.md)
 - [A state dict kept without a copy mixed two models](bug-uncopied-state-dict-mixes-models.md)
@@ -289,6 +293,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`make fuzz-row_file` stopped at its first input](bug-row-file-fuzzer-never-ran.md)
 - [A shard stopped answering reads two seconds after its primary's disk filled](bug-full-disk-stopped-reads.md)
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
+- [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
+- [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
+- [Lookups ended with the container of the trainer that had started the agent](bug-lookups-end-with-the-agents-container.md)
+- [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
@@ -296,3 +305,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)
 - [On PyTorch 2.6 a state dict could crash the trainer, or give wrong rows](bug-state-dicts-on-older-pytorch.md)
 - [On PyTorch 2.6 the rows did not follow FSDP's divide factor](bug-fsdps-factor-missed-on-older-pytorch.md)
+- [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](bug-backward-for-a-weight-on-older-pytorch.md)
