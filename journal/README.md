@@ -210,6 +210,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
+- [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
+- [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
+- [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
+- [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
 - [Two overlapping saves left nothing to resume](bug-two-saves-leave-nothing.md)
 - [A state dict kept without a copy mixed two models](bug-uncopied-state-dict-mixes-models.md)
@@ -275,10 +279,16 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
+- [The audit blamed a job that was told of a full disk 5 ms after it](bug-audit-blames-a-loss-told-after-the-spell.md)
+- [A checkpoint saved an accepted loss as if nothing had happened](bug-checkpoint-hid-an-accepted-loss.md)
+- [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
+- [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
 - [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)
+- [A program that filled the disk during a removal left no room for the next](bug-disk-filled-during-a-removal.md)
+- [A drop made no room on a disk that lost its last byte while the server was down](bug-disk-filled-while-server-was-down.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
 - [A link that was put in at the right moment led a server out of its `--checkpoint-root`](bug-late-link-leads-out-of-the-root.md)
 - [A server refused writes for lack of memory, and neither the status nor the alert said so](bug-full-server-not-shown-as-full.md)
@@ -301,3 +311,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)
 - [On PyTorch 2.6 a state dict could crash the trainer, or give wrong rows](bug-state-dicts-on-older-pytorch.md)
 - [On PyTorch 2.6 the rows did not follow FSDP's divide factor](bug-fsdps-factor-missed-on-older-pytorch.md)
+- [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](bug-backward-for-a-weight-on-older-pytorch.md)

@@ -70,6 +70,7 @@ def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_pat
             for name, rate in rates.items():
                 table = trainer.table(name)
                 table.update([0], np.full((1, 1), -1, np.float32))
+                table.flush()
                 assert table.read([0])[0].item() == rate
 
 
