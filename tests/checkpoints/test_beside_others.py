@@ -56,7 +56,7 @@ def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_pat
         rivals = ["ads"]
 
         def passes_reply(_: bytes) -> bool:
-            """The answer to the staging is lost, and an import takes over the first table before the repeat."""
+            """The answer to the staging is lost, and an import takes the first table over meanwhile."""
             if rivals and b"(loading " in (cluster.coordinators[0].data / "cluster-map").read_bytes():
                 put(client, rivals.pop(), 7)
                 return False
