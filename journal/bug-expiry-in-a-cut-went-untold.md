@@ -30,11 +30,7 @@ One more lost the row without any cut: it could expire while its update was wait
 which the audit refutes ("updates are lost only to a full server, or with their job"). If it is not, a row went early in silence. Telling after 2 s was tried, and taken out for that reason.
 At 64 s a row waits 4 s, of which 2 s are left for the way.
 
-**A worker that has not heard from the shard,** at all or since an outage of it, cannot date an update, because the shard's time stands still in an outage and the worker's does not.
-It could date it back from the next answer. That errs the other way in an outage, and would end jobs that have lost nothing. It was not tried.
-
-**A synchronous host that waits for another** has yet to send its last part, whose young rows may expire meanwhile. To date that part by its step would end a job whenever a host is slow for a sixteenth of `ttl`.
-A shard could spare the rows that a forecast names instead. That was not tried.
+Two more cases were fixed later: [a worker without news of its shard](bug-expiry-untold-to-a-worker-without-news.md), and [a step that waits to be sent](bug-expiry-untold-under-a-waiting-step.md).
 
 ## What it cost
 

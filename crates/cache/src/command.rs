@@ -81,6 +81,8 @@ pub(crate) struct JointStep {
     pub next: Vec<Arc<SplitBatch>>,
     /// For the shards to check that all hosts agree on it.
     pub steps_to_drain: u32,
+    /// When the last trainer handed it over.
+    pub given_at: Time,
 }
 
 /// All trainers' gradients for one table.

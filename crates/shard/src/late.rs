@@ -4,12 +4,16 @@
 //!
 //! A row stays for [`Retention::longest_hold`] beyond its `ttl`. So if an update was made in time, its row can only
 //! expire more than that long after the update. A worker is told of every such expiry.
+//!
+//! A shard's time stands still in an outage, and a worker's does not. So counting on from the last answer before an
+//! update gives a date that is never too early, and counting back from one after it gives one that is never too late.
+//! The second costs a round trip, and is asked for only if it matters.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embank_rows::{RowId, Version};
-use embank_wire::{LogIndex, Refusal, Retention, TablePush};
+use embank_wire::{LogIndex, PushedRows, Refusal, Retention, TablePush};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::Shard;
@@ -66,27 +70,40 @@ impl Expiries {
     }
 }
 
+/// Which end to go by, of the times at which some updates can have been made.
+#[derive(Clone, Copy)]
+enum Bound {
+    Earliest,
+    Latest,
+}
+
 impl Shard {
-    /// The shard's time by which some updates were made, if they have taken longer than a row waits under a `retention`.
-    fn made_long_ago(&self, (position, later_ms): (LogIndex, u32), retention: &Retention) -> Option<u64> {
+    /// The shard's time when some updates were made, if they have taken longer than a row waits under a `retention`.
+    fn made_long_ago(&self, rows: &PushedRows, bound: Bound, retention: &Retention) -> Option<u64> {
+        let (position, later_ms) = rows.made_by?;
         // To err on the early side misses nothing. Workers send so soon that this much of an error does no harm.
         let (earliest, latest) = self.timeline.span_ms(LogIndex(position.0.saturating_add(1)));
         let heard_ms = earliest.max(latest.saturating_sub(millis(retention.longest_hold()? / DATING_PART)));
-        let made_ms = heard_ms.saturating_add(later_ms.into());
+        let by_ms = if position.0 > 0 { heard_ms.saturating_add(later_ms.into()) } else { u64::MAX };
+        let made_ms = match bound {
+            Bound::Earliest => rows.made_since_ms.unwrap_or(0).clamp(heard_ms, by_ms),
+            Bound::Latest => by_ms,
+        };
         is_long(self.timeline.now_ms().saturating_sub(made_ms), retention).then_some(made_ms)
     }
 
-    /// Whether some updates have taken longer than a row waits for them.
+    /// Whether some updates may have taken longer than a row waits for them.
     pub fn is_late(&self, TablePush { table, rows }: &TablePush) -> bool {
-        let dated = rows.made_by.zip(self.tables.get(table));
-        dated.is_some_and(|(date, table)| self.made_long_ago(date, &table.retention).is_some())
+        self.tables
+            .get(table)
+            .is_some_and(|it| self.made_long_ago(rows, Bound::Earliest, &it.retention).is_some())
     }
 
-    /// Whether an update of this `date` may have come in time for rows that a `spell`'s `entry` has removed.
-    fn was_before(&self, date: (LogIndex, u32), spell: &Spell, entry: LogIndex) -> bool {
+    /// Whether some updates may have been made in time for rows that a `spell`'s `entry` has removed.
+    fn was_before(&self, rows: &PushedRows, bound: Bound, spell: &Spell, entry: LogIndex) -> bool {
         let retention = Retention { ttl: Some(spell.ttl), ..Retention::default() };
         let hold_ms = retention.longest_hold().map_or(0, millis).max(RACE_MS);
-        let made_ms = self.made_long_ago(date, &retention);
+        let made_ms = self.made_long_ago(rows, bound, &retention);
         made_ms.is_some_and(|made_ms| self.timeline.span_ms(entry).0 > made_ms.saturating_add(hold_ms))
     }
 
@@ -107,16 +124,25 @@ impl Shard {
     }
 
     pub(crate) fn check_in_time(&self, block: &TablePush) -> Result<(), Refusal> {
-        let Some(date) = block.rows.made_by else { return Ok(()) };
+        let Err(refusal) = self.check_made_at(block, Bound::Earliest) else { return Ok(()) };
+        self.check_made_at(block, Bound::Latest)?;
+        Err(match block.rows.made_since_ms {
+            None => Refusal::Undated { now_ms: self.timeline.now_ms() },
+            Some(_) => refusal,
+        })
+    }
+
+    fn check_made_at(&self, block: &TablePush, bound: Bound) -> Result<(), Refusal> {
+        let Some((position, _)) = block.rows.made_by else { return Ok(()) };
         let (listed, table) = self.table(block.table)?;
-        let recent = table.push_stats.expiries.0.iter().rev().take_while(|it| it.last > date.0);
-        let spells = Vec::from_iter(recent.filter(|it| self.was_before(date, it, it.last)));
+        let was_before = |spell, entry| self.was_before(&block.rows, bound, spell, entry);
+        let recent = table.push_stats.expiries.0.iter().rev().take_while(|it| it.last > position);
+        let spells = Vec::from_iter(recent.filter(|it| was_before(it, it.last)));
         if spells.is_empty() {
             return Ok(());
         }
-        let is_since = |entry| {
-            spells.iter().any(|it| (it.first..=it.last).contains(&entry) && self.was_before(date, it, entry))
-        };
+        let is_since =
+            |entry| spells.iter().any(|it| (it.first..=it.last).contains(&entry) && was_before(it, entry));
         let ids = BTreeSet::from_iter(block.rows.ids());
         let mut expired = table.removed.expired().filter(|(entry, _)| is_since(*entry));
         let known_after = table.removed.complete_after();
@@ -131,8 +157,12 @@ impl Shard {
         } else {
             return Ok(());
         };
+        let doubt = match bound {
+            Bound::Earliest => ", unless the delay was an outage of the shard",
+            Bound::Latest => "",
+        };
         Err(Refusal::Outlived(format!(
-            "updates took so long to reach shard {shard} that rows of table {name:?} expired meanwhile{finding}. \
+            "updates took so long to reach shard {shard} that rows of table {name:?} expired meanwhile{doubt}{finding}. \
              Restore a checkpoint to get the old rows back, or go on without them"
         )))
     }

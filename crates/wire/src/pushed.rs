@@ -109,7 +109,10 @@ pub struct PushedRows {
     pub held_by: Option<JobId>,
     /// The oldest of the updates was made at most so many milliseconds after the shard's log had last ended at this
     /// entry. If they come late and a row of theirs has expired since, they are refused with [`crate::Refusal::Outlived`].
+    /// The entry is 0 if the host had never heard from the shard.
     pub made_by: Option<(LogIndex, u32)>,
+    /// None of them was made before this time of the shard. It is given after a [`crate::Refusal::Undated`].
+    pub made_since_ms: Option<u64>,
 }
 
 impl PushedRows {
@@ -427,6 +430,7 @@ impl PushedRowsBuilder {
             trains_since: LogIndex(0),
             held_by: None,
             made_by: None,
+            made_since_ms: None,
         }
     }
 }

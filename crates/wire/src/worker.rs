@@ -402,6 +402,11 @@ pub enum Refusal {
     /// Send this push again without [`PushedRows::made_by`], and report that some of its updates have found no row.
     #[error("{0}")]
     Outlived(String),
+    /// A row of this push has expired, perhaps before its update was made. Send it again with
+    /// [`PushedRows::made_since_ms`], going by the shard's time, which is at least this.
+    #[error("the shard has yet to learn how old some updates are")]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Undated { now_ms: u64 },
 }
 
 impl Refusal {
@@ -409,7 +414,7 @@ impl Refusal {
     pub fn into_error(self, table: Option<&str>) -> Error {
         let table = table.map(String::from);
         match self {
-            Self::NotPrimary | Self::Busy | Self::Gap | Self::UnknownWriter => {
+            Self::NotPrimary | Self::Busy | Self::Gap | Self::UnknownWriter | Self::Undated { .. } => {
                 Error::unavailable(self.to_string())
             }
             Self::Full(full) => Cause::Full(full).into(),

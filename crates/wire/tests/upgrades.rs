@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use bytes::Bytes;
-use embank_rows::{Format, RowId, ShardId, TableId};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_wire::control::Call;
 use embank_wire::{
-    Catalog, ClusterId, History, MAX_TABLES_NAMED, Malformed, Read, ReadKind, Request, RequestBody,
-    RequestId, Sequence, TableRead, WantedRowsBuilder, frame,
+    Catalog, ClusterId, History, LogIndex, MAX_TABLES_NAMED, Malformed, PushedRows, Read, ReadKind, Refusal,
+    Request, RequestBody, RequestId, Sequence, TableRead, WantedRowsBuilder, frame,
 };
 use proptest::prelude::*;
 use serde::de::DeserializeOwned;
@@ -72,6 +72,29 @@ fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a
 
     let call = Call::ReplaceCatalog(Catalog { revision: 1, ..Catalog::default() });
     assert_eq!(frame::read_message::<Call>(&with_unknown_fields(&encoded(&call))), Err(Malformed::Newer));
+}
+
+#[test]
+fn appended_fields_of_calls_pushes_and_refusals_keep_their_bytes() {
+    fn pinned<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) -> String {
+        let hex = encoded(&value).iter().map(|byte| format!("{byte:02x}")).collect();
+        survives(value);
+        hex
+    }
+    let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.5), init: Init::Zeros };
+    let open =
+        |must_exist| Call::OpenTable { name: "t".into(), spec, staleness: None, retention: None, must_exist };
+    let mut rows = PushedRows::default();
+    (rows.made_by, rows.made_since_ms) = (Some((LogIndex(3), 4)), Some(5));
+    assert_eq!(
+        [pinned(open(false)), pinned(open(true)), pinned(rows), pinned(Refusal::Undated { now_ms: 6 })],
+        [
+            "0b130a0174130802130b0d0000003f0c1414140c",
+            "0b130a0174130802130b0d0000003f0c14142801140c",
+            "0b83010803100484018801050c",
+            "0b730806740c"
+        ]
+    );
 }
 
 #[test]

@@ -499,7 +499,7 @@ impl Group {
 
     fn take_step(&mut self, now: Time) {
         let (number, mut step) = self.steps.take();
-        step.steps_to_drain = self.steps_to_drain().unwrap_or(0);
+        (step.steps_to_drain, step.given_at) = (self.steps_to_drain().unwrap_or(0), now);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
         let next = self.batches.finish_step(number, &stepped, &mut step);
         self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));

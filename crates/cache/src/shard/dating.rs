@@ -6,23 +6,30 @@
 use embank_wire::{LogIndex, ReadKind, Time};
 
 use super::state::State;
-use crate::config::Mode;
 use crate::stream::{Question, ReadNumber};
 
-/// See [`embank_wire::PushedRows::made_by`]. The default is none.
+/// See [`embank_wire::PushedRows::made_by`]. It also has the host's own time. The default is none.
 #[derive(Clone, Copy, Default)]
 #[repr(Rust, packed(4))]
-pub(super) struct Date(LogIndex, u32);
+pub(super) struct Date(LogIndex, u32, Time);
 
 impl Date {
     #[inline]
     pub fn known(self) -> Option<(LogIndex, u32)> {
-        Some((self.0, self.1)).filter(|it| it.0 > LogIndex(0))
+        Some((self.0, self.1)).filter(|&it| it != (LogIndex(0), 0))
+    }
+
+    pub fn time(self) -> Time {
+        self.2
     }
 
     #[inline]
     pub fn or_earlier(self, other: Self) -> Self {
-        if other.known().is_some_and(|other| self.known().is_none_or(|it| other < it)) { other } else { self }
+        let Some((own, others)) = self.known().zip(other.known()) else {
+            return if self.known().is_some() { self } else { other };
+        };
+        let (position, later_ms) = own.min(others);
+        Self(position, later_ms, self.time().min(other.time()))
     }
 }
 
@@ -30,9 +37,8 @@ impl Date {
 pub(super) struct Dating {
     /// Where the shard's log ended in its latest answer, and as of when.
     answered: Option<(LogIndex, Time)>,
-    /// When the trainers gave their latest step, and whether the connection has been lost or replaced since.
+    /// When the trainers gave their latest step.
     given: Date,
-    pub was_cut_off: bool,
     /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
     /// keeps the rows whose updates it holds, or gives its job up as a whole.
     pub step: Date,
@@ -45,18 +51,19 @@ impl Dating {
         self.answered = Some((position.max(known), as_of.max(known_as_of)));
     }
 
-    pub fn note_given_step(&mut self, now: Time, is_connected: bool) {
-        (self.given, self.was_cut_off) = (self.date(now), !is_connected);
+    pub fn note_given_step(&mut self, at: Time) {
+        self.given = self.date(at);
     }
 
-    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job.
-    pub fn begin_half(&mut self, now: Time, mode: Mode) {
-        self.step = if mode == Mode::Synchronous && !self.was_cut_off { self.date(now) } else { self.given };
+    /// Dates a half of a step by when it was given, however long it has waited for other hosts.
+    pub fn begin_half(&mut self) {
+        self.step = self.given;
     }
 
     fn date(&self, now: Time) -> Date {
         let later_ms = |as_of: Time| (now - as_of).as_millis().try_into().unwrap_or(u32::MAX);
-        self.answered.map(|(position, as_of)| Date(position, later_ms(as_of))).unwrap_or_default()
+        let never_heard = Date(LogIndex(0), u32::MAX, now);
+        self.answered.map_or(never_heard, |(position, as_of)| Date(position, later_ms(as_of), now))
     }
 }
 

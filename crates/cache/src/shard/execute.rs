@@ -213,7 +213,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     let mut push = TablePush { table: table.info.id, rows };
     push.rows.trains_since = known.training.since();
     push.rows.made_by = date.known();
-    Block { handle: table.handle, push, updates: all_updates, entries }
+    Block { handle: table.handle, push, updates: all_updates, made_at: date.time(), entries }
 }
 
 /// Copies the rows in these `slots` out, if each is good for `step` and was read at the `oldest_clock` or later. Also

@@ -124,8 +124,8 @@ impl ShardCache {
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
-            Order::Step(_) => {
-                dating.note_given_step(now, stream.is_connected);
+            Order::Step(ref step) => {
+                dating.note_given_step(step.given_at);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -207,7 +207,6 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
-        self.state.dating.was_cut_off = true;
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -317,7 +316,7 @@ impl ShardCache {
             self.push_old_gradients();
         }
         let state = &mut self.state;
-        state.dating.begin_half(state.now, state.mode);
+        state.dating.begin_half();
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
@@ -352,7 +351,7 @@ impl ShardCache {
     /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
-        state.dating.begin_half(state.now, state.mode);
+        state.dating.begin_half();
         plan.add_cold_rows(state);
         execute::hold(&mut plan, state);
         if state.mode != Mode::FreeRunning {

@@ -94,7 +94,13 @@ pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], state: &mut State) {
             rows.add(row, &values[position * spec.dim..][..spec.dim], 0);
         }
         let (bytes, push) = (rows.bytes(), TablePush { table, rows: rows.finish().into_overwrite() });
-        let blocks = vec![Block { handle, push, updates: positions.len() as u64, entries: Vec::new() }];
+        let blocks = vec![Block {
+            handle,
+            push,
+            updates: positions.len() as u64,
+            made_at: state.now,
+            entries: Vec::new(),
+        }];
         state.stream.pushes.add(
             state.now,
             Outgoing { tag: None, blocks, last_step: u64::MAX, bytes, ..Outgoing::default() },

@@ -48,6 +48,8 @@ pub(crate) struct Block {
     pub handle: Handle,
     pub push: TablePush,
     pub updates: u64,
+    /// When the oldest of those was made, if the push has a date.
+    pub made_at: Time,
     /// The entries that wait for the acknowledgement, each with the steps by which its copy's version then rises.
     pub entries: Vec<(u32, u16)>,
 }
@@ -416,6 +418,11 @@ impl Pushes {
                 }
                 false
             }
+            // Nothing is amiss, so there is no reason to pause.
+            Refusal::Undated { now_ms } if self.date_back(now, *now_ms) => {
+                self.handle_reset();
+                return Some(());
+            }
             Refusal::Full(_) => {
                 now - *self.full_since.get_or_insert(now) >= full_timeout && !self.has_only_empty_parts()
             }
@@ -436,6 +443,18 @@ impl Pushes {
             _ => {}
         }
         Some(())
+    }
+
+    /// Dates all pushes back from a time that the shard has reached by `now`. Returns whether any lacked such a date.
+    fn date_back(&mut self, now: Time, shard_ms: u64) -> bool {
+        let blocks = self.queue.iter_mut().flat_map(|push| &mut push.blocks);
+        let mut is_news = false;
+        for Block { push, made_at, .. } in blocks.filter(|it| it.push.rows.made_by.is_some()) {
+            let since_ms = shard_ms.saturating_sub((now - *made_at).as_millis() as u64);
+            is_news |= push.rows.made_since_ms.is_none();
+            push.rows.made_since_ms = push.rows.made_since_ms.max(Some(since_ms));
+        }
+        is_news
     }
 
     /// The shard no longer knows the writer. The pushes that were never sent can go under the next.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use embank_cache::{CacheConfig, Call, PendingCall, Rank};
 use embank_rows::{RowId, ShardId};
 use embank_shard::{GivenUpJob, LogEntry};
-use embank_wire::{Catalog, Error, RemovalCause, Retention};
+use embank_wire::{Catalog, Error, Push, RemovalCause, RequestBody, Retention, Staleness};
 
 use crate::outages::{flush_after_cut, workers_that_go_by_the_clock};
-use crate::rig::{Message, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
+use crate::rig::{Message, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
 const ROW: RowId = RowId(7);
 const MOMENT: Duration = Duration::from_millis(100);
@@ -185,6 +185,61 @@ fn a_worker_that_never_reads_is_told_even_after_an_outage_of_the_shard() {
     }
 }
 
+/// Its shard is cut off from the start, or else it is idle through an outage of the shard, whose time stands still.
+fn worker_without_news(has_heard: bool) -> Rig {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[]);
+    rig.set_ttl(200.0);
+    rig.stalled.extend((!has_heard).then(|| shard_of(ROW)));
+    rig.add_worker(CacheConfig::default(), None);
+    let unheard = std::mem::take(&mut rig.network);
+    rig.stalled.clear();
+    let mut rig = rig.with_ttl(200.0);
+    rig.stalled.insert(shard_of(ROW));
+    rig.network = unheard;
+    rig.wait(Duration::from_secs(1000));
+    rig
+}
+
+#[test]
+fn a_worker_is_told_that_has_not_heard_from_the_shard_at_all_or_since_an_outage() {
+    for (has_heard, outage_s) in [(false, 0), (true, 0), (false, 1000), (true, 1000)] {
+        let mut rig = worker_without_news(has_heard);
+        rig.update(0, &batch([ROW.0]));
+        rig.pass(13);
+        rig.remove([ROW.0], RemovalCause::Expired);
+        rig.wait(Duration::from_secs(outage_s));
+        assert!(rig.is_told(), "{has_heard}, a second outage of {outage_s} s");
+        assert_eq!(rig.truth(ROW).0[0].round(), 1.0);
+    }
+}
+
+#[test]
+fn such_a_worker_is_not_told_of_a_row_that_had_expired_before_its_update() {
+    for (has_heard, cut_s, outage_s) in [(false, 0, 0), (true, 0, 0), (false, 100, 10), (true, 100, 10)] {
+        let mut rig = worker_without_news(has_heard);
+        rig.pass(100);
+        rig.remove([ROW.0], RemovalCause::Expired);
+        rig.flood();
+        rig.update(0, &batch([ROW.0]));
+        rig.pass(cut_s);
+        rig.wait(Duration::from_secs(outage_s));
+        assert!(!rig.is_told(), "{has_heard}, {cut_s} s");
+        assert_eq!(rig.truth(ROW).0[0].round(), 1.0);
+    }
+}
+
+#[test]
+fn nor_is_one_that_has_looked_the_row_up_however_long_an_outage_follows() {
+    let mut rig = lone_worker(200.0);
+    rig.pass(100);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    rig.lookup(0, &batch([ROW.0]));
+    rig.stalled.insert(shard_of(ROW));
+    rig.update(0, &batch([ROW.0]));
+    rig.wait(Duration::from_secs(1000));
+    assert!(!rig.is_told());
+}
+
 #[test]
 fn a_worker_is_told_that_has_not_heard_of_the_ttl() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
@@ -323,6 +378,41 @@ fn a_synchronous_host_is_told_of_a_row_that_expired_while_its_step_was_cut_off()
     rig.remove([ROW.0], RemovalCause::Expired);
     assert!(rig.is_told());
     assert_eq!(rig.truth(ROW).0[0].round(), 1.0);
+}
+
+/// The host's last part waits for a peek, which needs the other host's first part. Or the host is paused before it.
+#[test]
+fn a_synchronous_host_is_told_of_a_row_that_expired_before_it_could_send_its_step_and_of_no_other() {
+    let other = (neighbour() + 1..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
+    for (is_paused, expired) in [(true, ROW.0), (true, other), (false, ROW.0), (false, other)] {
+        let mut rig = Rig::in_job(Staleness { slack: Some(1.0), ..Staleness::default() }).with_ttl(200.0);
+        rig.update(1, &batch([other]));
+        rig.flush(1);
+        let batches = [(); 5].map(|()| batch([neighbour()]));
+        for step in 0..3 {
+            rig.wait(MOMENT);
+            let ahead = Call::Prefetch { batches: vec![(TABLE, batches[step + 2].clone())], steps_ahead: 2 };
+            rig.call(0, ahead).unwrap().unwrap();
+            rig.lookup(0, &batches[step]);
+            rig.holds_pushes = step == 2 && !is_paused;
+            rig.take_ids_sent();
+            // No host has read this row, so it goes in the last part.
+            rig.update(0, &if step == 2 { batch([ROW.0]) } else { batches[step].clone() });
+        }
+        if is_paused {
+            rig.pause(100)
+        } else {
+            rig.pass(100)
+        }
+        let has_row = |push: &Push| push.tables.iter().any(|it| it.rows.ids().any(|id| id == ROW));
+        assert!(
+            !rig.sent.iter().any(|it| matches!(it, RequestBody::Push(push) if has_row(push))),
+            "it was sent"
+        );
+        rig.remove([expired], RemovalCause::Expired);
+        rig.holds_pushes = false;
+        assert_eq!(rig.is_told(), expired == ROW.0, "paused: {is_paused}");
+    }
 }
 
 #[test]

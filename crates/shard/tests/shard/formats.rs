@@ -3,7 +3,7 @@
 use embank_rows::{
     Format, Init, KeptGradient, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Uses, Version,
 };
-use embank_shard::{Deletion, LogEntry, Round, RowBlockBuilder, RowHeader};
+use embank_shard::{Deletion, LogEntry, Round, RowBlockBuilder, RowHeader, ShardConfig};
 use embank_wire::control::{DeletionId, DeletionTicket};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
@@ -204,4 +204,25 @@ fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
 #[test]
 fn the_mark_of_an_epoch_keeps_its_bytes() {
     assert_eq!(LogEntry::Mark(embank_wire::Mark(7)).encode()[..], [0x0b, 0x60, 7, 0x0c]);
+}
+
+/// It has lost rows to a `ttl` and forgotten a writer. Its files begin with this block.
+#[test]
+fn a_shards_header_keeps_its_bytes() {
+    let config = ShardConfig { tombstones: 1, ..crate::config() };
+    let mut logged = crate::Logged::new(config, crate::SGD, Staleness::default());
+    logged.change_catalog(|catalog| catalog.tables[0].retention.ttl = Some(0.5));
+    for writer in [logged.open(), logged.open()] {
+        logged.apply(LogEntry::Close { writer });
+    }
+    for _ in 0..33 {
+        logged.apply(LogEntry::Remove {
+            table: crate::TABLE,
+            ids: vec![RowId(9)],
+            cause: RemovalCause::Expired,
+        });
+    }
+    let header = logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap();
+    let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
+    assert_eq!(String::from_iter(header.chunks(32).map(line)), include_str!("header.hex"));
 }
