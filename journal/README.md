@@ -230,6 +230,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
 - [A shard stayed lost after `rewrite-map`](bug-shard-lost-after-rewrite-map.md)
+- [`accept-loss` started a shard empty beside a server's older rows](bug-accept-loss-ignored-former-rows.md)
 - [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
 - [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)
 - [Two conflicting maps were merged if they were over 512 changes apart](bug-far-apart-maps-were-merged.md)

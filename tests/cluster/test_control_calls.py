@@ -777,12 +777,13 @@ def test_no_pair_that_is_cut_off_serves_on_after_a_call_has_ended_its_table(
         assert "EMPTY" in cluster.run("accept-loss", 0, "--without", f"{ids[0]},{ids[1]}")
 
 
-@pytest.mark.parametrize("fate", ["copied", "lost", "lost after a restart"])
+@pytest.mark.parametrize("fate", ["copied", "lost", "lost after a restart", "lost while it is away"])
 def test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole(tmp_path: Path, fate: str) -> None:
     flags = [] if fate == "copied" else ["--copy-rate", "64KiB"]
     with Cluster(tmp_path, servers=3, shards=1, server_flags=flags) as cluster:
         add_one(cluster.address, dim=256)
         stale = cluster.holders()[1]
+        stale_id = cluster.id_of(stale)
         stale.kill()
         cluster.wait_until_redundant(without=[stale])
         (log,) = (stale.data / "shard-0").glob("log-*")
@@ -803,12 +804,21 @@ def test_a_stale_backup_keeps_its_old_rows_until_the_new_ones_are_whole(tmp_path
             return
         wait_until(lambda: states(cluster) == ["rebuilding"], "the shard serves again")
         primary.destroy()
-        if fate == "lost after a restart":
+        if fate != "lost":
             stale.kill()
+        if fate == "lost after a restart":
             stale.start()
         for server in primary, backup:
             cluster.id_of(server.start())
-        wait_until(lambda: "EMPTY" in run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        answer = wait_until(lambda: run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        if fate != "lost while it is away":
+            assert f"from the copy on server {stale_id}," in answer
+            add_one(cluster.address, dim=256)
+            assert counts(cluster) == {2}
+            assert sorted(it.name for it in stale.data.glob("*-0*")) == ["orphan-0", "shard-0"]
+            return
+        assert "EMPTY" in answer
+        stale.start()
         wait_until(lambda: not (stale.data / "former-0").exists(), "the old rows are set aside")
         assert any(it.read_bytes().startswith(old_rows) for it in stale.data.glob(f"orphan-0*/{log.name}"))
 
@@ -871,6 +881,13 @@ def test_a_loss_of_long_ago_does_not_make_a_stale_backups_old_rows_stay(tmp_path
         stale.start()
         add_one(cluster.address, dim=256)
         assert sorted(it.name for it in stale.data.glob("*-0*")) == ["former-0", "shard-0"]
+
+        # Nor are they set aside for that loss when the next one starts from them.
+        primary.destroy()
+        for server in primary, backup:
+            cluster.id_of(server.start())
+        wait_until(lambda: run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        assert counts(cluster) == {1}
 
 
 def test_accept_loss_asks_for_all_that_it_was_given_and_more(tmp_path: Path) -> None:

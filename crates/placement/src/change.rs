@@ -297,11 +297,18 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
         (has_rows || backup.is_some()).then_some((primary, backup))
     };
     let best = members.iter().copied().find_map(pair_up);
-    let any = members.first().map(|&first| {
+    let best_tip = best.and_then(|(primary, _)| copy(&primary)).map(|copy| copy.tip).unwrap_or_default();
+    // A server that was being given a copy still has the rows that this was to replace.
+    let former_of =
+        |it: &Member| Some((copy(it).filter(|copy| copy.rows == RowsHeld::Missing)?.former?, *it));
+    let former = members.iter().filter_map(former_of).max().filter(|&(tip, _)| tip > best_tip);
+    let with_backup = |first: Member| {
         (first, members.iter().copied().find(|other| map.are_apart(first.server, other.server)))
-    });
-    let (primary, backup) =
-        best.or(any).ok_or_else(|| Cause::Other("no server is running: start one".to_owned()))?;
+    };
+    let (primary, backup) = (former.map(|(_, member)| with_backup(member)))
+        .or(best)
+        .or(members.first().copied().map(with_backup))
+        .ok_or_else(|| Cause::Other("no server is running: start one".to_owned()))?;
     ensure(backup.is_some() || map.settings.min_copies < 2, || {
         "the shard needs servers on two machines: start another".to_owned()
     })?;
@@ -312,8 +319,8 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     let placement = &mut map.shards[shard.0 as usize];
     placement.form(primary, backup);
     placement.forming = Some(Pair { epoch, primary, backup });
-    placement.from_scratch = best.is_none();
-    let salvaged = best.and_then(|_| copy(&primary)).map(|copy| copy.tip).unwrap_or_default();
+    (placement.from_scratch, placement.from_former) = (best.is_none() && former.is_none(), former.is_some());
+    let salvaged = former.map_or(best_tip, |(tip, _)| tip);
     let after = map.given_up.get(&shard).map_or(salvaged, |earlier| earlier.after.min(salvaged));
     map.given_up.insert(shard, GivenUp { after, before: epoch });
     map.catalog.history = map.catalog.history.next();

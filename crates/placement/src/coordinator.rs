@@ -455,7 +455,8 @@ impl Coordinator {
     fn describe_loss(&self, next: &ClusterMap, shard: ShardId) -> AcceptedLoss {
         let placement = next.placement(shard);
         let primary = placement.newest().filter(|_| !placement.from_scratch).map(|pair| pair.primary);
-        let copy = primary.and_then(|it| Some((it.server, self.monitor.replica(it, shard)?.tip.index)));
+        let tip = |it: &ReplicaReport| it.former.filter(|_| placement.from_former).unwrap_or(it.tip);
+        let copy = primary.and_then(|it| Some((it.server, tip(self.monitor.replica(it, shard)?).index)));
         let known_committed = self.monitor.known_committed(next, shard).index;
         AcceptedLoss { copy: copy.filter(|(_, last)| last.0 > 0), known_committed }
     }

@@ -206,6 +206,8 @@ pub struct Placement {
     /// The primary of the epoch before, if the active one came by a [switch](Self::switch) and its holders are not yet
     /// known to have its first entry. Until they hear of it, that epoch goes on.
     pub switched_from: Option<ServerId>,
+    /// A loss was accepted, and the forming primary goes back to its [former](ReplicaReport::former) rows.
+    pub from_former: bool,
 }
 
 /// The members of one epoch.
@@ -302,6 +304,12 @@ impl ClusterMap {
     /// Whether `server` should have a replica of `shard`.
     pub fn names(&self, shard: ShardId, server: ServerId) -> bool {
         self.placement(shard).members().any(|member| member.server == server)
+    }
+
+    /// Whether that run of a server is to start `shard` again from its former rows.
+    pub fn goes_back(&self, shard: ShardId, member: Member) -> bool {
+        let placement = self.shards.get(shard.0 as usize);
+        placement.is_some_and(|it| it.from_former && it.forming.is_some_and(|pair| pair.primary == member))
     }
 
     /// Whether that run of a server may delete its copy of `shard`.
@@ -539,13 +547,13 @@ impl Placement {
     pub fn form(&mut self, primary: Member, backup: Option<Member>) {
         self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
         self.learner = None;
-        (self.fully_replicated, self.lacks_room, self.from_scratch) = (false, false, false);
+        (self.fully_replicated, self.lacks_room, self.from_scratch, self.from_former) = Default::default();
     }
 
     /// Notes that the newest epoch's primary has reported that its backup has caught up. A forming one may then commit.
     pub fn activate(&mut self) {
         self.active = self.forming.take().or(self.active);
-        (self.from_scratch, self.switched_from) = (false, None);
+        (self.from_scratch, self.from_former, self.switched_from) = (false, false, None);
     }
 
     /// Whether both members of the newest epoch are known to have its first entry.

@@ -96,6 +96,8 @@ pub struct ReplicaReport {
     pub sync_wait: Duration,
     /// From a primary: it writes nothing more under a catalog that is older than this revision.
     pub catalog: u64,
+    /// Where the log ends of the older rows that its server keeps until this copy is whole.
+    pub former: Option<Position>,
 }
 
 /// How much of a shard's rows a replica has.

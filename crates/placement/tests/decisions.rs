@@ -88,6 +88,7 @@ impl Cluster {
                 committed: Position::default(),
                 rows: if has_rows { RowsHeld::Ready } else { RowsHeld::Missing },
                 memory_bytes: if has_rows { SHARD_BYTES } else { 0 },
+                former: None,
                 disk_stalled: self.stalled.contains(&server),
                 rebuild: None,
                 ran_at: self.now,

@@ -105,6 +105,8 @@ pub enum Output {
     SetAside,
     /// The same, for rows that are too old to catch up and whose log ends here. They are needed until a copy is whole.
     Supersede(Position),
+    /// Drop the replica, set its files aside, and open a new one on those that it superseded.
+    GoBack,
 }
 
 /// Counts since the replica started, and its present backlogs.

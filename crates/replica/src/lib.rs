@@ -107,6 +107,8 @@ struct Core {
     /// What accepted losses went on without, and whether our files have been set aside for it.
     given_up: Option<GivenUp>,
     is_set_aside: bool,
+    /// See [`ReplicaReport::former`].
+    former: Option<Position>,
     /// The files could not be read, so the log only seems to be empty.
     was_damaged: bool,
     /// As a primary, it had its lease at the start of this turn: no later one can have committed anything.
@@ -146,6 +148,7 @@ impl Replica {
             granted_lease: None,
             given_up: None,
             is_set_aside: false,
+            former: None,
             was_damaged: found.damage.is_some(),
             is_current: false,
             reads: 0,
@@ -164,6 +167,9 @@ impl Replica {
         let Some(pair) = placement.newest() else { return };
         if pair.epoch < self.epoch.max(core.log.outline.tip.epoch) {
             return;
+        }
+        if map.goes_back(core.out.shard, core.me) && core.former.is_some() && !core.has_rows() {
+            return core.out.push(Output::GoBack);
         }
         self.epoch = pair.epoch;
         core.note_given_up(map.given_up.get(&core.out.shard).copied());
@@ -219,6 +225,11 @@ impl Replica {
             core.set_aside_if_given_up();
             core.out.push(Output::Retire);
         }
+    }
+
+    /// Notes where the log ends of the rows that are kept after an [`Output::Supersede`], or that none are.
+    pub fn note_former(&mut self, tip: Option<Position>) {
+        self.core.former = tip;
     }
 
     /// Takes a worker's request. Nothing is read before the next [`Self::advance`].
@@ -417,6 +428,7 @@ impl Replica {
             backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
+            former: self.core.former,
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
             catalog: if let Role::Primary(_, service) = &self.role { service.oldest_catalog() } else { 0 },
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),

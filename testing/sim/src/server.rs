@@ -514,6 +514,7 @@ impl Hosted {
                 }
                 // Nothing in a simulated cluster would read those files again.
                 Output::SetAside | Output::Supersede(_) => {}
+                Output::GoBack => unreachable!("no replica is told of former rows"),
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));
                     self.add_counters(env);

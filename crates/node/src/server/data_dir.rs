@@ -108,8 +108,7 @@ impl DataDir {
         for shard in self.numbered(FORMER)? {
             // The last run ended before it had made the new folder.
             if !self.replica_path(shard).exists() {
-                remove_note(&self.former_path(shard))?;
-                std::fs::rename(self.former_path(shard), self.replica_path(shard))?;
+                self.put_back(shard)?;
             } else if self.record.identity.is_none() {
                 remove_note(&self.former_path(shard))?;
                 self.set_aside_from(&self.former_path(shard), shard)?;
@@ -188,6 +187,13 @@ impl DataDir {
     /// Moves a replica's folder to [`Self::former_path`].
     pub fn supersede(&self, shard: ShardId) -> std::io::Result<()> {
         wait_for_room(|| std::fs::rename(self.replica_path(shard), self.former_path(shard)))?;
+        std::fs::File::open(self.path())?.sync_all()
+    }
+
+    /// Undoes [`Self::supersede`].
+    pub fn put_back(&self, shard: ShardId) -> std::io::Result<()> {
+        remove_note(&self.former_path(shard))?;
+        wait_for_room(|| std::fs::rename(self.former_path(shard), self.replica_path(shard)))?;
         std::fs::File::open(self.path())?.sync_all()
     }
 

@@ -61,11 +61,12 @@ fn run_disk(
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
     }
     let hosted = HostedReplica::start(server.clone(), shard, found, queue);
+    let mut former = FormerCopy::find(server, &hosted, None)?;
     server.replicas.write().insert(shard, Some(hosted.clone()));
     server.opened.notify_waiters();
     server.report_due.notify_one();
 
-    match run_requests(server, &hosted, &mut disk, requests)? {
+    match run_requests(server, &hosted, &mut disk, &mut former, requests)? {
         Shutdown::Stop(done) => {
             disk.close()?;
             let _ = done.send(());
@@ -83,6 +84,12 @@ fn run_disk(
             std::fs::remove_dir_all(retired)?;
             tracing::info!(shard = shard.0, "deleted a replica that is no longer needed");
         }
+        Shutdown::GoBack(replica) => {
+            server.replicas.write().insert(shard, None);
+            drop((replica, disk));
+            former.map_or(Ok(()), |former| former.put_back(server))?;
+            start(server.clone(), shard);
+        }
     }
     Ok(())
 }
@@ -91,9 +98,9 @@ fn run_requests(
     server: &Server,
     hosted: &HostedReplica,
     disk: &mut Disk<RealFs>,
+    former: &mut Option<FormerCopy>,
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<Shutdown> {
-    let mut former = FormerCopy::find(server, hosted.shard, None)?;
     loop {
         let (mut commands, mut shutdown, mut sets_aside, mut superseded) = (Vec::new(), None, false, None);
         let first = match former {
@@ -132,11 +139,11 @@ fn run_requests(
         let is_replaced = superseded.is_some() || matches!(shutdown, Some(Shutdown::Retire(_)));
         let has_ended =
             |it: &mut FormerCopy| is_replaced || (shutdown.is_none() && it.is_due(server, hosted));
-        former.take_if(has_ended).map_or(Ok(()), |former| former.end(server))?;
+        former.take_if(has_ended).map_or(Ok(()), |former| former.end(server, hosted))?;
         if superseded.is_some() && !server.capacity.is_disk_nearly_full() {
             server.data_dir.supersede(hosted.shard)?;
             *disk = open(server, hosted.shard)?.0;
-            former = FormerCopy::find(server, hosted.shard, superseded)?;
+            *former = FormerCopy::find(server, hosted, superseded)?;
         }
         if let Some(shutdown) = shutdown {
             return Ok(shutdown);

@@ -21,7 +21,12 @@ pub(super) enum Shutdown {
     Stop(Sender<()>),
     /// Free the rows here, where it keeps nobody waiting, and delete the folder.
     Retire(Box<Replica>),
+    /// Free them too, but set the folder aside and open the former one in its place.
+    GoBack(Box<Replica>),
 }
+
+/// [`Shutdown::Retire`] or [`Shutdown::GoBack`].
+pub(super) type Ending = fn(Box<Replica>) -> Shutdown;
 
 /// Has no bound of its own, since the replica bounds the bytes that it leaves unanswered.
 pub(super) struct DiskQueue(pub Sender<DiskRequest>);
@@ -48,8 +53,8 @@ impl DiskQueue {
         Synced(synced)
     }
 
-    pub fn retire(self, replica: Replica) {
-        self.send(DiskRequest::Last(Shutdown::Retire(Box::new(replica))));
+    pub fn end(self, how: Ending, replica: Replica) {
+        self.send(DiskRequest::Last(how(Box::new(replica))));
     }
 
     fn send(&self, request: DiskRequest) {

@@ -1,12 +1,12 @@
 //! A replica's files that were too old to catch up, kept until the copy that replaces them is whole.
 //!
-//! Should both holders be lost meanwhile, they are all that is left of the shard. But they must never keep the new copy
+//! Should both holders be lost meanwhile, they are all that is left, and an accepted loss starts from them. But they must never keep the new copy
 //! out. So their room is reported as free, and they go before the disk is full.
 
 use std::io;
 use std::path::Path;
 
-use embank_placement::{Position, RowsHeld};
+use embank_placement::{ClusterMap, Position, RowsHeld};
 use embank_rows::ShardId;
 
 use super::Server;
@@ -23,8 +23,9 @@ pub(super) struct FormerCopy {
 }
 
 impl FormerCopy {
-    /// The one of `shard` that is in the data folder, if any.
-    pub fn find(server: &Server, shard: ShardId, tip: Option<Position>) -> io::Result<Option<Self>> {
+    /// The one of that replica that is in the data folder, if any.
+    pub fn find(server: &Server, hosted: &HostedReplica, tip: Option<Position>) -> io::Result<Option<Self>> {
+        let shard = hosted.shard;
         let path = server.data_dir.former_path(shard);
         let files = match std::fs::read_dir(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -36,6 +37,7 @@ impl FormerCopy {
         }
         let tip = tip.or_else(|| serde_json::from_slice(&std::fs::read(path.join(TIP_FILE)).ok()?).ok());
         server.capacity.count_reclaimable(0, bytes);
+        hosted.drive(|replica, _| replica.note_former(tip));
         tracing::info!(shard = shard.0, bytes, "keeping a replica's old rows until the new ones are here");
         Ok(Some(Self { shard, tip, bytes }))
     }
@@ -44,11 +46,25 @@ impl FormerCopy {
     pub fn is_due(&self, server: &Server, hosted: &HostedReplica) -> bool {
         let report = hosted.drive(|replica, _| replica.report());
         let has_rows = report.is_some_and(|it| it.rows == RowsHeld::Ready && it.tip.index.0 > 0);
-        has_rows || server.capacity.is_disk_nearly_full() || self.was_given_up(server)
+        let is_chosen = |map: &ClusterMap| map.goes_back(self.shard, server.member);
+        let is_in_the_way = server.capacity.is_disk_nearly_full() || self.was_given_up(server);
+        has_rows || (is_in_the_way && !server.map().as_deref().is_some_and(is_chosen))
+    }
+
+    /// Makes it the replica's folder again. The unfinished copy has the newest log, and so is set aside.
+    pub fn put_back(self, server: &Server) -> io::Result<()> {
+        server.capacity.count_reclaimable(self.bytes, 0);
+        let orphan = server.data_dir.set_aside(self.shard)?;
+        tracing::error!(
+            ?orphan,
+            "an accepted loss goes back to a replica's old rows: its unfinished copy is set aside, and may be deleted"
+        );
+        server.data_dir.put_back(self.shard)
     }
 
     /// Deletes it, unless it may have what an accepted loss went on without.
-    pub fn end(self, server: &Server) -> io::Result<()> {
+    pub fn end(self, server: &Server, hosted: &HostedReplica) -> io::Result<()> {
+        hosted.drive(|replica, _| replica.note_former(None));
         server.capacity.count_reclaimable(self.bytes, 0);
         let path = server.data_dir.former_path(self.shard);
         if self.was_given_up(server) {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::Server;
-use super::disk_queue::{DiskQueue, Synced};
+use super::disk_queue::{DiskQueue, Ending, Shutdown, Synced};
 use super::peers::Peers;
 use crate::host;
 
@@ -159,22 +159,24 @@ impl HostedReplica {
             self.server.workers.reserve(connection, bytes).map(|room| reservations.push(room)).is_some()
         });
 
-        let has_retired = self.handle_outputs(running);
+        let ending = self.handle_outputs(running);
         drop(reservations);
         let mut summary = Summary::of(&running.replica);
         if summary.is_serving {
             self.server.metrics.count_work(host::now() - began);
         }
         running.replica.take_round_times().inspect(|times| self.server.metrics.count_rounds(times));
-        if running.replica.next_wake() < running.timer_set_for || has_retired {
+        if running.replica.next_wake() < running.timer_set_for || ending.is_some() {
             running.timer_set_for = running.replica.next_wake();
             self.sooner.notify_one();
         }
-        if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
+        if let Some(how) = ending
+            && let Some(Running { replica, disk, .. }) = slot.take()
+        {
             (summary.memory_bytes, summary.owed_bytes, summary.unsaved_bytes) = (0, 0, 0);
             summary.compaction_bytes = 0;
             self.server.capacity.remove_replica();
-            disk.retire(replica);
+            disk.end(how, replica);
         }
         self.publish(summary);
         Some(result)
@@ -191,9 +193,9 @@ impl HostedReplica {
         }
     }
 
-    /// Returns whether the replica has retired. Its outputs are queued under its lock, to keep their order.
-    fn handle_outputs(&self, running: &mut Running) -> bool {
-        let mut has_retired = false;
+    /// Returns how the replica has ended, if it has. Its outputs are queued under its lock, to keep their order.
+    fn handle_outputs(&self, running: &mut Running) -> Option<Ending> {
+        let mut ending: Option<Ending> = None;
         while let Some(output) = running.replica.poll_output() {
             match output {
                 Output::Reply(to, reply) => {
@@ -207,17 +209,18 @@ impl HostedReplica {
                 }
                 Output::Peer(to, message) => running.peers.post(&self.server, to, message),
                 // Its files are about to go, or have been set aside.
-                Output::Disk(_) if has_retired => {}
+                Output::Disk(_) if ending.is_some() => {}
                 Output::Disk(command) => running.disk.run(command),
                 Output::Submitted(ticket, outcome) => {
                     running.submitted.remove(&ticket).map(|caller| caller.send(outcome));
                 }
                 Output::SetAside => running.disk.set_aside(),
                 Output::Supersede(tip) => running.disk.supersede(tip),
-                Output::Retire => has_retired = true,
+                Output::Retire => ending = Some(Shutdown::Retire),
+                Output::GoBack => ending = Some(Shutdown::GoBack),
             }
         }
-        has_retired
+        ending
     }
 
     fn publish(&self, summary: Summary) {
