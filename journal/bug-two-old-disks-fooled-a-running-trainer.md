@@ -39,17 +39,21 @@ Saving the last 65,536 checksums too would move the bound for a restart, and no 
 That holds for a trainer that only reads. One that has written [is known by its writer](bug-writer-of-another-log-passed-for-expired.md).
 
 To tell a reader that it cannot be vouched for was tried: the shard refused every position whose checksum it had forgotten. After an ordinary restart that is any position before the last flush, so honest trainers
-were refused too, and `a_resumed_pair_whose_wall_clock_catches_up_...` in `pair.rs` failed for that. An idle trainer could keep asking until the log has passed a milestone. That was not tried, and would not help one that is paused or cut off.
+were refused too, and `a_resumed_pair_whose_wall_clock_catches_up_...` in `pair.rs` failed for that.
+
+An idle trainer now asks each shard twice a minute where its log ends, until it has seen a milestone that covers all that it was told (`crates/cache/src/shard/watch.rs`). That leaves a reader that is paused or cut off,
+one whose shard forgets the entry between two of those requests, and one that is idle for 67 million entries. The proof above holds for the first, which can do nothing. Asking more often would only shorten the second.
 
 The kernel's notice of a new generation of its virtual machine is not used, since we had no such machine to try it on. For the same reason the leap of the wall clock is tested on the replica, and not on a real server.
 
 ## What it cost
 
 About 25 bytes in each request and each reply. A long pause or a leap of the wall clock uses up one of a shard's marks, as a failover does.
+A read of nothing every 30 s from an idle trainer to each shard, which goes on for hours if the shard is idle too.
 One more CRC of each log entry on both holders. Up to 512 kB of memory for each copy of a shard, outside its budget, and about 6 bytes of its header for each milestone.
 
 ## The test
 
-`a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`, and the test after it.
+`a_shard_that_has_lost_what_it_acknowledged_is_an_error` in `crates/cache/tests/cache/outages.rs`, and the test after it. So are the two named `an_idle_reader_...`.
 `test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back` in `tests/cluster/test_control_calls.py`.
 The tests of snapshots, clocks and pauses at the end of `crates/replica/tests/pair.rs`, and those in `trail.rs`.

@@ -7,15 +7,13 @@
 use std::collections::VecDeque;
 
 use embank_rows::mix;
-use embank_wire::{LogIndex, frame};
+use embank_wire::{Landmark, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::LogEntry;
 
 /// The checksum is kept for so many of the latest entries, and for as many milestones. That takes 512 kB in all.
 const KEPT: usize = 1 << 16;
-/// Every so many entries are a milestone, by which a worker that has long been silent is judged.
-const MILESTONE_ENTRIES: u64 = 1024;
 const UNKNOWN: u32 = 0;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -34,8 +32,8 @@ impl Trail {
         self.running = before.map(|it| mix(it ^ u64::from(frame::checksum(payload))));
         let checksum = self.running.map_or(UNKNOWN, |it| (it as u32).max(1));
         self.entries.add(index.0, checksum);
-        if index.0.is_multiple_of(MILESTONE_ENTRIES) {
-            self.milestones.add(index.0 / MILESTONE_ENTRIES, checksum);
+        if index.0.is_multiple_of(Landmark::MILESTONE_ENTRIES) {
+            self.milestones.add(index.0 / Landmark::MILESTONE_ENTRIES, checksum);
         }
     }
 
@@ -46,7 +44,7 @@ impl Trail {
 
     /// See [`embank_wire::Landmark::checksums`].
     pub fn checksums(&self, position: LogIndex) -> u64 {
-        let milestone = self.milestones.get(position.0 / MILESTONE_ENTRIES);
+        let milestone = self.milestones.get(position.0 / Landmark::MILESTONE_ENTRIES);
         u64::from(milestone) << 32 | u64::from(self.entries.get(position.0))
     }
 

@@ -30,6 +30,11 @@ pub struct Landmark {
     pub checksums: u64,
 }
 
+impl Landmark {
+    /// Every so many entries are a milestone, by which a worker that has long been silent is judged.
+    pub const MILESTONE_ENTRIES: u64 = 1024;
+}
+
 /// The marks of a stretch of log, each with the position from which it holds, oldest first. A log that has never had a
 /// mark has an empty one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ mod reports;
 pub(crate) mod room;
 mod state;
 mod training;
+mod watch;
 mod writing;
 
 use std::collections::VecDeque;
@@ -39,6 +40,7 @@ use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
 use self::reading::Reader;
 use self::state::{State, TableState};
+use self::watch::Watch;
 use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
@@ -78,6 +80,7 @@ pub(crate) struct ShardCache {
     spoiled: Vec<Handle>,
     /// The history of its tables, and the latest entry of that which the shard has named.
     seen: Landmark,
+    watch: Watch,
     requests: Vec<(RequestBody, bool)>,
     /// When there is next something to do.
     wakes_at: Option<Time>,
@@ -102,6 +105,7 @@ impl ShardCache {
             leaves_at: None,
             spoiled: Vec::new(),
             seen: Landmark::default(),
+            watch: Watch::default(),
             requests: Vec::new(),
             wakes_at: None,
         }
@@ -138,8 +142,11 @@ impl ShardCache {
         let is_ours = at.history == self.seen.history;
         let is_disowned = is_ours && matches!(reply, ReplyBody::Refused { refusal: Refusal::GoneBack, .. });
         // Whatever it refuses, a shard may not have compared its log with ours yet.
-        if is_ours && at.position > self.seen.position && !matches!(reply, ReplyBody::Refused { .. }) {
-            self.seen = at;
+        if is_ours && !matches!(reply, ReplyBody::Refused { .. }) {
+            self.watch.note_reply(now, &reply, at.position);
+            if at.position > self.seen.position {
+                self.seen = at;
+            }
         }
         let state = &mut self.state;
         (state.now, state.position) = (now, self.seen.position);
@@ -258,6 +265,10 @@ impl ShardCache {
             .min();
         let due = self.wakes_at.or(self.plan.as_ref().map(|_| now));
         self.state.stream.pushes.heard.note_timer(now, due);
+        if self.state.stream.is_connected && !self.state.tables.is_empty() {
+            self.requests.extend(self.watch.poll(now, self.seen).map(|request| (request, false)));
+            self.wakes_at = self.wakes_at.into_iter().chain(self.watch.deadline(self.seen)).min();
+        }
         planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
@@ -398,7 +409,7 @@ impl ShardCache {
             Order::Open(table) => {
                 if self.seen.history != table.history {
                     self.seen = Landmark { history: table.history, ..Landmark::default() };
-                    state.dating = Dating::default();
+                    (state.dating, self.watch) = (Dating::default(), Watch::default());
                 }
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
@@ -417,7 +428,7 @@ impl ShardCache {
                 self.give_up(&Error::HistoryChanged);
                 self.state.stream.pushes.end_history();
                 self.state.stream.reads.end_history();
-                self.state.dating = Dating::default();
+                (self.state.dating, self.watch) = (Dating::default(), Watch::default());
                 self.seen = Landmark { history: self.seen.history, ..Landmark::default() };
             }
             Order::Prefetch(batches) => {

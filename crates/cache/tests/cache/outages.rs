@@ -393,6 +393,59 @@ fn a_worker_whose_writer_was_opened_in_another_log_is_told_though_no_landmark_te
     }
 }
 
+/// Others log so many entries, with checksums. Those of two logs differ if `elapsed_ms` does.
+fn log_ticks(rig: &mut Rig, entries: u32, elapsed_ms: u32) {
+    for shard in &mut rig.shards {
+        for _ in 0..entries {
+            let entry = LogEntry::Tick { elapsed_ms };
+            shard.apply_logged(shard.applied().next(), &entry, &entry.encode());
+        }
+    }
+}
+
+/// Its worker has only read, just after a snapshot. The second rig is that snapshot.
+fn reader_and_snapshot() -> [Rig; 2] {
+    let [mut rig, snapshot] = [(); 2].map(|()| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[uncached()]);
+        for shard in &mut rig.shards {
+            let entry = LogEntry::Mark(Mark(1));
+            shard.apply_logged(shard.applied().next(), &entry, &entry.encode());
+        }
+        rig
+    });
+    log_ticks(&mut rig, 10, 1);
+    rig.lookup(0, &batch(0..10));
+    [rig, snapshot]
+}
+
+#[test]
+fn an_idle_reader_notices_a_roll_back_though_the_shard_forgets_the_entry_that_it_has_read() {
+    // It has passed a milestone by then, or else it asks before that entry is forgotten.
+    for (before, after) in [(1100, 70_000), (0, 20)] {
+        let [mut rig, snapshot] = reader_and_snapshot();
+        log_ticks(&mut rig, before, 1);
+        rig.wait(Duration::from_secs(100));
+        rig.shards = snapshot.shards;
+        log_ticks(&mut rig, after, 2);
+        rig.wait(Duration::from_secs(100));
+        log_ticks(&mut rig, 70_000, 2);
+        let Some(Err(error)) = rig.try_lookup(0, &batch(0..10)) else { panic!("the loss goes unnoticed") };
+        assert!(error.to_string().contains("has lost updates that it had acknowledged"), "{error}");
+    }
+}
+
+#[test]
+fn an_idle_reader_asks_twice_a_minute_and_only_until_a_milestone_has_passed() {
+    let [mut rig, _] = reader_and_snapshot();
+    for (entries, asked) in [(0, 10), (1100, 1), (1100, 0)] {
+        log_ticks(&mut rig, entries, 1);
+        rig.sent.clear();
+        rig.wait(Duration::from_secs(301));
+        assert_eq!(rig.sent.len(), asked * SHARDS as usize);
+    }
+    rig.lookup(0, &batch(0..10));
+}
+
 #[test]
 fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
     let row = batch([1]);
