@@ -34,7 +34,7 @@ Waiting a whole `ttl` for every host was tried: it doubles the life of mature ro
 Nobody could put the row back either: a host lacks the optimizer's state, and a server that kept the row aside would keep data beyond its `ttl`.
 
 A second reader found the proof sound wherever the hosts reach no node at all: the test of the crash finds the row gone before anybody returns, so nothing that a host says later can help.
-It does not cover hosts that are reset by one server and still reach another, or a coordinator, which could pass on that they live. That has not been tried.
+It does not cover hosts that are reset by one server and still reach another, which [now passes on that they live](bug-reset-by-one-server-passed-for-a-crash.md).
 
 Hosts also asked for news only once in `max_read_delay`, or not at all about a table that they had stopped looking up, and so missed the notice of a new `ttl`. They now ask after a second without news of any table whose updates they hold.
 

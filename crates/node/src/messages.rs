@@ -79,4 +79,6 @@ pub(crate) struct PeerHello {
     pub map: Option<Arc<ClusterMap>>,
     /// If there are any, the link is only for handing these to a witness.
     pub marks: Vec<Mark>,
+    /// The link is only for asking which synchronous jobs have live hosts. The answer is a list of their ids.
+    pub asks_for_jobs: bool,
 }

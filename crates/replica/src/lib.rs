@@ -256,6 +256,26 @@ impl Replica {
         }
     }
 
+    /// The synchronous jobs that this primary will take for dead, at the cost of rows whose updates they may hold,
+    /// unless it hears that they are among another's [`Self::present_jobs`].
+    pub fn absent_jobs(&self) -> Vec<JobId> {
+        let Role::Primary(_, service) = &self.role else { return Vec::new() };
+        service.absent_jobs(&self.core)
+    }
+
+    /// The synchronous jobs that have a live host, by this primary's own knowledge.
+    pub fn present_jobs(&self, now: Time) -> Vec<JobId> {
+        let Role::Primary(_, service) = &self.role else { return Vec::new() };
+        service.present_jobs(now, &self.core)
+    }
+
+    /// Takes another primary's word that these jobs have live hosts.
+    pub fn handle_jobs_alive(&mut self, now: Time, jobs: &[JobId]) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.note_jobs_alive(jobs, now, &self.core);
+        }
+    }
+
     /// Notes that a frame is taking long to arrive on a connection, whose writers are therefore not silent.
     pub fn handle_slow_frame(&mut self, now: Time, connection: ConnectionId) {
         if let Role::Primary(_, service) = &mut self.role {

@@ -67,6 +67,19 @@ impl WorkerService {
         self.writes.note_hang_up(connection);
     }
 
+    pub fn absent_jobs(&self, core: &Core) -> Vec<JobId> {
+        core.state.shard().map(|shard| self.writes.absent_jobs(shard)).unwrap_or_default()
+    }
+
+    pub fn present_jobs(&self, now: Time, core: &Core) -> Vec<JobId> {
+        let is_recent = |at| now - at < core.config.writer_expiry;
+        core.state.shard().map(|shard| self.writes.present_jobs(shard, is_recent)).unwrap_or_default()
+    }
+
+    pub fn note_jobs_alive(&mut self, jobs: &[JobId], now: Time, core: &Core) {
+        core.state.shard().inspect(|shard| self.writes.note_jobs_alive(jobs, shard, now));
+    }
+
     pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
         self.writes.note_slow_frame(connection, now);
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
-use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Subject, Time, WriterId};
+use embank_wire::{Full, JobId, LogIndex, Push, Refusal, Sequence, Subject, Time, WriterId};
 
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::growth::PendingGrowth;
@@ -130,6 +130,33 @@ impl Writes {
     pub fn note_hang_up(&mut self, connection: ConnectionId) {
         let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
         writers.for_each(|writer| writer.is_disconnected = true);
+    }
+
+    /// The jobs that may hold updates under a `ttl`, and whose hosts have all hung up.
+    pub fn absent_jobs(&self, shard: &Shard) -> Vec<JobId> {
+        let held_ttl = shard.ttl_of_held_updates();
+        let is_absent = |id: &WriterId| {
+            self.writers.get(id).is_some_and(|it| it.is_disconnected) && held_ttl(*id).is_some()
+        };
+        let absent = shard.writers_of_jobs().filter(|(_, ids)| !ids.is_empty() && ids.iter().all(is_absent));
+        absent.map(|(job, _)| job).collect()
+    }
+
+    /// The jobs with a host that is connected, and was last heard from at a time that `is_recent`. Hearsay does not count.
+    pub fn present_jobs(&self, shard: &Shard, is_recent: impl Fn(Time) -> bool) -> Vec<JobId> {
+        let is_present =
+            |it: &WriterProgress| it.connection.is_some() && !it.is_disconnected && is_recent(it.last_seen);
+        let has_host = |ids: &[WriterId]| ids.iter().filter_map(|id| self.writers.get(id)).any(is_present);
+        shard.writers_of_jobs().filter(|(_, ids)| has_host(ids)).map(|(job, _)| job).collect()
+    }
+
+    /// The hosts of these `jobs` that have hung up get their whole time to come back again.
+    pub fn note_jobs_alive(&mut self, jobs: &[JobId], shard: &Shard, now: Time) {
+        for id in shard.writers_of_jobs().filter(|(job, _)| jobs.contains(job)).flat_map(|(_, ids)| ids) {
+            if let Some(writer) = self.writers.get_mut(id).filter(|it| it.is_disconnected) {
+                writer.last_seen = now;
+            }
+        }
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.

@@ -67,6 +67,11 @@ impl Shard {
         self.writers.jobs.0.iter().filter(is_there).filter(is_holding).map(|job| job.id)
     }
 
+    /// The writers of each synchronous job's latest round that are still open.
+    pub fn writers_of_jobs(&self) -> impl Iterator<Item = (JobId, &[WriterId])> {
+        self.writers.jobs.0.iter().map(|job| (job.id, &job.writers[..]))
+    }
+
     /// Tells whether a writer's host may hold an update that keeps a row from expiring, and under how long a `ttl`.
     pub fn ttl_of_held_updates(&self) -> impl Fn(WriterId) -> Option<Duration> {
         let mut ttls = BTreeMap::new();

@@ -62,7 +62,14 @@ impl Peer {
     fn start(server: &Arc<Server>, to: ServerId, shard: ShardId) -> Option<Peer> {
         let entry = server.map()?.servers.get(&to)?.clone();
         let to = Identity { server: to, ..server.identity };
-        let hello = PeerHello { from: server.identity.server, to, shard, map: None, marks: Vec::new() };
+        let hello = PeerHello {
+            from: server.identity.server,
+            to,
+            shard,
+            map: None,
+            marks: Vec::new(),
+            asks_for_jobs: false,
+        };
         let messages = Arc::new(Mailbox::new());
         let send_loop = send_loop(server.clone(), entry.contact.address, hello, messages.clone());
         Some(Peer {
@@ -132,7 +139,8 @@ pub(super) async fn pass_on(
     let address_in = |map: Arc<ClusterMap>| Some(map.servers.get(&to)?.contact.address.clone());
     let Some(address) = map.clone().or_else(|| server.map()).and_then(address_in) else { return };
     let to = Identity { server: to, ..server.identity };
-    let hello = PeerHello { from: server.identity.server, to, shard: ShardId(0), map, marks };
+    let hello =
+        PeerHello { from: server.identity.server, to, shard: ShardId(0), map, marks, asks_for_jobs: false };
     let pass = async {
         let mut link = dial(&address, &server.security).await?;
         link.sender.send(&hello).await?;
@@ -151,7 +159,7 @@ pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Res
 
 /// Takes the messages of one peer's replica.
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
-    let PeerHello { from, to, shard, map, marks } = link.receiver.receive().await?;
+    let PeerHello { from, to, shard, map, marks, asks_for_jobs } = link.receiver.receive().await?;
     if to != server.identity {
         return Err(Error::Denied("the peer meant another server".into()));
     }
@@ -160,6 +168,9 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
     }
     if !marks.is_empty() {
         return server.from_primaries.try_send(marks).map_err(|_| Error::Closed);
+    }
+    if asks_for_jobs {
+        return super::absent_jobs::answer(server, link).await;
     }
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
     let mut expander = PeerExpander::default();

@@ -129,6 +129,8 @@ pub(super) async fn run(
         ));
     }
 
+    server.data_threads.spawn(super::absent_jobs::keep_asking(Arc::downgrade(server)));
+
     let mut is_leaving = false;
     loop {
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));

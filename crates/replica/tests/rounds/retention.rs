@@ -185,6 +185,34 @@ fn nor_does_a_long_cut_of_the_network() {
     assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
 }
 
+#[test]
+fn nor_does_a_reset_while_another_primary_hears_from_the_hosts() {
+    for has_crashed in [false, true] {
+        let (mut cluster, (mut other, hosts)) = (Cluster::after_hang_up(0), Cluster::with_held_update());
+        assert_eq!(
+            (cluster.replica().absent_jobs(), other.replica().absent_jobs()),
+            (vec![JobId(1)], vec![])
+        );
+        for second in 0..220 {
+            match has_crashed {
+                true => hosts.iter().for_each(|host| other.replica().handle_disconnect(host.connection)),
+                false => drop(other.read(hosts[0], ReadKind::Plain, 0)),
+            }
+            // Each passes on only what it has heard itself.
+            let now = cluster.now;
+            let alive = [other.replica().present_jobs(now), cluster.replica().present_jobs(now)].concat();
+            for it in [&mut cluster, &mut other] {
+                it.replica().handle_jobs_alive(now, &alive);
+                it.wait(SECOND);
+            }
+            if (110..190).contains(&second) {
+                assert_eq!(cluster.rows(), u64::from(!has_crashed), "{second} s");
+            }
+        }
+        assert_eq!((cluster.rows(), cluster.replica().absent_jobs()), (0, vec![]));
+    }
+}
+
 /// Until they come back, the shard sees just what it sees of a job that has crashed, whose rows must expire.
 #[test]
 #[should_panic(
