@@ -1,4 +1,4 @@
-"""A deletion that the network delivers late removes no later update."""
+"""A deletion that the network delivers late removes no later update, and one from before a restore no row."""
 
 import contextlib
 import socket
@@ -19,7 +19,7 @@ class Proxy:
     def __init__(self, port):
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.is_armed, self.may_pass, self.is_answered = (threading.Event() for _ in range(3))
-        self._held = None
+        self._held, self.is_cut = None, False
         threading.Thread(target=self._accept, args=[port], daemon=True).start()
 
     def _accept(self, port):
@@ -37,7 +37,8 @@ class Proxy:
                     self.may_pass.wait()
                 elif source is self._held:
                     self.is_answered.set()
-                sink.sendall(data)
+                if not self.is_cut:
+                    sink.sendall(data)
 
 
 @pytest.mark.parametrize("retried_by", ["the client", "its user"])
@@ -64,3 +65,23 @@ def test_a_copy_of_a_deletion_that_comes_after_its_retry_removes_nothing(tmp_pat
         proxy.may_pass.set()
         assert proxy.is_answered.wait(60)
         np.testing.assert_array_equal(table.read(IDS)[0], np.full((len(IDS), 2), -5))
+
+
+def test_a_worker_that_has_not_heard_of_a_restore_deletes_no_row(tmp_path):
+    """A restored table has a new id. One that the checkpoint lacks keeps its own."""
+    with embank.local() as operator:
+        proxy, ones = Proxy(int(operator.address.rpartition(":")[2])), np.ones((len(IDS), 2), np.float32)
+        with proxy.listener, embank.connect(f"127.0.0.1:{proxy.listener.getsockname()[1]}") as worker:
+            tables = []
+            for name in "restored", "spared":
+                tables.append(worker.table(name, dim=2, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros()))
+                tables[-1].update(IDS, ones)
+                if name == "restored":
+                    worker.checkpoint(tmp_path, progress=False)
+                tables[-1].delete([0])
+            proxy.is_cut = True
+            operator.restore(tmp_path, overwrite=True, progress=False)
+            for table in tables:
+                with pytest.raises((embank.HistoryChanged, embank.TableDropped)):
+                    table.delete(IDS)
+                np.testing.assert_array_equal(operator.table(table.name).read(IDS)[0], -ones)

@@ -11,15 +11,16 @@ use std::time::{Duration, Instant};
 
 use embank_link::Link;
 use embank_rows::{RowId, ShardId, TableId, TableSpec};
-use embank_wire::control::{Answer, Call, DeletionId, ServerAnswer, ServerCall};
+use embank_wire::control::{Answer, Call, DeletionId, DeletionTicket, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
-use embank_wire::{Cause, ClusterId, Outage, Retention, Role, Routes, Staleness, TableInfo};
+use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
+use crate::caches::TableKey;
 use crate::error::{Error, Result, link_error, timed_out};
 use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 
@@ -153,23 +154,36 @@ impl ControlClient {
         Ok(table)
     }
 
-    /// Removes these rows of `table` from their shards, one shard after another.
-    pub(crate) fn delete_rows(&self, table: &TableInfo, routes: &Routes, ids: &[RowId]) -> Result<()> {
+    /// Removes these rows of `table` from their shards, one shard after another, unless its `history` is over.
+    pub(crate) fn delete_rows(
+        &self,
+        table: &TableInfo,
+        history: History,
+        routes: &Routes,
+        ids: &[RowId],
+    ) -> Result<()> {
         let (salt, shards) = (table.shard_salt(), routes.primaries.len());
         let mut by_shard = vec![Vec::new(); shards];
         ids.iter().for_each(|&id| by_shard[id.shard(salt, shards as u32).0 as usize].push(id));
         for (shard, ids) in (0..).map(ShardId).zip(by_shard) {
             for ids in ids.chunks(ServerCall::MAX_DELETED_IDS) {
-                self.delete_once(routes.cluster, shard, table.id, ids)?;
+                self.delete_once(routes.cluster, shard, (table.id, history), ids)?;
             }
         }
         Ok(())
     }
 
     /// Whoever is told of an error calls again. The first call must not then be applied after the second has returned.
-    fn delete_once(&self, cluster: ClusterId, shard: ShardId, table: TableId, ids: &[RowId]) -> Result<()> {
+    fn delete_once(
+        &self,
+        cluster: ClusterId,
+        shard: ShardId,
+        (table, history): TableKey,
+        ids: &[RowId],
+    ) -> Result<()> {
         let ticket = match self.call_primary(shard, ServerCall::BeginDelete { cluster, shard })? {
-            ServerAnswer::Ticket(ticket) => ticket,
+            // A table's id can outlast a history, whose end we may not have heard of.
+            ServerAnswer::Ticket(ticket) => DeletionTicket { history, ..ticket },
             other => return Err(unexpected(other)),
         };
         let named = self.abandoned.lock().get(&(shard, table)).cloned().unwrap_or_default();

@@ -110,7 +110,8 @@ impl Table {
     /// After an error, some or all of the rows may yet be removed.
     pub fn delete(&self, batch: &Batch) -> Result<()> {
         self.flush()?;
-        self.caches.control.delete_rows(&self.description, &self.caches.routes(), batch.distinct())?;
+        let routes = self.caches.routes();
+        self.caches.control.delete_rows(&self.description, self.history(), &routes, batch.distinct())?;
         let ((session, table), _) = self.route()?;
         session.call(&Operation::Evict(vec![table]), &mut [], self.caches.timeout()).map(drop)
     }
