@@ -120,6 +120,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Any damaged manifest blocked the resume of a sound save](bug-damaged-manifest-blocks-resume.md)
 - [A dead attempt's gradients landed on rows that the restart had loaded](bug-dead-attempt-writes-over-loaded-rows.md)
 - [One absent free-running host tripled the others' steps](bug-dead-host-slows-free-running-hosts.md)
+- [A worker that had not heard of a new history could still delete rows](bug-delete-crossed-into-a-new-history.md)
 - [A removed row's Adam moments came back](bug-deleted-row-kept-adam-moments.md)
 - [A disk error often ended in a panic](bug-disk-error-ended-in-a-panic.md)
 - [`set_state_dict` could not load a small converted table](bug-distributed-checkpoint-small-tables.md)
@@ -198,6 +199,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`save` dropped modules' versions](bug-save-drops-module-versions.md)
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
 - [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
+- [On a lossy wire a solo cache kept a row's first rounding error for ever](bug-solo-copy-kept-its-first-rounding.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)

@@ -152,3 +152,26 @@ def test_a_narrow_rows_gradient_has_a_smaller_error_in_proportion(connect, new_t
     gradients = np.random.default_rng(0).normal(size=(len(IDS), dim))
     table.update(IDS, gradients)
     assert (flushed_rows(table) + gradients).std() == pytest.approx(error, rel=0.15)
+
+
+@pytest.mark.parametrize(
+    "optimizer",
+    [embank.Sgd(0.05), embank.Adagrad(0.3), embank.RowwiseAdagrad(0.3), embank.Adam(0.03)],
+    ids=repr,
+)
+@pytest.mark.parametrize("room", [{}, {"bytes": 0}], ids=["kept", "announced"])
+@pytest.mark.parametrize(("wire", "bound"), [("int8", 0.015), ("compact", 0.045)])
+def test_a_solo_copy_stays_near_a_row_that_shrinks(connect, name, optimizer, room, wire, bound):
+    """From N(0, 1), as `nn.Embedding` starts. A row that is always announced is never read again either."""
+    rng, ids, client = np.random.default_rng(0), IDS[:100], connect(wire=wire, **room)
+    client.import_table(name, rng.normal(size=(len(ids), 64)), optimizer=optimizer)
+    table, target = client.table(name), rng.normal(size=(len(ids), 64)) * 0.05
+    table.prefetch(ids)
+    for _ in range(300):
+        table.prefetch(ids)
+        table.update(ids, table.lookup(ids) - target)
+    table.flush()
+    served, saved = table.lookup(ids), table.read(ids)[0]
+    assert np.linalg.norm(saved) < 0.2 * np.sqrt(saved.size)
+    assert table.stats().rows_pulled <= 2 * len(ids) or room
+    assert relative_error(served, saved) < (0.11 if room and wire == "compact" else bound)

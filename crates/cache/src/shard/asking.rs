@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_planted::planted;
-use embank_rows::{BlockBuilder, Format, RowId, Version};
+use embank_rows::{BlockBuilder, Format, RowId, Version, mean_square};
 use embank_wire::{
     Found, FoundRows, MAX_ROWS_BYTES, ReadKind, RowLease, Step, WantedRow, WantedRows, WantedRowsBuilder,
 };
@@ -23,6 +23,9 @@ use crate::batch::Piece;
 use crate::command::{Report, Ticket};
 use crate::config::{Handle, Mode, Table};
 use crate::stream::{Destination, Question, ReadNumber, Section};
+
+/// A solo host reads a row again once its rounded copy has shrunk to this share of its length.
+const LEAST_LENGTH: f32 = 0.8;
 
 /// The rows that are about to be read for one step. It pins them.
 pub(super) struct Wanted {
@@ -57,7 +60,16 @@ pub(super) struct Arrived {
 enum Answer {
     Deferred,
     Unchanged(RowLease),
-    Row(Version, RowLease, Buffer),
+    Row(Version, RowLease, Source, Buffer),
+}
+
+/// Where a copy's floats came from.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    /// The id has no row.
+    Init,
+    Exact,
+    Rounded,
 }
 
 impl Wanted {
@@ -134,8 +146,13 @@ impl Wanted {
             let counts = state.reports.counts(*handle);
             counts.rows_requested += slots.len() as u64;
             counts.rows_peeked += if occasion == Occasion::Peek { slots.len() as u64 } else { 0 };
-            let chunks = slots.chunks(WantedRows::max_rows(format, table.spec()));
-            for slots in chunks.chain(slots.is_empty().then_some(&[][..])) {
+            let has_shrunk = |slot: &Slot| state.copies[*slot].is(Flags::HAS_SHRUNK);
+            let (shrunk, others): (Vec<_>, Vec<_>) = slots.iter().copied().partition(has_shrunk);
+            let chunks =
+                [(&others, format), (&shrunk, Format::F32)].into_iter().flat_map(|(slots, format)| {
+                    slots.chunks(WantedRows::max_rows(format, table.spec())).map(move |it| (it, format))
+                });
+            for (slots, format) in chunks.chain(slots.is_empty().then_some((&[][..], format))) {
                 let rows = describe(&table, slots, format, state);
                 let to = if self.is_for_later { Destination::LaterCopies } else { Destination::Copies };
                 let held = slots
@@ -259,7 +276,12 @@ impl Arrived {
             }
             counts.rows_pulled += 1;
             counts.rows_unwritten += u64::from(sent.is_none());
-            Answer::Row(version, lease, buffer)
+            let source = match (sent, format) {
+                (None, _) => Source::Init,
+                (Some(_), Format::F32) => Source::Exact,
+                (Some(_), _) => Source::Rounded,
+            };
+            Answer::Row(version, lease, source, buffer)
         };
         let mut rows = Vec::with_capacity(slots.len());
         let state_bytes = format.state_bytes(spec.state_floats());
@@ -309,13 +331,18 @@ impl Arrived {
             }
             let lease = match rows.next() {
                 // An answer that has waited for its step may have been overtaken.
-                Some(Answer::Row(version, _, copy))
+                Some(Answer::Row(version, .., copy))
                     if !is_valid || (self.was_for_later && version < entry.version) =>
                 {
                     values.give_back(copy);
                     continue;
                 }
-                Some(Answer::Row(version, lease, copy)) => {
+                Some(Answer::Row(version, lease, source, copy)) => {
+                    let is_watched = state.mode == Mode::Solo && source == Source::Rounded;
+                    let watched =
+                        is_watched.then(|| mean_square(&values.floats(copy)[..self.table.spec().dim]));
+                    entry.set_least_square(LEAST_LENGTH * LEAST_LENGTH * watched.unwrap_or(0.0));
+                    entry.flags -= Flags::HAS_SHRUNK;
                     values.give_back(std::mem::replace(&mut entry.copy, copy));
                     entry.version = version;
                     planted!(Bug::VersionFalls if version.0 % 8 == 7, entry.version.0 /= 2);
@@ -329,7 +356,10 @@ impl Arrived {
                 _ => continue,
             };
             let due_in = lease.due_in.min(self.table.longest_lease.saturating_sub(1) as u16);
-            (entry.clock, entry.max_occurrences) = (self.clock, lease.max_occurrences);
+            entry.clock = self.clock;
+            if state.mode != Mode::Solo {
+                entry.max_occurrences = lease.max_occurrences;
+            }
             entry.flags.set(Flags::URGENT, lease.is_urgent);
             // A copy that lacks gradients which the host was holding ends when those are pushed, whatever its lease.
             let lasts =

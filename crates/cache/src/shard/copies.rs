@@ -44,6 +44,7 @@ pub(super) struct Entry {
     pub held: Buffer,
     /// In a job of several hosts: how many steps the row's lease outlasts its copy, and what it allows a host to hold.
     pub lease_beyond_copy: u16,
+    /// A solo host has no leases, and keeps its [`Self::least_square`] here.
     pub max_occurrences: u32,
     /// Where the row was last put in a list that is to have no duplicates. Only the list can confirm it.
     pub place: u32,
@@ -66,6 +67,8 @@ bitflags::bitflags! {
         const ANSWER_IS_LATE = 4;
         /// A solo host has pushed the row, perhaps in a push that is still on its way.
         const PUSHED = 8;
+        /// A solo host's steps have made the copy too short for its rounding error, so the row is read exactly next.
+        const HAS_SHRUNK = 16;
     }
 }
 
@@ -99,6 +102,18 @@ impl Entry {
     #[inline]
     pub fn is_good(&self, step: u64, oldest_clock: u64) -> bool {
         step < self.expires && self.clock >= oldest_clock
+    }
+
+    /// A solo host's copy keeps the error that it was read with. That is too large for it once the mean square of its
+    /// values is below this, which is 0 for an exact copy.
+    #[inline]
+    pub fn least_square(&self) -> f32 {
+        f32::from_bits(self.max_occurrences)
+    }
+
+    #[inline]
+    pub fn set_least_square(&mut self, square: f32) {
+        self.max_occurrences = square.to_bits();
     }
 
     /// The step in which its lease ends.

@@ -2,8 +2,8 @@
 
 use embank_planted::planted;
 use embank_rows::{
-    BlockBuilder, Format, Optimizer, Precision, RowUpdate, Uses, mean_rate, mix, prefetch, prefetch_at,
-    sum_gradients,
+    BlockBuilder, Format, Optimizer, Precision, RowUpdate, Uses, mean_rate, mean_square, mix, prefetch,
+    prefetch_at, sum_gradients,
 };
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
@@ -79,6 +79,11 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
                 planted!(Bug::OwnGradientTwice if entry.is(Flags::PUSHED), spec.optimizer.step(copy, gradient, known.lr));
                 let gradient = spec.optimizer.decayed(gradient, copy, Uses::NOW, &mut decayed);
                 held.steps.step(&spec.optimizer, copy, floats, gradient, known.lr);
+                if entry.least_square() > 0.0 && mean_square(&copy[..spec.dim]) < entry.least_square() {
+                    // Lookups that began before this step may still have the copy.
+                    entry.expires = entry.expires.min(state.step);
+                    entry.flags |= Flags::HAS_SHRUNK;
+                }
             } else {
                 held.steps.add_gradient(floats, gradient, 1.0);
                 held.uses |= this_step;
