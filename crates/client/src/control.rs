@@ -183,6 +183,7 @@ impl ControlClient {
     ) -> Result<()> {
         let ticket = match self.call_primary(shard, ServerCall::BeginDelete { cluster, shard })? {
             // A table's id can outlast a history, whose end we may not have heard of.
+            ServerAnswer::Ticket(ticket) if ticket.history > history => return Err(Error::HistoryChanged),
             ServerAnswer::Ticket(ticket) => DeletionTicket { history, ..ticket },
             other => return Err(unexpected(other)),
         };
