@@ -164,6 +164,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [500 hosts with 400 tables ended in step 0](bug-many-tables-end-a-large-job.md)
 - [A NaN raised on one rank only, and ruined the others](bug-nan-on-one-rank.md)
 - [A new job's first step of each mature row took the old job's rate](bug-new-job-stepped-at-the-old-jobs-rate.md)
+- [A new `min_count` was not in force for lookups and solo caches when the change had returned](bug-new-min-count-ignored-by-solo-caches.md)
 - [`dense=LBFGS`, compiled autograd and a copied optimizer failed obscurely](bug-obscure-errors-around-the-optimizer.md)
 - [A coordinator carried out old commands when it reached etcd](bug-old-calls-were-replayed.md)
 - [An earlier version's distributed checkpoint was refused](bug-old-distributed-checkpoint-refused.md)

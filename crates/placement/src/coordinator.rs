@@ -7,14 +7,14 @@
 //! The store may have been restored from a backup, which only the servers can tell. So a coordinator that has just
 //! started changes no shard and no table until it has heard from them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Error, ServerId, Time};
+use embank_wire::{Error, Retention, ServerId, Time};
 
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
@@ -68,6 +68,9 @@ pub struct Coordinator {
     is_confirmed: bool,
     /// Since when every server that we hear has found the leader silent.
     unanimous_since: Option<Time>,
+    /// While a change of retention is pending: the primaries that have left, each with when we found that, and
+    /// whether it is [`Retention::NOTICE`] ago.
+    left: BTreeMap<ShardId, (Member, Time, bool)>,
 }
 
 impl Coordinator {
@@ -86,6 +89,7 @@ impl Coordinator {
             store_reached: now,
             is_confirmed: false,
             unanimous_since: None,
+            left: BTreeMap::new(),
         }
     }
 
@@ -98,6 +102,14 @@ impl Coordinator {
     /// process, during which the servers' silence was not their fault.
     pub fn tick(&mut self, now: Time) {
         self.monitor.tick(now);
+        let placements = self.map.placements().take_while(|_| self.map.retention_change.is_pending);
+        let left = placements.filter_map(|(shard, placement)| {
+            let pair =
+                placement.active.filter(|&it| self.monitor.has_left(&self.map, shard, it, it.primary))?;
+            let since = self.left.get(&shard).filter(|it| it.0 == pair.primary).map_or(now, |it| it.1);
+            Some((shard, (pair.primary, since, now >= since + Retention::NOTICE)))
+        });
+        self.left = left.collect();
     }
 
     /// Takes a server's report. Answer it with [`Self::heartbeat_ack`], and with the map if that is newer.
@@ -318,6 +330,7 @@ impl Coordinator {
     ///
     /// One whose primary is gone for certain does not count, since the next needs a later map. It is not enough that
     /// the backup is gone: the primary would go on logging, and a later epoch would commit all of that.
+    /// If any table has a `min_count`, hosts may act on the last answers of such a primary for a while yet.
     pub fn shard_with_old_retention(&self) -> Option<ShardId> {
         let change = Some(self.map.retention_change).filter(|change| change.is_pending)?;
         // The same goes for one that is handing over, and has not heard of that.
@@ -329,8 +342,10 @@ impl Coordinator {
                 })
             })
         };
+        let has_admission = self.map.catalog.tables.iter().any(|it| it.retention.has_admission());
         self.shard_behind(change.catalog, |shard, pair| {
             !self.monitor.has_left(&self.map, shard, pair, pair.primary)
+                || (has_admission && self.left.get(&shard).is_none_or(|&(.., is_long_ago)| !is_long_ago))
         })
         .or_else(|| self.map.placements().find(has_outgoing_primary).map(|(shard, _)| shard))
     }

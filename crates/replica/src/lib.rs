@@ -21,6 +21,7 @@ mod interface;
 mod lag;
 mod log;
 mod message;
+mod notices;
 mod open_round;
 mod outline;
 mod overflow;
@@ -192,7 +193,9 @@ impl Replica {
             if placement.from_scratch {
                 core.start_after(Position::default());
             }
-            let service = service.take().unwrap_or_else(|| Box::new(WorkerService::new(map)));
+            let service = service
+                .take()
+                .unwrap_or_else(|| Box::new(WorkerService::new(map, placement.from_scratch, core.now)));
             self.role = Role::Primary(
                 Box::new(Primary::new(pair, placement.active, map.is_spread(pair), core)),
                 service,
@@ -204,7 +207,7 @@ impl Replica {
         match &mut self.role {
             Role::Primary(primary, service) => {
                 primary.handle_map(placement, core);
-                service.handle_map(map, &mut core.out);
+                service.handle_map(map, core.now, &mut core.out);
             }
             Role::Idle if follows => {
                 self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_awaited))
@@ -418,7 +421,11 @@ impl Replica {
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
-            catalog: if let Role::Primary(_, service) = &self.role { service.oldest_catalog() } else { 0 },
+            catalog: if let Role::Primary(_, service) = &self.role {
+                service.catalog_in_force(&self.core)
+            } else {
+                0
+            },
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -11,6 +11,7 @@ use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableR
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::interface::{ConnectionId, Output, ReserveReply};
+use crate::notices::Notices;
 use crate::primary::Primary;
 use crate::rounds::Rounds;
 use crate::writes::Writes;
@@ -34,6 +35,7 @@ pub(crate) struct Reads {
     last_pass: Option<Pass>,
     /// No read is overdue before this.
     next_deadline: Time,
+    pub notices: Notices,
 }
 
 /// What the held reads were waiting for when they were last looked at. Until some of that changes, only newer
@@ -122,11 +124,13 @@ impl Reads {
     }
 
     /// Answers every read that need not wait. None waits behind another.
+    /// The shard `lacks_change` if some table has a new retention that it has yet to log.
     pub fn answer(
         &mut self,
         primary: &Primary,
         rounds: &mut Rounds,
         reserve_reply: ReserveReply<'_>,
+        lacks_change: bool,
         core: &mut Core,
     ) {
         let has_lease = primary.has_lease(core);
@@ -182,7 +186,8 @@ impl Reads {
                 // The worker has seen a newer catalog, which is on its way here.
                 Err(Refusal::Busy) => return true,
                 Err(refusal) => caller.refuse(refusal, &mut core.out),
-                Ok(rows) => {
+                Ok(mut rows) => {
+                    self.notices.note_answer(read, &mut rows, lacks_change, core.now);
                     core.out.stats.reads += 1;
                     core.out.stats.rows_read += read.row_count() as u64;
                     caller.answer(ReplyBody::Rows(rows), &mut core.out);

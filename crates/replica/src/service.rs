@@ -26,30 +26,64 @@ pub(crate) struct WorkerService {
     catalog_logged: u64,
     /// The revision of the last change of retention. It is ahead of `catalog` until our server has saved its map.
     retention_changed: u64,
+    /// Whether its caller may still be waiting to hear that it is in force.
+    is_change_pending: bool,
+    /// Whether an earlier primary may still be answering reads.
+    may_have_rival: bool,
     writes: Writes,
     reads: Reads,
 }
 
 impl WorkerService {
-    pub fn new(map: &ClusterMap) -> Self {
-        let (writes, reads) = Default::default();
+    pub fn new(map: &ClusterMap, is_first: bool, now: Time) -> Self {
+        let (writes, mut reads) = (Writes::default(), Reads::default());
+        if !is_first {
+            reads.notices.inherit(now);
+        }
         let (catalog, retention_changed) = (map.catalog.clone(), map.retention_change.catalog);
-        Self { cluster: map.cluster, catalog, catalog_logged: 0, retention_changed, writes, reads }
+        Self {
+            cluster: map.cluster,
+            catalog,
+            catalog_logged: 0,
+            retention_changed,
+            is_change_pending: map.retention_change.is_pending,
+            may_have_rival: !is_first,
+            writes,
+            reads,
+        }
     }
 
-    pub fn handle_map(&mut self, map: &ClusterMap, out: &mut Outbox) {
+    pub fn handle_map(&mut self, map: &ClusterMap, now: Time, out: &mut Outbox) {
+        if map.retention_change.catalog != self.retention_changed {
+            self.reads.notices.note_change(now);
+        }
         self.retention_changed = map.retention_change.catalog;
+        self.is_change_pending = map.retention_change.is_pending;
         if map.catalog.revision > self.catalog.revision {
             if map.catalog.history != self.catalog.history {
                 self.writes.end_history(out);
             }
             self.catalog = map.catalog.clone();
+            self.reads.notices.forget_dropped(&self.catalog);
         }
     }
 
     /// Nothing more is written under a catalog that is older than this revision.
-    pub fn oldest_catalog(&self) -> u64 {
+    fn oldest_catalog(&self) -> u64 {
         self.catalog.revision.max(self.retention_changed)
+    }
+
+    /// The same, but short of a change of retention for as long as some host may be ignoring it.
+    pub fn catalog_in_force(&self, core: &Core) -> u64 {
+        let known = core
+            .state
+            .shard()
+            .map(|shard| shard.catalog())
+            .filter(|it| it.revision >= self.retention_changed);
+        if self.is_change_pending && core.now < self.reads.notices.end(known) {
+            return self.retention_changed.saturating_sub(1);
+        }
+        self.oldest_catalog()
     }
 
     /// Sends everyone who waits to the next primary.
@@ -108,16 +142,19 @@ impl WorkerService {
         self.writes.time.observe(primary, core);
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
+            if std::mem::take(&mut self.may_have_rival) {
+                self.reads.notices.inherit(core.now);
+            }
             if shard.catalog().revision >= self.oldest_catalog() {
                 self.writes.sweep(primary, core);
                 self.writes.advance_rounds(primary, core);
                 // Reads before plain pushes: they keep a worker waiting, and no write admitted now could change them.
-                self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
+                self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, false, core);
                 self.writes.admit(primary, core);
             } else if shard.catalog().revision >= self.catalog.revision {
                 // Whoever changed the retention has been told that it is in force, and must see no row that is about to go.
                 if shard.applied() >= self.writes.last_sweep.min(core.log.tip()) {
-                    self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
+                    self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, true, core);
                 }
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.

@@ -216,6 +216,11 @@ impl FoundRows {
         self.retention
     }
 
+    /// Has the host act as under a `min_count`, for a shard that cannot tell yet whether the table has been given one.
+    pub fn assume_admission(&mut self) {
+        self.retention.min_count = self.retention.min_count.max(Some(2));
+    }
+
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
         self.counts.len() + self.values.len()

@@ -53,6 +53,10 @@ impl Retention {
             || self.max_rows.unwrap_or(u64::MAX) < other.max_rows.unwrap_or(u64::MAX)
     }
 
+    /// A solo host steps its copies of ids that have no row, and merges those steps, only for so long after it asked for
+    /// an answer that had no `min_count`. A change that sets one does not return until then.
+    pub const NOTICE: Duration = Duration::from_secs(3);
+
     /// Whether an id must be seen more than once before it gets a row.
     pub fn has_admission(&self) -> bool {
         self.min_count > Some(1)

@@ -319,6 +319,9 @@ impl Arrived {
     pub fn install(self, deferred: Option<&mut Wanted>, state: &mut State) {
         let is_valid = state.tables.get(&self.table.handle).is_some_and(|known| known.void_reads < self.read);
         let (mut rows, mut to_peek) = (self.rows.into_iter(), Vec::new());
+        let admits_all =
+            state.tables.get(&self.table.handle).is_some_and(|known| known.admits_all(state.now));
+        let mut has_rowless = false;
         let mut held_until = self.held_until.iter().peekable();
         for (i, &slot) in self.slots.iter().enumerate() {
             let pushed_in = held_until.next_if(|held| held.0 == i).map_or(u64::MAX, |held| held.1);
@@ -329,6 +332,7 @@ impl Arrived {
             if !self.was_for_later {
                 entry.flags -= Flags::ASKED | Flags::ANSWER_IS_LATE;
             }
+            let mut is_rowless = false;
             let lease = match rows.next() {
                 // An answer that has waited for its step may have been overtaken.
                 Some(Answer::Row(version, .., copy))
@@ -343,6 +347,7 @@ impl Arrived {
                         is_watched.then(|| mean_square(&values.floats(copy)[..self.table.spec().dim]));
                     entry.set_least_square(LEAST_LENGTH * LEAST_LENGTH * watched.unwrap_or(0.0));
                     entry.flags -= Flags::HAS_SHRUNK;
+                    is_rowless = state.mode == Mode::Solo && source == Source::Init;
                     values.give_back(std::mem::replace(&mut entry.copy, copy));
                     entry.version = version;
                     planted!(Bug::VersionFalls if version.0 % 8 == 7, entry.version.0 /= 2);
@@ -360,7 +365,9 @@ impl Arrived {
             if state.mode != Mode::Solo {
                 entry.max_occurrences = lease.max_occurrences;
             }
-            entry.flags.set(Flags::URGENT, lease.is_urgent);
+            entry.flags.set(Flags::URGENT, lease.is_urgent || (is_rowless && !admits_all));
+            entry.flags.set(Flags::ROWLESS, is_rowless && admits_all);
+            has_rowless |= is_rowless && admits_all;
             // A copy that lacks gradients which the host was holding ends when those are pushed, whatever its lease.
             let lasts =
                 if lease.is_lasting { pushed_in.saturating_sub(self.step).min(due_in.into()) } else { 0 };
@@ -369,6 +376,7 @@ impl Arrived {
                 Mode::Synchronous | Mode::FreeRunning => (self.step + 1 + lasts, due_in - lasts as u16),
             };
         }
+        state.tables.entry(self.table.handle).and_modify(|known| known.has_rowless |= has_rowless);
         if let Some(deferred) = deferred.filter(|_| !to_peek.is_empty()) {
             deferred.add_lacking(self.table.handle, &to_peek, 0, state);
         }

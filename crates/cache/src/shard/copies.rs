@@ -59,7 +59,7 @@ const _: () = assert!(size_of::<Entry>() == 64);
 bitflags::bitflags! {
     #[derive(Clone, Copy, Default)]
     pub(super) struct Flags: u8 {
-        /// Its gradients go in the first part of a round. A solo host pushes them at once: the row is not admitted yet.
+        /// Its gradients go in the first part of a round. A solo host pushes them at once: the row may not be admitted yet.
         const URGENT = 1;
         /// A read is under way that will replace the copy as soon as it is answered.
         const ASKED = 2;
@@ -69,6 +69,8 @@ bitflags::bitflags! {
         const PUSHED = 8;
         /// A solo host's steps have made the copy too short for its rounding error, so the row is read exactly next.
         const HAS_SHRUNK = 16;
+        /// A solo host steps its copy, although the id may have no row yet.
+        const ROWLESS = 32;
     }
 }
 

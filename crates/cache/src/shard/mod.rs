@@ -299,6 +299,7 @@ impl ShardCache {
     /// The first half of a step: all that the next step's lookups need, and nothing else.
     fn begin_step(&mut self, step: Arc<JointStep>) {
         let state = &mut self.state;
+        writing::stop_merging_rowless(state);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }

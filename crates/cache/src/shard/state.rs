@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use embank_rows::{ShardId, TypicalGradient, Version};
+use embank_rows::{RowId, ShardId, TypicalGradient, Version};
 use embank_wire::{FoundRows, LogIndex, Retention, Time};
 
-use super::copies::Copies;
+use super::copies::{Copies, Flags};
 use super::reports::Reports;
 use super::training::Training;
 use crate::command::Report;
@@ -47,6 +47,10 @@ pub(super) struct TableState {
     awaits_eviction: bool,
     /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
     pub holds_too_much: bool,
+    /// Whether any entry may be [`Flags::ROWLESS`].
+    pub has_rowless: bool,
+    /// The ids of such entries whose first push has been acknowledged since the latest answer.
+    pub first_pushed: Vec<RowId>,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
     /// The clock as it was known before the latest removal, as of when, and the step in which that was heard of.
@@ -137,6 +141,12 @@ impl State {
         known.awaits_eviction = was_awaiting && !has_lost_rows && rows.retention().max_rows.is_some();
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
+        // An acknowledgement does not say whether an update was admitted, but a later answer without a `min_count` does.
+        for id in known.first_pushed.drain(..).filter(|_| !rows.retention().has_admission()) {
+            if let Some(slot) = self.copies.find(table, id) {
+                self.copies[slot].flags -= Flags::ROWLESS;
+            }
+        }
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
             Mode::Solo => rise > 0,
             // One round may have been open when the clock was last heard.
@@ -169,6 +179,8 @@ impl TableState {
             has_short_leases: false,
             awaits_eviction: false,
             holds_too_much: false,
+            has_rowless: false,
+            first_pushed: Vec::new(),
             heard: None,
             before_removal: None,
             clock_read: ReadNumber::default(),
@@ -192,6 +204,12 @@ impl TableState {
     pub fn most_held_steps(&self, version: Version) -> u64 {
         let most = u64::from(self.table.most_held_steps);
         if self.retention.max_rows.is_some() { most.min(version.age()) } else { most }
+    }
+
+    /// Whether an update that has been accepted by `now` comes before the return of any change that sets a `min_count`.
+    pub fn admits_all(&self, now: Time) -> bool {
+        !self.retention.has_admission()
+            && self.heard.is_some_and(|(as_of, _)| now < as_of + Retention::NOTICE)
     }
 
     /// The oldest clock at which a copy may have been read, once the shard's is known to be at `clock`.

@@ -3,6 +3,7 @@
 use embank_rows::Format;
 use embank_wire::{Lost, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush};
 
+use super::copies::Flags;
 use super::execute::encode;
 use super::index::Slot;
 use super::joint::Row;
@@ -67,6 +68,25 @@ pub(super) fn push_held(slots: &[Slot], state: &mut State) {
     push_plainly(&Plan::default(), &rows, state);
 }
 
+/// Where a `min_count` may be in force, sends what is held for ids that may have no row, and has their later updates sent
+/// one by one. A shard admits merged steps all together.
+pub(super) fn stop_merging_rowless(state: &mut State) {
+    let doubted =
+        state.tables.iter_mut().filter(|(_, known)| known.has_rowless && !known.admits_all(state.now));
+    let doubted = Vec::from_iter(doubted.map(|(&table, known)| {
+        known.has_rowless = false;
+        table
+    }));
+    if doubted.is_empty() {
+        return;
+    }
+    let slots = state.copies.select(|it| it.is(Flags::ROWLESS) && doubted.binary_search(&it.table).is_ok());
+    for &slot in &slots {
+        state.copies[slot].flags = (state.copies[slot].flags - Flags::ROWLESS) | Flags::URGENT;
+    }
+    push_held(&slots, state);
+}
+
 /// Sends what these tables hold, and drops their copies and the answers that are on their way.
 pub(super) fn drop_copies(tables: &[Handle], state: &mut State) {
     let slots = state.copies.select(|entry| tables.binary_search(&entry.table).is_ok());
@@ -125,8 +145,11 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
         let is_applied = matches!(fate, Fate::Acknowledged);
         for (i, &(slot, steps)) in entries.iter().enumerate() {
             ahead(&entries, i, 2 * AHEAD).for_each(|it| state.copies.prefetch_entry(it.0));
-            let version = &mut state.copies[slot].version.0;
-            *version = version.saturating_add(u64::from(steps) * u64::from(is_applied));
+            let entry = &mut state.copies[slot];
+            if is_applied && steps > 0 && entry.is(Flags::ROWLESS) && entry.version.age() == 0 {
+                state.tables.entry(handle).and_modify(|known| known.first_pushed.push(entry.id));
+            }
+            entry.version.0 = entry.version.0.saturating_add(u64::from(steps) * u64::from(is_applied));
         }
         state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
         let lost = match fate {
