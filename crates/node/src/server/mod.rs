@@ -25,6 +25,7 @@ mod map_file;
 mod marks_file;
 mod metrics;
 mod operators;
+mod orphan;
 mod peers;
 mod replies;
 mod reports;
@@ -324,6 +325,7 @@ impl Server {
         for shard in shards {
             self.replica_when_open(shard).await;
         }
+        self.capacity.note_all_opened();
         Ok(())
     }
 
