@@ -106,3 +106,19 @@ fn but_not_if_it_had_only_read_before_the_load_however_slow_its_first_step() {
     rig.flush(0);
     assert_eq!(versions(&rig), [Version(1); 100]);
 }
+
+/// After `Retention::NOTICE` without news, a step on ids that have no row is pushed at once.
+#[test]
+fn nor_if_that_step_came_too_late_to_be_held() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    rig.lookup(0, &batch(0..100));
+    load(&mut rig);
+    rig.wait(Duration::from_secs(4));
+    rig.stalled.extend((0..SHARDS).map(ShardId));
+    rig.update(0, &batch(0..100));
+    rig.wait(Duration::from_secs(3));
+    rig.stalled.clear();
+    rig.wait(Duration::from_secs(5));
+    rig.flush(0);
+    assert_eq!(versions(&rig), [Version(1); 100]);
+}
