@@ -283,6 +283,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A checkpoint saved an accepted loss as if nothing had happened](bug-checkpoint-hid-an-accepted-loss.md)
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
+- [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
+- [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
+- [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)

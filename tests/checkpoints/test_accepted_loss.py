@@ -8,6 +8,7 @@ import pytest
 from trained import IDS, contents, open_table, train
 
 import embank
+import embank.torch
 from harness import NO_CACHE, Cluster, run_embank, wait_until
 
 
@@ -53,7 +54,7 @@ def test_a_checkpoint_that_waits_for_a_lost_shard_fails_when_the_loss_is_accepte
 def test_a_new_table_does_not_make_that_loss_pass_for_a_restore(cluster: Cluster, url: Path) -> None:
     lose_the_shard(cluster)
     with embank.connect(cluster.address) as client, ThreadPoolExecutor() as pool:
-        waiting = pool.submit(run_embank, "checkpoint", cluster.address, url, "--relay")
+        waiting = pool.submit(run_embank, "checkpoint", cluster.address, url, "--relay", "--timeout", 120)
         wait_until(lambda: {it.suffix for it in url.glob("lock-*")} - {".0", ".1"}, "it has begun")
         open_table(client, "other")
         cluster.run("accept-loss", 0)
@@ -72,3 +73,12 @@ def test_a_prune_spares_the_last_checkpoint_before_an_accepted_loss(cluster: Clu
     with embank.connect(cluster.address, cache=NO_CACHE) as client:
         client.restore(url, checkpoint=1, overwrite=True)
         assert contents(client) == expected
+
+
+def test_it_does_so_too_if_the_first_after_the_loss_is_a_jobs_save(cluster: Cluster, url: Path) -> None:
+    lose_the_shard(cluster)
+    cluster.run("accept-loss", 0)
+    with embank.connect(cluster.address) as client:
+        embank.torch.save_tables(embank.torch.Embedding(open_table(client)), url)
+    cluster.run("checkpoint", url, "--keep", 1)
+    assert [it.id for it in embank.list_checkpoints(url)] == [1, 3]

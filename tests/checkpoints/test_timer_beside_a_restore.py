@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from trained import IDS, contents, train
+from trained import IDS, contents, open_table, train
 
 import embank
 from harness import NO_CACHE
@@ -129,3 +129,26 @@ def test_a_restore_needs_no_right_to_write(s3: FaultyS3, client: embank.Client) 
     s3.fault = lambda method, *_: None if method in ("GET", "HEAD") else 403
     client.restore(URL, overwrite=True)
     assert contents(client) == expected
+
+
+@pytest.mark.parametrize("first", ["a part is restored", "a part is restored in place", "a trainer comes"])
+def test_a_prune_spares_a_checkpoint_with_tables_that_are_yet_to_be_restored(
+    client: embank.Client, tmp_path: Path, first: str
+) -> None:
+    train(client, 1, IDS[:100], name="other")
+    url, expected = tmp_path / "saved", contents(client)
+    client.checkpoint(url)
+    with embank.local(cache=NO_CACHE) as new:
+        target = client if first.endswith("in place") else new
+        for table in target.tables():
+            target.drop_table(table.name)
+        if first == "a trainer comes":
+            for name in "ads", "other":
+                open_table(target, name)
+        else:
+            target.restore(url, tables=["other"])
+        for _ in range(2):
+            target.checkpoint(url)
+        assert embank.prune_checkpoints(url, keep=1) == [2]
+        target.restore(url, checkpoint=1, tables=["ads"], overwrite=True)
+        assert contents(target) == expected

@@ -126,9 +126,7 @@ fn remove_old(
     // As late as can be, since the reading above may have taken hours.
     let held = location.held_checkpoints()?;
     for (id, checkpoint) in old.extract_if(.., |(id, _)| held.contains(id)) {
-        tracing::warn!(
-            "checkpoint {id} stays, since it is being restored, or within a day its restore failed or a loss followed it"
-        );
+        tracing::warn!("checkpoint {id} stays, since a restore has needed it, or may have, within a day");
         kept.push(checkpoint.map_err(refuse)?);
     }
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();

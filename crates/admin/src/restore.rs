@@ -57,8 +57,9 @@ impl Transfers {
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
         let mut checkpoint = Checkpoint::load(location, options.checkpoint)?;
+        let mut left_out = Vec::new();
         if let Some(names) = &options.tables {
-            checkpoint.tables.retain(|table| names.contains(&table.name));
+            left_out.extend(checkpoint.tables.extract_if(.., |table| !names.contains(&table.name)));
             if let Some(name) = names.iter().find(|&name| checkpoint.tables.iter().all(|it| it.name != *name))
             {
                 return Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id)));
@@ -110,6 +111,10 @@ impl Transfers {
             })?;
             self.check_counts(&checkpoint, ids)
         };
+        // The others may be next. Whoever may not write is warned below.
+        if left_out.iter().any(|table| catalog.named(&table.name).is_none()) {
+            let _ = location.hold(checkpoint.id);
+        }
         let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
         location.with_hold(checkpoint.id, key, || self.load_tables(&tables, swap, fill))?;
         Ok(checkpoint)

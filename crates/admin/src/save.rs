@@ -125,18 +125,22 @@ impl Transfers {
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let earlier = latest.and_then(|id| Checkpoint::read(location, id).ok());
         // A job saves for the sake of its own tables, which are there.
-        let earlier = latest.filter(|_| needed.is_none()).and_then(|id| Checkpoint::read(location, id).ok());
+        let superseded = earlier.as_ref().filter(|_| needed.is_none());
         let check_supersedes = |names: Vec<&str>| {
-            earlier.as_ref().map_or(Ok(()), |earlier| self.check_supersedes(location, earlier, &names))
+            superseded.map_or(Ok(()), |earlier| self.check_supersedes(location, earlier, &names))
         };
         check_supersedes(at_first.tables.iter().map(|table| &*table.name).collect())?;
-        if let Some(Checkpoint { id, .. }) = earlier.as_ref().filter(|it| self.has_lost_rows_of(it, at_first))
-        {
+        let of_loss = earlier.as_ref().filter(|it| self.has_lost_rows_of(it, at_first));
+        let of_other = superseded.filter(|it| self.is_yet_to_restore(it, at_first));
+        if let Some(Checkpoint { id, .. }) = of_loss.or(of_other) {
             location.hold(*id)?;
+            let why =
+                if of_loss.is_some() { "a loss has been accepted since" } else { "another cluster took it" };
             tracing::warn!(
-                "a loss has been accepted since checkpoint {id}, which may have rows that this one lacks. No prune \
-                 removes it for a day: to go back to it, restore with `--checkpoint {id}`"
+                "checkpoint {id} may have rows that this one lacks, as {why}. No prune removes it for a day: to go \
+                 back to it, restore with `--checkpoint {id}`"
             );
         }
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
@@ -204,6 +208,13 @@ impl Transfers {
         earlier.cluster == self.id
             && earlier.history < catalog.last_loss
             && earlier.tables.iter().any(|table| catalog.table(table.id).is_some())
+    }
+
+    /// Whether the `earlier` checkpoint is another cluster's, with a table that has not been loaded into this one.
+    fn is_yet_to_restore(&self, earlier: &Checkpoint, catalog: &Catalog) -> bool {
+        let loaded = catalog.tables.iter().filter(|table| table.is_imported).map(|table| &table.name);
+        let loaded = BTreeSet::from_iter(loaded);
+        earlier.cluster != self.id && earlier.tables.iter().any(|table| !loaded.contains(&table.name))
     }
 
     /// Whether a new history has followed `before`, and no loss has been accepted.

@@ -68,7 +68,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
     ensure!(args.coordinators == 1 || !args.etcd.etcd.is_empty(), "several coordinators need --etcd");
-    let folder = LockedDir::open(&args.data, ADDRESS_FILE)?;
+    let folder = LockedDir::open(&args.data, ADDRESS_FILE)?.with_spare();
     let last_address = folder.read(ADDRESS_FILE)?.unwrap_or_default();
     folder.replace(ADDRESS_FILE, &last_address)?;
     args.shutdown.run(async |run_state: RunStateReceiver| {

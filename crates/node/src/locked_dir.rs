@@ -7,10 +7,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Resource, getrlimit};
 
 /// A process that was just killed holds its lock until the kernel has taken its memory back.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK: &str = "lock";
+/// Holds room for the next replacement of a file. It is never read.
+const SPARE: &str = ".spare";
+/// What the spare has beyond the latest file's size.
+const GROWTH_BYTES: u64 = 64 << 10;
 
 /// Neither half of a file that was stored twice is intact.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +27,7 @@ pub(crate) struct Damaged(PathBuf);
 pub struct LockedDir {
     path: PathBuf,
     _lock: File,
+    has_spare: bool,
 }
 
 impl LockedDir {
@@ -61,7 +67,7 @@ impl LockedDir {
                 Ok(()) => {
                     // The folder may be new, and its last owner may have been killed between a rename and its sync.
                     embank_store::sync_folder_and_parents(&path).with_context(context)?;
-                    return Ok(LockedDir { path, _lock: lock });
+                    return Ok(LockedDir { path, _lock: lock, has_spare: false });
                 }
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     std::thread::sleep(Duration::from_millis(20));
@@ -72,6 +78,11 @@ impl LockedDir {
                 Err(TryLockError::Error(error)) => return Err(error).with_context(context),
             }
         }
+    }
+
+    /// Has the folder hold room, so that its one file can be replaced on a disk that something else has filled.
+    pub fn with_spare(self) -> Self {
+        Self { has_spare: true, ..self }
     }
 
     /// Whether it is certain that no process has the folder at `path`.
@@ -120,14 +131,31 @@ impl LockedDir {
     /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
         let draft = self.path.join(draft_of(name));
-        let steps = || {
-            let mut file = File::create(&draft)?;
+        let write_through = |draft: &Path, file: io::Result<File>| {
+            let mut file = file?;
             file.write_all(contents)?;
+            file.set_len(contents.len() as u64)?;
             file.sync_all()?;
-            std::fs::rename(&draft, self.path.join(name))?;
+            std::fs::rename(draft, self.path.join(name))?;
             File::open(&self.path)?.sync_all()
         };
-        steps().with_context(|| format!("cannot write {:?}", self.path.join(name)))
+        let spare = self.path.join(SPARE);
+        let written = match write_through(&draft, File::create(&draft)) {
+            // Written in place, since whatever fills the disk would take any room that was freed.
+            Err(error) if self.has_spare && embank_store::is_full(&error) && spare.exists() => {
+                let _ = std::fs::remove_file(&draft);
+                write_through(&spare, File::options().write(true).open(&spare))
+            }
+            written => written,
+        };
+        written.with_context(|| format!("cannot write {:?}", self.path.join(name)))?;
+        if self.has_spare {
+            // On a full disk the file that was replaced has just left its room.
+            for bytes in [contents.len() as u64, contents.len() as u64 + GROWTH_BYTES] {
+                let _ = allocate(&spare, bytes);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -138,6 +166,13 @@ pub(crate) fn sealed_twice(contents: &[u8]) -> Vec<u8> {
 
 fn sealed(contents: &[u8]) -> Vec<u8> {
     [contents, format!("\n{:08x}\n", embank_wire::frame::checksum(contents)).as_bytes()].concat()
+}
+
+fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
+    // A longer file would end the process.
+    let bytes = bytes.min(getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX));
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes)?)
 }
 
 fn draft_of(name: &str) -> String {

@@ -44,7 +44,7 @@ const FILE: &str = "cluster-map";
 
 impl FileRegister {
     pub(super) fn open(path: &Path) -> Result<FileRegister> {
-        let folder = LockedDir::open(path, FILE)?;
+        let folder = LockedDir::open(path, FILE)?.with_spare();
         let revision = folder.read(FILE)?.is_some().into();
         Ok(FileRegister { folder, revision })
     }

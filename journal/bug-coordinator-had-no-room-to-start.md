@@ -1,0 +1,14 @@
+# A cluster on one disk did not start once that had filled
+
+Found by an independent tester of the change that keeps a server's held room while it is down, which caused it.
+
+**How it showed.** Another program filled the disk of `embank up`. After a restart nothing came up: "cannot write address: No space left on device". A coordinator on a server's disk failed likewise on its map.
+
+**The cause.** The servers' room used to come free when they ended, and so served every process on the disk. Now it stays theirs, and the coordinator had none.
+
+**The fix.** A coordinator with `--data`, and `embank up`, keep a file `.spare` that is 64 KiB larger than the file that they last wrote. On a full disk they write the new contents into it, and rename it.
+The file that it replaces leaves the room for the next spare. So a running coordinator can store a drop on such a disk too.
+
+**What it cost.** That much disk, and two calls to allocate it for each change of the map. It does not help where room cannot be held, as on ZFS, or if a program that is still writing takes the room between two changes.
+
+**The test.** `tests/cluster/test_full_shared_disk.py`.

@@ -1,0 +1,40 @@
+"""A coordinator that shares a disk with its servers starts, and stores a drop, when no byte is free."""
+
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Node, free_port, wait_until
+from known_issues import in_own_process
+
+
+def fill(disk: Path) -> None:
+    with (disk / "clutter").open("ab", buffering=0) as clutter, pytest.raises(OSError, match="No space"):
+        while True:
+            clutter.write(bytes(1 << 20))
+
+
+@in_own_process("unshare", "--map-root-user", "--mount")
+def test_a_cluster_on_one_disk_starts_again_after_that_has_filled(tmp_path: Path) -> None:
+    disk, address = tmp_path / "disk", f"127.0.0.1:{free_port()}"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "small", disk], check=True)
+    up = Node(
+        tmp_path / "up", ["up", "--data", disk / "cluster", "--listen", address, "--disk-reserve", "16MiB"]
+    )
+    up.start()
+    with embank.connect(address) as client:
+        for name in "kept", "dropped":
+            client.import_table(name, np.ones((2000, 64), np.float32), optimizer=embank.Sgd(lr=1.0))
+    wait_until(lambda: sum(it.stat().st_size > 1 << 20 for it in disk.rglob("room")) == 2, "both hold room")
+    up.stop(signal.SIGINT)
+    fill(disk)
+    up.start()
+    with embank.connect(address) as client:
+        assert client.table("kept").read([1])[0].sum() == 64
+        client.drop_table("dropped")
+    up.stop(signal.SIGINT)
