@@ -1,0 +1,39 @@
+"""A row under a lease decays once for each step in which any host used it."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import embank
+from known_issues import expect, known_issue
+
+HOSTS, STEPS, ROWS, LR, DECAY = 3, 200, 100, 0.01, 0.001
+USED = np.random.default_rng(0).random((HOSTS, STEPS + 2, ROWS)) < np.linspace(0.01, 1, ROWS)
+ISSUE = known_issue("With `prefetch`, a row under a lease can decay twice for one step,")
+
+
+@pytest.mark.parametrize("prefetches", [False, pytest.param(True, marks=ISSUE)])
+def test_a_row_decays_once_in_a_step_that_several_hosts_use_it_in(connect, name, prefetches):
+    """Every gradient is zero, so a row's value counts its decays."""
+    rule, staleness = embank.Sgd(LR, DECAY), embank.Staleness(slack=0.5)
+    saved = connect().table(name, 1, optimizer=rule, init=embank.Uniform(1, 1.001), staleness=staleness)
+    first = saved.read(range(ROWS))[0]
+
+    def train(host, client):
+        table = client.table(name)
+        with client.job(name, [table], host=host, hosts=HOSTS) as job:
+            for step in range(STEPS):
+                ids = np.flatnonzero(USED[host, step])
+                table.lookup(ids)
+                if prefetches:
+                    table.prefetch(np.flatnonzero(USED[host, step + 2]), 2)
+                job.step([(table, ids, np.zeros((len(ids), 1), np.float32))])
+            job.drain()
+            return table.stats().pushed_early
+
+    with ThreadPoolExecutor(HOSTS) as pool:
+        assert not any(pool.map(train, range(HOSTS), [connect() for _ in range(HOSTS)]))
+    decays = np.log(first / saved.read(range(ROWS))[0])[:, 0] / (LR * DECAY)
+    excess = np.rint(decays) - USED[:, :STEPS].any(axis=0).sum(axis=0)
+    expect(not excess.any(), excess)
