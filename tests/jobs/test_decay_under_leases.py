@@ -10,7 +10,7 @@ from known_issues import expect, known_issue
 
 HOSTS, STEPS, ROWS, LR, DECAY = 3, 200, 100, 0.01, 0.001
 USED = np.random.default_rng(0).random((HOSTS, STEPS + 2, ROWS)) < np.linspace(0.01, 1, ROWS)
-ISSUE = known_issue("With `prefetch`, a row under a lease can decay twice for one step,")
+ISSUE = known_issue("With `prefetch`, a row under a lease can decay twice for one step")
 
 
 @pytest.mark.parametrize("prefetches", [False, pytest.param(True, marks=ISSUE)])
