@@ -7,7 +7,7 @@ A trainer's lookup waited from 104.393 to 105.207, and its step raised `UpdatesL
 
 **The cause** was the rule's. A lookup does not raise for a refused round, and the next step does, as [the guarantees](../docs/guarantees.md) say. The rule asked that this step itself fall within the spell.
 
-**The fix.** The step is also excused if its own lookup fell within the spell, and its error says that the cluster is full. Either alone is still convicted.
-The run was not repeated. Its record was judged again.
+**The fix.** The step is also excused if a try of its own lookup fell within the spell, and its error says that the cluster is full. Either alone is still convicted.
+The run was not repeated. Its record was judged again, and held. Someone else found the old rule wrong and this one as strict.
 
 **The test.** `repeatable_a_full_server_ends_a_step_...` and `repeatable_something_else_ends_a_step_...` in `testing/audit/tests/test_job_rules.py`.

@@ -34,17 +34,14 @@ def check(history: History, verdict: Verdict) -> None:
         verdict.calls(
             "10", "a job that drains counts nothing unrepeatable", events > 0, call, why=f"{events}"
         )
-    lookups = {
-        (call.who, call.data.get("batch")): call
-        for call in calls
-        if call.kind == "lookup" and not call.data.get("ended")
-    }
+    lookups = [call for call in calls if call.kind == "lookup" and not call.data.get("ended")]
     for call in calls:
         if call.error == "UpdatesLost" and call.earliest <= until:
             # The step's lookup may have waited for the refusal, and outlasted the spell. It does not raise.
-            lookup = lookups.get((call.who, call.data.get("batch", -1)))
+            step = call.who, call.data.get("batch", -1)
+            tries = [it for it in lookups if (it.who, it.data.get("batch")) == step]
             names_it = call.kind == "update" and "the cluster is full" in call.data.get("message", "")
-            waits = [call, lookup] if lookup and names_it else [call]
+            waits = [call, *tries] if names_it else [call]
             full = history.spells_without_room
             excused = any(
                 it.earliest < wait.latest and wait.earliest < it.latest for it in full for wait in waits
