@@ -120,6 +120,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Any damaged manifest blocked the resume of a sound save](bug-damaged-manifest-blocks-resume.md)
 - [A dead attempt's gradients landed on rows that the restart had loaded](bug-dead-attempt-writes-over-loaded-rows.md)
 - [One absent free-running host tripled the others' steps](bug-dead-host-slows-free-running-hosts.md)
+- [A worker that had not heard of a new history could still delete rows](bug-delete-crossed-into-a-new-history.md)
 - [A removed row's Adam moments came back](bug-deleted-row-kept-adam-moments.md)
 - [A disk error often ended in a panic](bug-disk-error-ended-in-a-panic.md)
 - [`set_state_dict` could not load a small converted table](bug-distributed-checkpoint-small-tables.md)
@@ -163,6 +164,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [500 hosts with 400 tables ended in step 0](bug-many-tables-end-a-large-job.md)
 - [A NaN raised on one rank only, and ruined the others](bug-nan-on-one-rank.md)
 - [A new job's first step of each mature row took the old job's rate](bug-new-job-stepped-at-the-old-jobs-rate.md)
+- [A new `min_count` was not in force for lookups and solo caches when the change had returned](bug-new-min-count-ignored-by-solo-caches.md)
 - [`dense=LBFGS`, compiled autograd and a copied optimizer failed obscurely](bug-obscure-errors-around-the-optimizer.md)
 - [A coordinator carried out old commands when it reached etcd](bug-old-calls-were-replayed.md)
 - [An earlier version's distributed checkpoint was refused](bug-old-distributed-checkpoint-refused.md)
@@ -180,6 +182,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under Lightning, `prefetch` made every rank train on all the data](bug-prefetch-under-lightning.md)
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
+- [With `prefetch`, a row under a lease can decay twice for one step](bug-read-ahead-decays-twice.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
 - [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
@@ -198,6 +201,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`save` dropped modules' versions](bug-save-drops-module-versions.md)
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
 - [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
+- [On a lossy wire a solo cache kept a row's first rounding error for ever](bug-solo-copy-kept-its-first-rounding.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)
