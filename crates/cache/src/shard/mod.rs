@@ -327,6 +327,7 @@ impl ShardCache {
             self.push_old_gradients();
         }
         let state = &mut self.state;
+        writing::stop_merging_rowless(state);
         state.dating.begin_half();
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
