@@ -302,6 +302,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
+- [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
+- [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)
 - [Lookups ended with the container of the trainer that had started the agent](bug-lookups-end-with-the-agents-container.md)
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)

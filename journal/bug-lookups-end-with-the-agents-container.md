@@ -14,4 +14,6 @@ A trainer that finds its agent gone and has such a receipt now looks up, reads a
 
 **What stays open.** A container that is killed before its trainer has closed the job takes the agent with the updates that it holds. That is reported, as any death of an agent is.
 No process can leave its PID namespace, and any of the containers may be the one that is killed. So those updates could only be saved by a second copy in another, which was not tried.
+The agent's rows and sums are in its own memory. A successor would need all trainers' gradients since the oldest update that is not acknowledged, in memory that the others keep, and a record of what each numbered push held, or it would apply some twice.
+Starting the agent in another container only moves the case. Serving lookups without it would hide a real loss, and not prevent it.
 The last test in `tests/jobs/test_declaring.py` is expected to fail.

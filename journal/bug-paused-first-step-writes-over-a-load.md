@@ -18,7 +18,17 @@ Waiting for all shards would be simpler, but a step would then wait for a shard 
 A step that is the first to need a shard, of a table that was once loaded, and has no row on a shard with a date, waits for one such shard. Until a table has a date on every shard, each step hashes its ids once more.
 A trainer that is shut out stays so in a job of its own that it declares anew. No format has changed.
 
-**The tests.** The last four in `tests/pytorch/test_shutting_out.py`, and `also_if_it_was_paused_like_that_but_had_asked_them_for_their_positions` in `crates/cache/tests/cache/loads.rs`.
+**The tests.** `test_a_trainer_that_is_paused_in_its_first_step_is_shut_out` and the three after it in `tests/pytorch/test_shutting_out.py`, and `also_if_it_was_paused_like_that_but_had_asked_them_for_their_positions` in `crates/cache/tests/cache/loads.rs`.
+
+## Declared jobs whose trainers wait for each other
+
+These were at first still dated by their caches, since an early trainer's position would have the job shut out by its own late trainer's load.
+
+Trainers that share a cache, and wait for no other host, now each ask all shards before their first step. The cache goes by the latest of those dates, until it has taken that step.
+And from its third step on, when all trainers have come, any declared job is dated as a lone trainer is.
+
+It costs such a first step one call to every shard for each small table, so it waits for a shard that is down even if it has no row there. The others' rows may be on it, and the last trainer's load has undone their dates.
+The tests are `test_trainers_that_share_a_cache_are_shut_out_if_paused_in_their_first_step` and the one after it.
 
 ## What stays open
 
@@ -28,5 +38,5 @@ So it sends the same, and the shards, whose logs are the same too, answer alike.
 A generation of the table, noted when it is opened or read, changes nothing in that: it refuses both. The two runs are `also_if_it_was_paused_before_the_shards_had_heard_of_that_step`,
 which is expected to fail, and the last test in `loads.rs`.
 
-**A declared job whose trainers wait for each other** is still dated by its cache, also under `embank.torch.Optimizer`. A position that an early trainer had asked for would have the job shut out by its own late trainer's load.
-The fix left to try is for each trainer to ask, and for the cache and the round to go by the latest of those dates.
+**A declared synchronous job of several hosts,** in its first two steps, is still dated by the close of a round. Its hosts' dates cannot be joined in a cache, and no host can tell its own late trainer's load from a stranger's.
+The fix left to try changes the protocol: a host's first part names its dates, the logged round keeps the latest, and every answer to that round, repeated ones too, gives that to the host.

@@ -13,8 +13,9 @@ from ranks import on_ranks
 from torch import nn
 
 import embank
-from embank.torch import Optimizer, _shutting_out, convert, resume, save
+from embank.torch import Optimizer, _loading, _shutting_out, convert, resume, save
 from harness import Cluster
+from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -390,3 +391,84 @@ def test_a_first_step_asks_no_shard_but_those_of_its_rows_and_later_steps_ask_no
             (-model(row).sum()).backward()
             optimizer.step()
     assert asked == [1]
+
+
+def row_on(model, shard):
+    shards_of = model[0].table._open().shards_of
+    return next(it for it in IDS[:, None] if shards_of(embank.Batch(it)._native) == [shard])
+
+
+def step_on(model, optimizer, ids):
+    optimizer.zero_grad()
+    (-model(ids).sum()).backward()
+    optimizer.step()
+
+
+@pytest.mark.parametrize(("first", "second"), [(0, 1), (1, 0)])
+@pytest.mark.parametrize("changes_rows", [True, False])
+def test_a_shard_that_it_first_needs_in_the_middle_of_a_load_shuts_it_out_too(
+    client, first, second, changes_rows
+):
+    with embank.connect(client.address, cache=EXACT) as own:
+        optimizer = Optimizer(model := counter(own))
+        step_on(model, optimizer, row_on(model, first))
+        optimizer.drain()
+        own.job("run", model[0].tables, host=0, hosts=1)  # A new cache, as after a save.
+        loaded, row, shut = counter(client), row_on(model, second), _loading.shut_others_out
+
+        def wake():
+            step_on(model, optimizer, row)
+            optimizer.drain()
+
+        if changes_rows:
+            with patch.object(_loading, "shut_others_out", lambda table: wake() or shut(table)):
+                load(loaded, 10)
+        else:
+            loaded.load_state_dict(loaded.state_dict())
+            wake()
+            Optimizer(loaded)
+        before = client.table("0").read(IDS)[0]
+        with shut_out():
+            wake()
+    assert (client.table("0").read(IDS)[0] == before).all()
+
+
+def is_paused_job_shut_out(client, folder, shares_cache, empty_steps=0):
+    """The last of two trainers is paused in its first step with a gradient, and so is its cache."""
+
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        return model, Optimizer(model)
+
+    def end(model, optimizer):
+        for use in optimizer.drain, partial(save, folder, {"model": model}):
+            with suppress(embank.UpdatesLost, embank.Conflict):
+                use()
+        with suppress(embank.UpdatesLost):
+            model[0].table.job.close()
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        early, late = start(0), start(1)
+        for _ in range(empty_steps):
+            list(pool.map(lambda it: it[1].step(), [early, late]))
+        # The early one's rows are on a shard that the late one does not need.
+        step_on(*early, row_on(early[0], 0))
+        with patch.object(_loading, "_wait_for_other_jobs"):  # As if their connections were down.
+            step_with_a_pause(*late, lambda: load(counter(client), 10), row_on(late[0], 1))
+        list(pool.map(end, *zip(early, late, strict=True)))
+    return values(client) == {10}
+
+
+def test_trainers_that_share_a_cache_are_shut_out_if_paused_in_their_first_step(client, tmp_path):
+    assert is_paused_job_shut_out(client, tmp_path, shares_cache=True)
+
+
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+def test_so_is_any_job_whose_trainers_had_met_before_that_step(client, tmp_path, shares_cache):
+    assert is_paused_job_shut_out(client, tmp_path, shares_cache, empty_steps=2)
+
+
+@known_issue("A worker that is paused right after its first update can write over a load")
+def test_so_are_synchronous_hosts_that_are_paused_in_their_first_step(client, tmp_path):
+    expect(is_paused_job_shut_out(client, tmp_path, shares_cache=False), "their step has landed")

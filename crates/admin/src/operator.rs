@@ -117,11 +117,11 @@ impl Operator {
         self.log_fence(name, |cluster, shard, table| ServerCall::ShutOut { cluster, shard, table })
     }
 
-    /// Two positions in the log of a `shard`: that before which the table's trainers are shut out, and the latest.
-    pub fn last_load(&self, table: TableId, shard: ShardId) -> Result<(u64, u64)> {
+    /// Positions in the log of a `shard`: that before which the table's trainers are shut out, the latest, and its last fence.
+    pub fn last_load(&self, table: TableId, shard: ShardId) -> Result<(u64, u64, u64)> {
         let cluster = self.control.cluster()?;
         match self.control.call_primary(shard, ServerCall::LastLoad { cluster, shard, table })? {
-            ServerAnswer::LastLoad(before, latest) => Ok((before.0, latest.0)),
+            ServerAnswer::LastLoad(before, latest, fence) => Ok((before.0, latest.0, fence.0)),
             other => Err(unexpected(other)),
         }
     }

@@ -38,6 +38,8 @@ pub enum Call {
     Rejoin(Vec<Handle>),
     /// Says that the host's training of a table began no later than at these positions in some shards' logs.
     DateTraining(Handle, Vec<(ShardId, LogIndex)>),
+    /// Says where those logs were when a trainer came to its first step. The host's training begins with the last to come.
+    DateArrival(Handle, Vec<(ShardId, LogIndex)>),
     /// Says that a gradient for one of these tables is always for so many of its first rows. A step is then refused if it
     /// would end the job, with those that the host's other trainers have handed over.
     StepsAllRows(Vec<(Handle, u64)>),

@@ -56,6 +56,8 @@ pub(crate) enum Order {
     Rejoin(Vec<Handle>),
     /// See [`crate::Call::DateTraining`]. The shards are in order.
     DateTraining(Handle, Vec<(ShardId, LogIndex)>),
+    /// See [`crate::Call::DateArrival`]. The shards are in order.
+    DateArrival(Handle, Vec<(ShardId, LogIndex)>),
     /// Reports when all pushes so far are acknowledged.
     Settle(Ticket),
     /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].

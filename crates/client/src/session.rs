@@ -76,6 +76,7 @@ pub enum Operation {
     Rejoin(Vec<Handle>),
     StepsAllRows(Vec<(Handle, u64)>),
     DateTraining(Handle, Vec<(ShardId, LogIndex)>),
+    DateArrival(Handle, Vec<(ShardId, LogIndex)>),
 }
 
 impl Operation {
@@ -102,6 +103,7 @@ impl Operation {
             Self::Evict(tables) => Call::Evict(tables),
             Self::Rejoin(tables) => Call::Rejoin(tables),
             Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
+            Self::DateArrival(table, dates) => Call::DateArrival(table, dates),
             Self::DateTraining(table, dates) => Call::DateTraining(table, dates),
             Self::Settle => Call::Settle,
             Self::Abandon { table, successor } => Call::Abandon { table, successor },

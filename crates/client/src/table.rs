@@ -88,6 +88,12 @@ impl Table {
         session.call(&Operation::DateTraining(table, dates), &mut [], self.caches.timeout()).map(drop)
     }
 
+    /// The same for a trainer whose cache waits for others, and goes by the last of them.
+    pub fn date_arrival(&self, dates: Vec<(ShardId, LogIndex)>) -> Result<()> {
+        let ((session, table), _) = self.route()?;
+        session.call(&Operation::DateArrival(table, dates), &mut [], self.caches.timeout()).map(drop)
+    }
+
     /// Where the shards' logs were when the host of its job, or of its last one, began to train it. Flush first.
     pub fn job_trains_since(&self) -> Vec<(ShardId, LogIndex)> {
         self.caches.job_trains_since(self.key)

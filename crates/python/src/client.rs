@@ -129,7 +129,7 @@ impl Client {
         detached(py, || Operator::of(client).shut_out(name))
     }
 
-    fn last_load(&self, py: Python<'_>, table: u32, shard: u32) -> PyResult<(u64, u64)> {
+    fn last_load(&self, py: Python<'_>, table: u32, shard: u32) -> PyResult<(u64, u64, u64)> {
         let client = self.0.get()?;
         detached(py, || {
             Operator::of(client).last_load(embank_rows::TableId(table), embank_rows::ShardId(shard))

@@ -57,6 +57,11 @@ impl Table {
         detached(py, || table.date_training(dates.collect()))
     }
 
+    fn date_arrival(&self, py: Python<'_>, dates: BTreeMap<u32, u64>) -> PyResult<()> {
+        let (table, dates) = (self.0.get()?, dates.into_iter().map(|it| (ShardId(it.0), LogIndex(it.1))));
+        detached(py, || table.date_arrival(dates.collect()))
+    }
+
     fn job_trains_since(&self, py: Python<'_>) -> PyResult<BTreeMap<u32, u64>> {
         let table = self.0.get()?;
         detached(py, || Ok(table.job_trains_since().into_iter().map(|(shard, at)| (shard.0, at.0)).collect()))

@@ -108,6 +108,11 @@ impl Shard {
         Ok(self.table(table)?.1.push_stats.shut_out_before)
     }
 
+    /// The position of the latest fence for `table`, or 0.
+    pub fn fenced_at(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
+        Ok(self.table(table)?.1.push_stats.fenced_at)
+    }
+
     /// Whether a fence stops any of a push's rows. One may have come since the push passed its checks.
     pub fn fences_off(&self, push: &Push) -> bool {
         push.tables.iter().any(|block| {

@@ -204,8 +204,9 @@ pub enum ServerAnswer {
     Trained(bool),
     /// The fence is committed, and all pushes that were logged ahead of it are applied.
     Fenced,
-    /// Trainers that began before the first position are shut out. The log is now at the second.
-    LastLoad(crate::LogIndex, crate::LogIndex),
+    /// Trainers that began before the first position are shut out. The log is now at the second, and the table's
+    /// latest fence is at the third.
+    LastLoad(crate::LogIndex, crate::LogIndex, #[serde(default)] crate::LogIndex),
 }
 
 impl From<Error> for Answer {

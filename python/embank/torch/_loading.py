@@ -265,7 +265,8 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
         if weight.owner()._value.is_checked:
             with taking_part(table):
                 # The servers may have lost sight of some survivors. From here on their gradients are refused.
-                table.client._connect().fence(table.name)
+                for _ in range(2):  # Whoever sees the second on one shard finds the first on all.
+                    table.client._connect().fence(table.name)
                 past_of(table).owes_shut_out = True
                 has_optimizer = weight.owner()._gradients.has_optimizer
                 if len(ids) or has_optimizer or len(changed := differing_ids(weight, rows)):

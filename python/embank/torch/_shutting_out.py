@@ -9,6 +9,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from embank import Batch, Conflict, Table
 from embank._table import Training
@@ -32,6 +33,20 @@ def taking_part(table: Table) -> Iterator[None]:
         table._rejoin()
 
 
+def note_arrival(tables: Iterable[Table]) -> None:
+    """Before a step of a job whose cache waits for several trainers, and goes by the last one's dates.
+
+    That one's load has undone the others' dates, so it asks the shards of their rows too.
+    """
+    for table in tables:
+        job = table.job
+        if not (job and admits_late_trainers(job)) or (job.synchronous and job.hosts > 1):
+            continue
+        if job._native.handovers() < 2 and not _training(table):
+            shards = range(table._open().shards())
+            table._open().date_arrival({shard: _last_load(table, shard).latest for shard in shards})
+
+
 def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
     """For tables that a state dict can be loaded into."""
     for table, batch in updates:
@@ -41,10 +56,8 @@ def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
         if training.dates and past.may_have_missed_load:
             _refuse_if_loaded(table, training.dates, [min(training.dates)])
         past.may_have_missed_load = False
-        if job and admits_late_trainers(job):
-            if job._native.handovers() >= 2:  # Its second step has waited for all of them.
-                date_training([table])
-            continue
+        if job and admits_late_trainers(job) and job._native.handovers() < 2:
+            continue  # Its second step waits for all of them.
         if len(training.dates) < table._open().shards():
             _date_on(table._open().shards_of(batch._native), table, training)
         if (told := (job and job.name, len(training.dates))) != training.told:
@@ -75,25 +88,46 @@ def _date_on(shards: Sequence[int], table: Table, training: Training) -> None:
     dates = training.dates
     answers = {shard: _last_load(table, shard) for shard in shards if shard not in dates}
     if answers and not dates:
-        dates[shards[0]] = answers.pop(shards[0])[1]
+        dates[shards[0]] = answers.pop(shards[0]).latest
     # A later date is as good as the first, unless a load has come between them.
-    if any(before for before, _ in answers.values()):
-        _refuse_if_loaded(table, dates, [next((it for it in shards if it in dates), min(dates))])
-    dates |= {shard: latest for shard, (_, latest) in answers.items()}
+    later = {shard: it.latest for shard, it in answers.items()}
+    if any(it.fence or it.shuts_out_before for it in answers.values()):
+        known = next((it for it in shards if it in dates), min(dates))
+        if dates[known] < _unless_shut_out(table, known, dates[known]).fence:
+            # That load may yet shut this trainer out. It comes to the shards in the order of their numbers.
+            for shard, answer in answers.items():
+                if shard < known:
+                    later[shard] = max(_last_load(table, shard).fence - 1, 1)
+                elif answer.fence > answer.shuts_out_before:
+                    later[shard] = max(answer.fence - 1, 1)
+    dates |= later
 
 
 def _refuse_if_loaded(table: Table, dates: Mapping[int, int], shards: Iterable[int]) -> None:
-    if any(dates[shard] < _last_load(table, shard)[0] for shard in shards):
+    for shard in shards:
+        _unless_shut_out(table, shard, dates[shard])
+
+
+def _unless_shut_out(table: Table, shard: int, date: int) -> _Positions:
+    if date < (answer := _last_load(table, shard)).shuts_out_before:
         raise Conflict(
             f"another process has loaded a state dict into the table {table.name!r} since this one began "
             "to train it, so its rows no longer belong with this model. Load a state dict here too, or "
             "make a new embank.torch.Optimizer to train on from those rows."
         )
+    return answer
 
 
-def _last_load(table: Table, shard: int) -> tuple[int, int]:
-    """The position before which the table's trainers are shut out, or 0, and the latest."""
-    return table.client._connect().last_load(table._open().identity()[0], shard)
+class _Positions(NamedTuple):
+    """In one shard's log. That of something which has never happened to the table is 0."""
+
+    shuts_out_before: int
+    latest: int
+    fence: int
+
+
+def _last_load(table: Table, shard: int) -> _Positions:
+    return _Positions(*table.client._connect().last_load(table._open().identity()[0], shard))
 
 
 def _training(table: Table) -> Training | None:

@@ -290,6 +290,11 @@ impl Group {
                 dates.sort();
                 self.out.send(Order::DateTraining(*table, dates.clone()));
             }
+            Call::DateArrival(table, dates) => {
+                self.tables.get(*table)?;
+                dates.sort();
+                self.out.send(Order::DateArrival(*table, dates.clone()));
+            }
             Call::StepsAllRows(tables) => {
                 tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
                 self.all_rows.extend(tables.iter().copied());

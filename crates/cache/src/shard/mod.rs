@@ -378,7 +378,7 @@ impl ShardCache {
         let Stream { pushes, reads, .. } = &self.state.stream;
         match order {
             Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
-            Order::DateTraining(..) => true,
+            Order::DateTraining(..) | Order::DateArrival(..) => true,
             _ if self.plan.is_some() => false,
             // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
             // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
@@ -460,11 +460,14 @@ impl ShardCache {
                 }
             }
             Order::Rejoin(tables) => self.rejoin(tables),
-            Order::DateTraining(table, dates) => {
+            Order::DateTraining(table, dates) | Order::DateArrival(table, dates) => {
                 if let Some(known) = state.tables.get_mut(table)
                     && let Ok(at) = dates.binary_search_by_key(&state.shard, |it| it.0)
                 {
-                    known.training.note_date(dates[at].1);
+                    match order {
+                        Order::DateArrival(..) => known.training.note_arrival(dates[at].1),
+                        _ => known.training.note_date(dates[at].1),
+                    }
                 }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),

@@ -45,6 +45,13 @@ impl Training {
         self.since = Some(self.since.map_or(position, |since| since.min(position)));
     }
 
+    /// The same from one of several trainers, of which a later one may have loaded the same rows.
+    pub fn note_arrival(&mut self, position: LogIndex) {
+        if !self.has_begun {
+            self.since = self.since.max(Some(position));
+        }
+    }
+
     /// 0 if that is not known yet.
     pub fn since(&self) -> LogIndex {
         self.since.unwrap_or_default()

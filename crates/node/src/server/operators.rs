@@ -125,7 +125,7 @@ async fn last_load(
     hosted.confirm().await?;
     let found = hosted.drive(|replica, _| {
         let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
-        Ok(ServerAnswer::LastLoad(shard.shut_out_before(table)?, shard.applied()))
+        Ok(ServerAnswer::LastLoad(shard.shut_out_before(table)?, shard.applied(), shard.fenced_at(table)?))
     });
     found.ok_or(Refusal::NotPrimary)?
 }
