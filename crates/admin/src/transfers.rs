@@ -264,6 +264,7 @@ pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableSta
         updates: sum.updates.wrapping_add(part.updates),
         candidates: sum.candidates + part.candidates,
         retention: sum.retention.plus(part.retention),
+        overwrites: sum.overwrites.wrapping_add(part.overwrites),
     })
 }
 

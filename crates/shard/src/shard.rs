@@ -119,6 +119,7 @@ impl Shard {
             updates: table.push_stats.updates,
             candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.rows.count().into()),
             retention: table.push_stats.retention,
+            overwrites: table.push_stats.overwrites,
         })
     }
 

@@ -198,6 +198,8 @@ pub struct TableStats {
     pub candidates: u64,
     /// What has been admitted and removed. A restore carries it over too.
     pub retention: RetentionCounts,
+    /// How many of the `updates` have set a row's values. A restore starts it at 0.
+    pub overwrites: u64,
 }
 
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.

@@ -26,9 +26,10 @@ from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
+from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
-from embank.torch._table_module import TableModule, table_modules
+from embank.torch._table_module import TableModule, adding_modules_to, table_modules
 
 _DENSE_FILE = "dense.pt"
 _RESTORED_FILE = "restored.json"
@@ -61,7 +62,7 @@ def save(
 
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
-    models, ranks, path = _models_of(state), Ranks(group), Path(folder) / _DENSE_FILE
+    ranks, path = Ranks(group), Path(folder) / _DENSE_FILE
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
     states: dict[str, Any] = {}
 
@@ -87,9 +88,10 @@ def save(
         if not tables_url:  # The earlier rows are of no use once their dense state has been replaced.
             _native.verify_added(reference["url"], reference["checkpoint"])
 
-    tables = [table for module in table_modules(models) for table in module.tables]
-    timeout = tables[0].client._options["timeout"]
     with ranks.in_step(), ExitStack() as lock:
+        models = _models_of(state, ranks)
+        tables = [table for module in table_modules(models) for table in module.tables]
+        timeout = tables[0].client._options["timeout"]
         # Before the lock, which each of their trainers takes in turn.
         ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
         if ranks.size == 1 and is_in_step_with_others(tables):
@@ -148,16 +150,15 @@ def resume(
 def _resume(
     folder: str | os.PathLike[str], state: Mapping[str, Any], tables: str, ranks: Ranks
 ) -> dict[str, Any] | None:
-    models, group = _models_of(state), ranks.group
+    models, group = _models_of(state, ranks), ranks.group
     path = Path(folder) / _DENSE_FILE
     contents = ranks.on_first(lambda: _save_folder.read_checked(path))
     if contents is None:
         return None
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
-    modules = table_modules(models)
     if tables == "roll back":
-        ranks.on_all(lambda: refuse_declared_jobs([table for it in modules for table in it.tables]))
+        ranks.on_all(lambda: refuse_declared_jobs([it for own in table_modules(models) for it in own.tables]))
     restored = _Restored(path.with_name(_RESTORED_FILE), saved["id"])
     check = _require_in_save if tables == "roll back" else partial(_require_same_or_trained_on, restored)
     is_checked = ranks.is_first and _fingerprint.current_check() is not None
@@ -169,12 +170,18 @@ def _resume(
         states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
 
     def load() -> None:
-        with _fingerprint.checking_with(check if is_checked else None):
+        # An object may make its model only now.
+        with (
+            adding_modules_to(models),
+            _fingerprint.skipping_fingerprints(False),
+            _fingerprint.checking_with(check if is_checked else None),
+        ):
             for key, target in targets.items():
                 target.load_state_dict(states[key])
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)
+    modules = table_modules(models)
     if tables == "roll back":
         restore_tables(
             models, saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}, group=group
@@ -209,11 +216,20 @@ def _own_tables(folder: str | os.PathLike[str]) -> str:
     return str(Path(folder).absolute() / "tables")
 
 
-def _models_of(state: Mapping[str, Any]) -> nn.Module:
+def _models_of(state: Mapping[str, Any], ranks: Ranks) -> nn.ModuleList:
+    """Also those inside other objects, such as a trainer, which only their state dicts give away."""
     models = nn.ModuleList(value for value in state.values() if isinstance(value, nn.Module))
-    if not any(isinstance(module, TableModule) for module in models.modules()):
-        raise ValueError("state holds no model with an embank.torch module")
     _sharded.refuse_unsupported(models)
+
+    def look_inside() -> None:
+        with adding_modules_to(models), _fingerprint.skipping_fingerprints():
+            for it in state.values():
+                if hasattr(it, "state_dict") and not isinstance(it, torch.optim.Optimizer):
+                    it.state_dict()
+        if not any(isinstance(module, TableModule) for module in models.modules()):
+            raise ValueError("state holds no model with an embank.torch module")
+
+    ranks.on_all(look_inside)
     return models
 
 
@@ -232,12 +248,22 @@ def _require_same_or_trained_on(restored: _Restored, table: Table, saved: Finger
     # Sampled rows may have expired since, but the table's count of updates never falls.
     has_more_updates = saved.counts and now.counts and saved.counts[1] <= now.counts[1]
     is_trained_on = is_related and (has_more_updates or saved.sample_updates <= now.sample_updates)
-    if not (is_trained_on or _fingerprint.is_same(saved, now)):
+    is_loaded = is_related and _was_overwritten_since(table, saved, now)
+    if not ((is_trained_on and not is_loaded) or _fingerprint.is_same(saved, now)):
+        since = ", whose rows load_state_dict() or overwrite() has set since" if is_loaded else ""
         raise RowsMismatch(
-            f'the save belongs with {saved}, but the cluster has {now}. Resume with tables="roll back" to '
-            "bring the saved rows back. If these rows do continue the saved ones, resume inside "
-            "`with embank.torch.accept_current_rows():`."
+            f"the save belongs with {saved}, but the cluster has {now}{since}. Resume with "
+            'tables="roll back" to bring the saved rows back. If these rows do continue the saved ones, '
+            "resume inside `with embank.torch.accept_current_rows():`."
         )
+
+
+def _was_overwritten_since(table: Table, saved: Fingerprint, now: Fingerprint) -> bool:
+    if now.origin != saved.origin:  # It was rolled back to the save.
+        return bool(now.overwrites)
+    if saved.overwrites is None:  # An earlier version saved it, so this process has come later.
+        return past_of(table).overwritten(now) > 0
+    return now.overwrites != saved.overwrites
 
 
 def _prune_before(reference: Mapping[str, Any]) -> None:

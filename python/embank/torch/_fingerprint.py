@@ -51,6 +51,8 @@ class Fingerprint:
     sample: list[int] = field(default_factory=list)
     sample_updates: int = 0
     sample_hash: str = ""
+    overwrites: int | None = None
+    """How many of the updates have set a row, since any restore. Earlier versions left this out."""
 
     @property
     def moment(self) -> str:
@@ -70,10 +72,13 @@ def take(table: Table, sample: Sequence[int]) -> Fingerprint:
     flush_before_read([table])
     values, versions = table.read(list(sample))
     versions[~is_stored(versions)] = 0  # The version of an id that has no row does not survive a restore.
-    counts = list(table.client.table_stats(table.name))
+    stats = json.loads(table.client._connect().table_stats(table.name))
+    counts, overwrites = [stats["rows"], stats["updates"]], stats.get("overwrites")
     digest = hashlib.sha256(values.tobytes() + versions.tobytes()).hexdigest()[:32]
     origin = origins(table.client)[table.name]
-    return Fingerprint(table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest)
+    return Fingerprint(
+        table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest, overwrites
+    )
 
 
 def is_stored(versions: Versions) -> NDArray[np.bool_]:

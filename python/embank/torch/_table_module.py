@@ -6,7 +6,9 @@ import copy
 import threading
 import warnings
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary, ref
@@ -33,6 +35,8 @@ _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
+
+_NOTED: ContextVar[list[TableModule] | None] = ContextVar("noted", default=None)
 
 
 class TableModule(nn.Module):
@@ -110,9 +114,11 @@ class TableModule(nn.Module):
         return super().state_dict(*args, **kwargs)
 
     def get_extra_state(self) -> Tensor:
+        _note(self)
         return _fingerprint.encode(self._fingerprints())
 
     def set_extra_state(self, state: Tensor) -> None:
+        _note(self)
         if check := _fingerprint.current_check():
             fingerprints = _fingerprint.decode(state, len(self.tables))
             for table, saved in zip(self.tables, fingerprints, strict=True):
@@ -409,6 +415,23 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     if not modules:
         raise ValueError(f"{type(model).__name__} holds no embank.torch module")
     return modules
+
+
+@contextmanager
+def adding_modules_to(models: nn.ModuleList) -> Iterator[None]:
+    """Finds those that ``models`` lacks, and whose fingerprints the block takes or loads."""
+    token = _NOTED.set(noted := list[TableModule]())
+    try:
+        yield
+    finally:
+        _NOTED.reset(token)
+    known = set(models.modules())
+    models.extend(it for it in dict.fromkeys(noted) if it not in known)
+
+
+def _note(module: TableModule) -> None:
+    if (noted := _NOTED.get()) is not None:
+        noted.append(module)
 
 
 def live_modules() -> list[TableModule]:

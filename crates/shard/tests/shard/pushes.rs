@@ -83,7 +83,7 @@ fn versions_count_steps_the_table_counts_updates_and_its_clock_keeps_ahead_of_ev
     let retention = RetentionCounts { rows_deleted: 1, ..Default::default() };
     assert_eq!(
         logged.shard.table_stats(TABLE),
-        Some(TableStats { rows: 1, versions: 5, updates: 30, candidates: 0, retention })
+        Some(TableStats { rows: 1, versions: 5, updates: 30, retention, ..Default::default() })
     );
 }
 

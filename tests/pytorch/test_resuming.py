@@ -1,0 +1,160 @@
+"""However a run is resumed, its dense weights get the rows and the state that go with them, or an error."""
+
+import copy
+from functools import partial
+
+import pytest
+import torch
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_model_state_dict
+from torch.nn.parallel import DistributedDataParallel
+
+import embank
+from embank.torch import Optimizer, RowsMismatch, _fingerprint, accept_current_rows, convert, resume, save
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
+
+IDS = torch.arange(30)
+SIZES = pytest.mark.parametrize("size", [{}, {"small_table_bytes": 0}], ids=["small", "large"])
+
+
+def plain(seed=0):
+    torch.manual_seed(seed)
+    return nn.Sequential(nn.Embedding(len(IDS), 4), nn.Linear(4, 1))
+
+
+def start(client, model=None, **options):
+    options = {"optimizer": embank.Adagrad(0.1), "if_exists": "keep"} | options
+    model = convert(model or plain(), client, **options)
+    return model, Optimizer(model, dense=torch.optim.Adam(model.parameters(), 0.1))
+
+
+def train(model, optimizer):
+    for _ in range(3):
+        optimizer.zero_grad()
+        (model(IDS) - 1).square().mean().backward()
+        optimizer.step()
+    optimizer.drain()
+    return outputs(model)
+
+
+@torch.no_grad()
+def outputs(model):
+    return model(IDS).tolist()
+
+
+def kept(stateful):
+    return copy.deepcopy(stateful.state_dict())
+
+
+@pytest.mark.parametrize("after_a_roll_back", [False, True])
+@pytest.mark.parametrize("loader", ["itself", "another client"])
+def test_keeping_going_refuses_rows_that_were_loaded_since(client, tmp_path, loader, after_a_roll_back):
+    model, optimizer = start(client)
+    early, expected, state = kept(model), train(model, optimizer), {"model": model}
+    save(tmp_path, state)
+    if after_a_roll_back:
+        resume(tmp_path, state, tables="roll back")
+    with embank.connect(client.address) as other:
+        (model if loader == "itself" else start(other)[0]).load_state_dict(early)
+    before = outputs(model)
+    with pytest.raises(RowsMismatch, match="has set since"):
+        resume(tmp_path, state, tables="keep going")
+    assert outputs(model) == before
+    with accept_current_rows():
+        resume(tmp_path, state, tables="keep going")
+    resume(tmp_path, state, tables="roll back")
+    assert outputs(model) == expected
+
+
+def test_keeping_going_minds_neither_earlier_loads_nor_one_that_changed_nothing(client, tmp_path):
+    model, optimizer = start(client)
+    model.load_state_dict(plain(seed=1).state_dict())
+    save(tmp_path, state := {"model": model})
+    for tables in "keep going", "roll back", "keep going":
+        train(model, optimizer)
+        model.load_state_dict(kept(model))
+        assert resume(tmp_path, state, tables=tables) == {}
+
+
+def test_keeping_going_from_a_save_of_an_earlier_version(client, tmp_path, monkeypatch):
+    def as_it_was(fingerprint):
+        return {key: it for key, it in vars(fingerprint).items() if key != "overwrites"}
+
+    model, optimizer = start(client)
+    with monkeypatch.context() as patch:
+        patch.setattr(_fingerprint, "asdict", as_it_was)
+        save(tmp_path, state := {"model": model})
+    train(model, optimizer)
+    assert resume(tmp_path, state, tables="keep going") == {}
+    model.load_state_dict(plain(seed=1).state_dict())
+    with pytest.raises(RowsMismatch, match="has set since"):
+        resume(tmp_path, state, tables="keep going")
+
+
+class Learner:
+    def __init__(self, model):
+        self.state_dict, self.load_state_dict = model.state_dict, model.load_state_dict
+
+
+class AppState:
+    """As in the tutorial of `torch.distributed.checkpoint`."""
+
+    def __init__(self, model):
+        self.model = model
+
+    def state_dict(self):
+        return get_model_state_dict(self.model)
+
+    def load_state_dict(self, state):
+        set_model_state_dict(self.model, state)
+
+
+class Hiding(nn.Module):
+    def __init__(self, model):
+        super().__init__()
+        self.hidden = [model]
+
+    def get_extra_state(self):
+        return self.hidden[0].state_dict()
+
+    def set_extra_state(self, state):
+        self.hidden[0].load_state_dict(state)
+
+
+@SIZES
+@pytest.mark.parametrize("holder", [Learner, AppState, Hiding])
+def test_resume_rolls_back_a_model_inside_another_object(client, tmp_path, holder, size):
+    first, (second, optimizer) = start(client)[0], start(client, prefix="second.", **size)
+    expected = train(second, optimizer)
+    save(tmp_path, state := {"first": first, "second": holder(second)})
+    later = train(second, optimizer)
+    resume(tmp_path, state, tables="roll back")
+    assert outputs(second) == expected != later
+
+
+def test_resume_rolls_back_a_model_that_shows_only_when_it_is_loaded(client, tmp_path):
+    first, (second, optimizer) = start(client)[0], start(client, prefix="second.")
+    expected = train(second, optimizer)
+    save(tmp_path, state := {"first": first, "second": Learner(second)})
+    train(second, optimizer)
+    state["second"].state_dict = dict
+    resume(tmp_path, state, tables="roll back")
+    assert outputs(second) == expected
+
+
+def resume_inside_an_object(folder, table, _rank):
+    model, optimizer = start(table.client)
+    model = DistributedDataParallel(model)
+    expected = train(model, optimizer)
+    save(folder, state := {"app": AppState(model), "optimizer": optimizer})
+    later = train(model, optimizer)
+    resume(folder, state, tables="roll back")
+    return [outputs(model), train(model, optimizer)], [expected, later]
+
+
+def test_ranks_resume_a_model_that_is_only_inside_another_object(client, tmp_path):
+    run = partial(resume_inside_an_object, tmp_path / "run")
+    for found, expected in on_ranks(2, run, client.table("unused", 1), tmp_path):
+        assert found == expected
