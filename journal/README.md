@@ -309,3 +309,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [On PyTorch 2.6 the rows did not follow FSDP's divide factor](bug-fsdps-factor-missed-on-older-pytorch.md)
 - [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](bug-backward-for-a-weight-on-older-pytorch.md)
 - [`resume` paired the dense weights with rows that were not theirs](bug-resume-beside-other-rows.md)
+- [After a restore, a small table refused the state dict of that very moment](bug-small-table-refuses-its-restored-state.md)

@@ -1,7 +1,8 @@
 """One worker's view of one table."""
 
 import math
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
@@ -245,6 +246,15 @@ class Table:
         if old is not None:
             self._client._connect().forget_if_superseded(old, new)
         self._rejoin()
+
+    @contextmanager
+    def _as_if_reopened(self) -> Iterator[None]:
+        """For reading the table that now has this name, before deciding whether to move to it."""
+        old, self._opened = (self._opened, self._info), None
+        try:
+            yield
+        finally:
+            self._opened, self._info = old
 
     def _rejoin(self) -> None:
         """Take the next step for this client's first, so that no load so far shuts it out."""

@@ -12,6 +12,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 import embank
 from embank.torch import Optimizer, RowsMismatch, _fingerprint, accept_current_rows, convert, resume, save
+from embank.torch._ranks import Ranks
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
 
@@ -158,3 +159,45 @@ def test_ranks_resume_a_model_that_is_only_inside_another_object(client, tmp_pat
     run = partial(resume_inside_an_object, tmp_path / "run")
     for found, expected in on_ranks(2, run, client.table("unused", 1), tmp_path):
         assert found == expected
+
+
+def restored_behind(client, model, optimizer, folder, tables=None):
+    """Returns the state dict and the outputs of the moment that the cluster is back at."""
+    expected, state = train(model, optimizer), kept(model)
+    ranks = Ranks(None)
+    ranks.on_first(lambda: client.checkpoint(folder) and None)
+    train(model, optimizer)
+    ranks.on_first(lambda: client.restore(folder, tables=tables, overwrite=True) and None)
+    return state, expected
+
+
+@pytest.mark.parametrize("tables", [None, ["0"]], ids=["all", "one"])
+@pytest.mark.parametrize("by_module", [False, True])
+def test_a_state_dict_loads_after_its_checkpoint_was_restored(client, tmp_path, tables, by_module):
+    client.table("other", 1)
+    model, optimizer = start(client)
+    state, expected = restored_behind(client, model, optimizer, tmp_path, tables)
+    (nn.Sequential(*model) if by_module else model).load_state_dict(state)
+    assert outputs(model) == expected != train(model, optimizer)
+
+
+def load_what_was_restored(folder, table, _rank):
+    model, optimizer = start(table.client)
+    state, expected = restored_behind(table.client, DistributedDataParallel(model), optimizer, folder)
+    model.load_state_dict({key.removeprefix("module."): it for key, it in state.items()})
+    return outputs(model) == expected != train(model, Optimizer(model))
+
+
+def test_ranks_load_a_state_dict_after_its_checkpoint_was_restored(client, tmp_path):
+    assert all(
+        on_ranks(2, partial(load_what_was_restored, tmp_path / "run"), client.table("unused", 1), tmp_path)
+    )
+
+
+def test_a_survivor_cannot_load_other_rows_over_restored_ones(client, tmp_path):
+    model, optimizer = start(client)
+    state, _ = restored_behind(client, model, optimizer, tmp_path)
+    for attempt in partial(model.load_state_dict, plain(seed=1).state_dict()), partial(outputs, model):
+        with pytest.raises((embank.HistoryChanged, embank.TableDropped)):
+            attempt()
+    assert client.table("0").read(IDS)[0].tolist() == state["0.weight"].tolist()

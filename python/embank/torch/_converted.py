@@ -25,6 +25,7 @@ from embank.torch._loading import (
     fingerprint_as_weight,
     is_being_gathered,
     is_called_by,
+    is_restored_to,
     load_rows,
 )
 from embank.torch._lookup import Call
@@ -230,7 +231,8 @@ def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: s
         if isinstance(state, Tensor):
             check(weight.table, _fingerprint.decode(state, 1)[0])
         elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:
-            differing_ids(weight, as_it_is(rows))
+            if not is_restored_to(weight, rows := as_it_is(rows)):
+                differing_ids(weight, rows)
 
 
 def _options_of(module: Any) -> tuple[object, ...]:

@@ -15,7 +15,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from embank import Conflict, Job, Table
+from embank import Conflict, HistoryChanged, Job, Table, TableDropped
 from embank._batch import as_weights
 from embank.torch import _handed_out
 from embank.torch._fingerprint import RowsMismatch
@@ -79,7 +79,11 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     for owner in weight.owners:
         owner._calls.ready.clear()  # Rows that were fetched ahead are about to be out of date.
     # No host may still hold a gradient, which would land on the new rows, nor keep a copy of the old ones.
-    if gradients.membership and not gradients.membership.job.closed:
+    if not is_repeated and is_restored_to(weight, rows):
+        table.reopen()  # As for a fingerprint. Nothing is left to write, and the table's job is over.
+        past_of(table).changes += 1
+        written = 0
+    elif gradients.membership and not gradients.membership.job.closed:
         # Another rank may have the table in fewer modules, and would not come to a second meeting.
         written = 0 if is_repeated else _load_on_ranks(weight, rows, gradients.membership, call)
     elif (
@@ -94,6 +98,21 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     _handed_out.note_loaded(table, rows)
     weight.follow_padding()
     _handed_out.guard()
+
+
+def is_restored_to(weight: Weight, rows: Tensor) -> bool:
+    """Whether the weight's table has been replaced, as by a restore, with one that has these ``rows``.
+
+    Raises if that has others, or a survivor of a roll-back could write its rows over those of the new job.
+    """
+    try:
+        weight.table.read([0])
+    except (HistoryChanged, TableDropped):
+        with weight.table._as_if_reopened():
+            if not len(differing_ids(weight, rows)):
+                return True
+        raise
+    return False
 
 
 def _is_repeated(table: Table, given: Tensor, call: object) -> bool:
