@@ -314,3 +314,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](bug-backward-for-a-weight-on-older-pytorch.md)
 - [`resume` paired the dense weights with rows that were not theirs](bug-resume-beside-other-rows.md)
 - [After a restore, a small table refused the state dict of that very moment](bug-small-table-refuses-its-restored-state.md)
+- [An optimizer's state dict of an earlier build resumed without the rows' state](bug-earlier-optimizer-state-is-not-checked.md)

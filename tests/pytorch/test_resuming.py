@@ -201,3 +201,48 @@ def test_a_survivor_cannot_load_other_rows_over_restored_ones(client, tmp_path):
         with pytest.raises((embank.HistoryChanged, embank.TableDropped)):
             attempt()
     assert client.table("0").read(IDS)[0].tolist() == state["0.weight"].tolist()
+
+
+def as_an_earlier_version_saved(optimizer):
+    state = kept(optimizer)
+    for group in state["param_groups"]:
+        if "table" in group:
+            group["table"] = group["table"].partition(" ")[0]
+    return state
+
+
+@pytest.mark.parametrize("rows", ["loaded into new", "loaded into later", "loaded before convert"])
+def test_an_earlier_versions_optimizer_does_not_step_without_the_rows_state(client, rows):
+    train(*(first := start(client)))
+    weights, state = kept(first[0]), as_an_earlier_version_saved(first[1])
+    train(*first)
+    model = plain()
+    if rows == "loaded before convert":
+        model.load_state_dict(weights)
+    model, optimizer = first if rows == "loaded into later" else start(client, model, prefix="new.")
+    optimizer.load_state_dict(state)
+    model.load_state_dict(weights)
+    with pytest.raises(RowsMismatch, match="Adagrad state"):
+        train(model, optimizer)
+    assert torch.equal(kept(model)["0.weight"], weights["0.weight"])
+    with accept_current_rows():
+        optimizer.load_state_dict(state)
+    train(model, optimizer)
+
+
+@pytest.mark.parametrize("has_stepped", [False, True])
+@pytest.mark.parametrize("way", ["restore_tables", "Client.restore"])
+def test_an_earlier_versions_optimizer_steps_on_from_restored_rows(client, tmp_path, way, has_stepped):
+    model, optimizer = start(client)
+    if has_stepped:
+        train(model, optimizer)
+    tables = embank.torch.save_tables(model, tmp_path)
+    weights, state = kept(model), as_an_earlier_version_saved(optimizer)
+    expected = train(model, optimizer)
+    optimizer.load_state_dict(state)
+    if way == "restore_tables":
+        embank.torch.restore_tables(model, tables)
+    else:
+        client.restore(tmp_path, overwrite=True)
+    model.load_state_dict(weights)
+    assert train(model, optimizer) == expected

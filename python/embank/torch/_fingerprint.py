@@ -55,11 +55,18 @@ class Fingerprint:
     """How many of the updates have set a row, since any restore. Earlier versions left this out."""
 
     @property
+    def is_blank(self) -> bool:
+        """Whether it stands for the rows of an optimizer's state that an earlier version saved."""
+        return self.dim == 0
+
+    @property
     def moment(self) -> str:
         """A short name for this table after so many updates."""
         return hashlib.sha256(str([self.origin, self.counts and self.counts[1]]).encode()).hexdigest()[:12]
 
     def __str__(self) -> str:
+        if self.is_blank:
+            return f"table {self.name!r} as it was when that was saved"
         if self.origin is None:
             return f"table {self.name!r}, which could not be read at the time"
         cluster, table, history = self.origin

@@ -63,8 +63,10 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
         if rows and _fingerprint.current_check():
             fields, is_fresh = json.loads(rows)
             past.last_loaded = Fingerprint(**fields), is_fresh
+        elif _fingerprint.current_check() and _is_labelled(table):
+            past.last_loaded = Fingerprint(table.name, 0), _has_not_stepped(state, others)
         past.await_loaded()
-        if past.awaited:
+        if past.awaited and rows:  # A blank is judged by the model's load, which may be yet to come.
             _look_for_awaited(table)
     for after in optimizer._optimizer_load_state_dict_post_hooks.values():
         after(optimizer)
@@ -99,7 +101,7 @@ def _labels(optimizer: Optimizer) -> list[str]:
     }
 
     def label(table: Table) -> str:
-        if isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_saved_apart():
+        if not _is_labelled(table):
             return table.name
         now = _fingerprint.take_if_readable(table, recent[table.name])
         rows, is_fresh = past_of(table).awaited or (now, _is_fresh(table, now))
@@ -107,6 +109,17 @@ def _labels(optimizer: Optimizer) -> list[str]:
         return f"{table.name} {json.dumps([asdict(rows), is_fresh])}"
 
     return [label(table) for table in optimizer.tables]
+
+
+def _is_labelled(table: Table) -> bool:
+    return not (isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_saved_apart())
+
+
+def _has_not_stepped(state: dict[str, Any], dense_groups: list[dict[str, Any]]) -> bool:
+    """Whether the dense optimizer shows that. Adagrad's counts begin at 0, and Adam has none until then."""
+    if entries := state.get("state"):
+        return all(isinstance(it, dict) and float(it.get("step", 1)) == 0 for it in entries.values())
+    return any("betas" in group for group in dense_groups)
 
 
 def _look_for_awaited(table: Table) -> Fingerprint | None:
@@ -120,6 +133,8 @@ def _look_for_awaited(table: Table) -> Fingerprint | None:
     is_restored = _fingerprint.is_same(saved, now) and not past.overwritten(now)
     if is_restored and not has_not_stepped and _updates(now):  # That load may have been an earlier attempt's.
         is_restored = table.client._connect().is_trained(table.name)
+    if saved.is_blank:  # Rows that were never trained, or that a load has had to change, are not those.
+        is_restored = not past.overwritten(now) and table.client._connect().is_trained(table.name)
     if has_not_stepped or is_restored or (was_fresh and _is_fresh(table, now)):
         past.awaited = None
         return None

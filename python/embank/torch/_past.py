@@ -55,8 +55,8 @@ class Past:
     def await_loaded(self) -> None:
         """Has the optimizer's state that was loaded checked, unless it is of the save that was restored."""
         loaded, moments = self.last_loaded, self.restored
-        is_of_save = loaded and self.is_just_restored and (moments is None or loaded[0].moment in moments)
-        self.awaited = None if is_of_save else loaded
+        is_of_save = loaded and (moments is None or loaded[0].is_blank or loaded[0].moment in moments)
+        self.awaited = None if is_of_save and self.is_just_restored else loaded
 
 
 _PASTS: WeakKeyDictionary[Client, dict[str, Past]] = WeakKeyDictionary()
