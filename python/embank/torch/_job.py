@@ -38,6 +38,8 @@ class Membership:
     """The ranks that are in this one's job. One that has no such table is in a job of its own."""
     roll_call: RollCall
     """Of those."""
+    assumes_all_ranks = False
+    """Whether the rows' gradients are averaged over all ranks only because no group was given."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous

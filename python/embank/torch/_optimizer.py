@@ -154,6 +154,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+            self._membership.assumes_all_ranks = average and group is None
             stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
             self._membership.check_all_rows(
                 {table: len(rows) for table, (rows, _) in stepped.items()},

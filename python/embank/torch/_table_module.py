@@ -15,9 +15,10 @@ from weakref import WeakValueDictionary, ref
 
 import torch
 from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
 
 from embank import Batch, Table
-from embank.torch import _anchor, _device, _fingerprint
+from embank.torch import _anchor, _device, _fingerprint, _fsdp
 from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
 from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
@@ -210,6 +211,8 @@ class TableModule(nn.Module):
     def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
+        if has_graph:
+            self._refuse_smaller_group()
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
@@ -245,6 +248,24 @@ class TableModule(nn.Module):
             _anchor.refuse_changes(self)
         if training:
             _anchor.refuse_hooks(self)
+
+    def _refuse_smaller_group(self) -> None:
+        """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
+        membership = self._gradients.membership
+        if not membership or not membership.assumes_all_ranks:
+            return
+        size = membership.ranks.size
+        if ddp := DistributedDataParallel._active_ddp_module:
+            size = ddp.process_group.size()
+        elif _fsdp.is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
+            size = mesh.size()
+        if size < membership.ranks.size:
+            raise WeightError(
+                f"DDP or FSDP averages this model's gradients over {size} of the {membership.ranks.size} "
+                f"ranks, but those of {self._gradients.names} would be averaged over all. Give the same "
+                "group to embank.torch.Optimizer, as `group`. If all ranks are meant to train these rows "
+                "together, pass group=torch.distributed.group.WORLD."
+            )
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()

@@ -1,0 +1,50 @@
+"""The rows' gradients are averaged over the same ranks as the dense ones, unless the user says otherwise."""
+
+import copy
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+from twins import ROWS, assert_close
+
+import embank
+from embank.torch import Optimizer, WeightError, convert
+
+IDS = torch.arange(ROWS)
+
+
+def step(model, optimizer):
+    model(IDS).square().mean().backward()
+    optimizer.step()
+
+
+def train_in_groups_of_one(table, rank):
+    group = [dist.new_group([it]) for it in range(2)][rank]
+    wrappers = {
+        "ddp": lambda it: DistributedDataParallel(it, process_group=group),
+        "fsdp": lambda it: fully_shard(it, mesh=DeviceMesh.from_group(group, "cpu")),
+    }
+    for name, wrap in wrappers.items():
+        for given, rate in (None, None), (group, 0.5), (dist.group.WORLD, 0.25):
+            torch.manual_seed(0)
+            plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
+            options = {"optimizer": embank.Sgd(0.5), "prefix": f"{name}.{rate}.{rank}."}
+            model = convert(copy.deepcopy(plain), table.client, **options)
+            wrapped, optimizer = wrap(model), Optimizer(model, group=given)
+            if rate:
+                step(wrapped, optimizer)
+                step(plain, torch.optim.SGD(plain.parameters(), rate))
+            else:
+                with pytest.raises(WeightError, match="1 of the 2 ranks"):
+                    step(wrapped, optimizer)
+            optimizer.drain()
+            assert_close(torch.from_numpy(model[0].table.read(IDS)[0]), plain[0].weight.detach())
+
+
+def test_a_wrappers_smaller_group_must_be_given_to_the_optimizer(client, tmp_path):
+    on_ranks(2, train_in_groups_of_one, client.table("unused", 1), tmp_path)
