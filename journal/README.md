@@ -316,3 +316,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [After a restore, a small table refused the state dict of that very moment](bug-small-table-refuses-its-restored-state.md)
 - [An optimizer's state dict of an earlier build resumed without the rows' state](bug-earlier-optimizer-state-is-not-checked.md)
 - [Under DDP with a smaller group, the rows' gradients were divided by all ranks](bug-ddps-smaller-group-is-ignored.md)
+- [A padding row that another process had loaded still gave zeros](bug-padding-loaded-elsewhere-stays-zero.md)

@@ -246,3 +246,30 @@ def test_an_earlier_versions_optimizer_steps_on_from_restored_rows(client, tmp_p
         client.restore(tmp_path, overwrite=True)
     model.load_state_dict(weights)
     assert train(model, optimizer) == expected
+
+
+def padded(client, device="cpu"):
+    model = nn.Sequential(nn.Embedding(len(IDS), 4, padding_idx=1, device=device))
+    return convert(model, client, optimizer=embank.Sgd(1.0), if_exists="keep")
+
+
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+def test_padding_that_another_process_has_loaded_is_looked_up(client, device):
+    model, rows = padded(client, device), torch.rand(len(IDS), 4)
+    assert outputs(model)[1] == [0] * 4
+    with embank.connect(client.address) as other:
+        padded(other, device).load_state_dict({"0.weight": rows})
+    assert outputs(model) == rows.tolist()
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_a_reopened_table_trains_on_with_the_padding_that_was_loaded(client, is_compiled):
+    model, rows = padded(client), torch.ones(len(IDS), 4)
+    optimizer, forward = Optimizer(model), torch.compile(model, backend="aot_eager") if is_compiled else model
+    train(forward, optimizer)
+    with embank.connect(client.address) as other:
+        padded(other).load_state_dict({"0.weight": rows})
+    model[0].table.reopen()
+    (found := forward(IDS)).sum().backward()
+    optimizer.step()
+    assert torch.equal(found, rows) and outputs(model)[:2] == [[0] * 4, [1] * 4]

@@ -49,6 +49,7 @@ class Converted(TableModule):
     """Whether a later ``convert`` has given this module's table to another model."""
     _has_warned_of_size = False
     _steps_all_rows: bool
+    _follows_padding = True
 
     @property
     def weight(self) -> Weight:
@@ -158,6 +159,11 @@ class Converted(TableModule):
     def _before_lookup(self, training: bool) -> None:
         refuse_writes(self._weight)
         self._before_read(training)
+        if self.padding_idx is not None and self._pads_with_zeros:
+            weight = self._weight
+            is_loadable_alone = weight.is_small and not self._gradients.has_optimizer
+            if is_loadable_alone or weight.followed_through is not weight.table._opened:
+                weight.follow_padding()
 
     def _before_read(self, training: bool) -> None:
         if training:

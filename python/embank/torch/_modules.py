@@ -105,7 +105,8 @@ class Embedding(_OneTable):
         else:
             output = self._eager_forward(input)
         output = self._in_own_dtype(output)
-        if self._pads_with_zeros or self.padding_idx is None:
+        may_change = self._follows_padding and torch.compiler.is_compiling()
+        if self.padding_idx is None or (not may_change and self._pads_with_zeros):
             return output
         is_padding = to_device(input.eq(self.padding_idx), output.device).unsqueeze(-1)
         return torch.where(is_padding, output.detach(), output)

@@ -51,6 +51,8 @@ class TableModule(nn.Module):
     """Whether ``forward``'s first argument is simply a tensor of ids."""
     _pads_with_zeros = True
     """If not, ``padding_idx`` is looked up like any other id."""
+    _follows_padding = False
+    """Whether a lookup may change that, when a compiled graph is already running."""
 
     def __init__(
         self,

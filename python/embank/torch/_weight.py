@@ -46,6 +46,8 @@ class Weight(nn.Parameter):
     snapshot: Snapshot
     watched: list[torch.UntypedStorage]
     """The rows in state dicts that may yet be written to, or have been."""
+    followed_through: object = None
+    """The table's handle when the padding was last looked at. Reopening the table gives it another."""
 
     @staticmethod
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
@@ -68,6 +70,7 @@ class Weight(nn.Parameter):
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
         del self.table, self.is_small, self.owners, self.recipe, self.old_memory, self.snapshot
         del self.has_warned_of_old_memory, self.watched
+        vars(self).pop("followed_through", None)
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks.clear()  # type: ignore[union-attr]
@@ -116,17 +119,20 @@ class Weight(nn.Parameter):
     def follow_padding(self) -> None:
         """PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
 
-        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it.
+        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it. Or
+        unless there is no optimizer, since any one process may then load a stored row.
         """
         owners = list(self.owners)
         for owner in owners:
             if isinstance(owner, nn.Embedding) and owner.padding_idx is not None:
                 values, versions = self.table.read([owner.padding_idx])
                 is_trained = any(it.padding_idx != owner.padding_idx for it in owners)
-                is_zero = not (is_trained or (is_stored(versions).any() and values.any()))
+                is_needed = values.any() or not owner._gradients.has_optimizer  # type: ignore[union-attr]
+                is_zero = not (is_trained or (is_stored(versions).any() and is_needed))
                 if is_zero != owner._pads_with_zeros:
                     owner._pads_with_zeros = is_zero  # type: ignore[assignment]
                     owner._calls.forget_upcoming()  # type: ignore[operator,union-attr]
+        self.followed_through = self.table._opened
 
     def _as_weight(self, values: Values) -> Tensor:
         owner, rows = self.owner(), torch.from_numpy(values)
