@@ -317,3 +317,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An optimizer's state dict of an earlier build resumed without the rows' state](bug-earlier-optimizer-state-is-not-checked.md)
 - [Under DDP with a smaller group, the rows' gradients were divided by all ranks](bug-ddps-smaller-group-is-ignored.md)
 - [A padding row that another process had loaded still gave zeros](bug-padding-loaded-elsewhere-stays-zero.md)
+- [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)

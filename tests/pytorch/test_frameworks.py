@@ -178,3 +178,22 @@ def test_rolling_one_job_back_leaves_the_others_running(client, tmp_path):
             old.read([1])
     with pytest.raises(ValueError, match='no table "missing"'):
         client.restore(tmp_path / "tables", tables=["missing"])
+
+
+@pytest.mark.parametrize("rate", [{}, {"lr": 0.05}], ids=["a tenth", "named"])
+def test_lightning_unfreezes_a_table_only_at_the_rate_that_it_asks_for(client, rate):
+    finetuning, (ids, labels) = lightning.pytorch.callbacks.BaseFinetuning, data(16)
+    plain, converted = Towers(), embank.torch.convert(Towers(), client, optimizer=SGD)
+    for model in plain, converted:
+        finetuning.freeze(model.users)
+        optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
+        if model is converted:
+            optimizer = embank.torch.Optimizer(model, dense=optimizer)
+            with pytest.raises(embank.torch.WeightError, match=r"param_groups\[1\]"):
+                finetuning.unfreeze_and_add_param_group(model.users, optimizer, **rate)
+            assert not model.users.weight.requires_grad
+            optimizer.param_groups[1]["lr"] = 0.05
+        finetuning.unfreeze_and_add_param_group(iter([model.users]), optimizer, **rate)
+        (model(ids) - labels).square().mean().backward()
+        optimizer.step()
+    assert_same_weights(converted, plain)

@@ -21,6 +21,7 @@ from embank.torch._converted import Converted, refuse_dead_copies, replace_old_w
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
+from embank.torch._finetuning import watch_finetuning
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
@@ -100,6 +101,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
         refuse_dead_copies(model)
+        watch_finetuning()
         if dense is not None:
             refuse_closures(dense)
             replace_old_weights(dense)
