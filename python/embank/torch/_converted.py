@@ -237,7 +237,8 @@ def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: s
         if isinstance(state, Tensor):
             check(weight.table, _fingerprint.decode(state, 1)[0])
         elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:
-            if not is_restored_to(weight, rows := as_it_is(rows)):
+            rows = as_it_is(rows)
+            if not is_restored_to(weight, rows):
                 differing_ids(weight, rows)
 
 

@@ -47,10 +47,9 @@ def _checked(base: Any) -> Any:
 def _require_rate(module: TableModule, groups: list[dict[str, Any]], rate: float) -> None:
     if any(it is module.anchor for group in groups if "table" not in group for it in group["params"]):
         return  # Lightning would skip a plain weight too.
+    names = [it.name for it in module.tables]
     for number, group in enumerate(groups):
-        if group.get("table") in (it.name for it in module.tables) and not math.isclose(
-            group["lr"], rate, rel_tol=1e-6
-        ):
+        if group.get("table") in names and not math.isclose(group["lr"], rate, rel_tol=1e-6):
             raise WeightError(
                 f"Lightning would unfreeze the table {group['table']!r} at a rate of {rate:g}, but its rows "
                 f"take theirs, {group['lr']:g}, from a group of their own. Set "
