@@ -5,10 +5,10 @@ The rows' Adagrad sums began again, and training reached another loss without an
 
 **The cause.** That build names each table in the state dict and does not describe its rows. With no fingerprint, nothing was checked.
 
-**The fix.** Such a state is awaited like any other, with a blank for a fingerprint. It passes after `resume` or `restore_tables`, and on a table that was trained and whose rows the model's load
-did not have to change, as after `client.restore`. Otherwise the next `step()` raises `RowsMismatch`.
+**The fix.** Such a state is awaited like any other, with a blank for a fingerprint. It passes after `resume` or `restore_tables`, and on a table that was trained and whose rows no load of this build
+has changed, as after `client.restore`. Otherwise the next `step()` raises `RowsMismatch`.
 
 **What it cost.** Such a state from before the first step needs `accept_current_rows`, unless its dense optimizer shows that it had not stepped, as Adam and Adagrad do.
-The state dict cannot tell its own rows from the same values with a later state. So a second attempt passes, after one that had loaded older rows into a trained table and was refused.
+It says nothing of the rows, so it passes beside any trained table that no load has changed, as when the optimizer is loaded without its model.
 
 **The tests.** Those of an earlier version's optimizer in `tests/pytorch/test_resuming.py`.

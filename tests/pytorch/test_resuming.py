@@ -89,7 +89,8 @@ def test_keeping_going_from_a_save_of_an_earlier_version(client, tmp_path, monke
         save(tmp_path, state := {"model": model})
     train(model, optimizer)
     assert resume(tmp_path, state, tables="keep going") == {}
-    model.load_state_dict(plain(seed=1).state_dict())
+    with embank.connect(client.address) as other:
+        start(other)[0].load_state_dict(plain(seed=1).state_dict())
     with pytest.raises(RowsMismatch, match="has set since"):
         resume(tmp_path, state, tables="keep going")
 
@@ -211,7 +212,9 @@ def as_an_earlier_version_saved(optimizer):
     return state
 
 
-@pytest.mark.parametrize("rows", ["loaded into new", "loaded into later", "loaded before convert"])
+@pytest.mark.parametrize(
+    "rows", ["loaded into new", "loaded into later", "loaded by another", "loaded before convert"]
+)
 def test_an_earlier_versions_optimizer_does_not_step_without_the_rows_state(client, rows):
     train(*(first := start(client)))
     weights, state = kept(first[0]), as_an_earlier_version_saved(first[1])
@@ -219,7 +222,11 @@ def test_an_earlier_versions_optimizer_does_not_step_without_the_rows_state(clie
     model = plain()
     if rows == "loaded before convert":
         model.load_state_dict(weights)
-    model, optimizer = first if rows == "loaded into later" else start(client, model, prefix="new.")
+    if rows == "loaded by another":  # Such as an attempt that was refused.
+        with embank.connect(client.address) as other:
+            start(other)[0].load_state_dict(weights)
+    is_new = rows in ("loaded into new", "loaded before convert")
+    model, optimizer = start(client, model, prefix="new.") if is_new else first
     optimizer.load_state_dict(state)
     model.load_state_dict(weights)
     with pytest.raises(RowsMismatch, match="Adagrad state"):

@@ -26,7 +26,6 @@ from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
-from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, adding_modules_to, table_modules
@@ -261,8 +260,8 @@ def _require_same_or_trained_on(restored: _Restored, table: Table, saved: Finger
 def _was_overwritten_since(table: Table, saved: Fingerprint, now: Fingerprint) -> bool:
     if now.origin != saved.origin:  # It was rolled back to the save.
         return bool(now.overwrites)
-    if saved.overwrites is None:  # An earlier version saved it, so this process has come later.
-        return past_of(table).overwritten(now) > 0
+    if saved.overwrites is None:
+        return _fingerprint.was_loaded_by_this_version(table, now)
     return now.overwrites != saved.overwrites
 
 

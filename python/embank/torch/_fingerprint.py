@@ -120,6 +120,14 @@ def is_same(saved: Fingerprint, now: Fingerprint) -> bool:
     return saved.sample_updates > 0 or saved.origin == now.origin or saved.counts == now.counts == [0, 0]
 
 
+def was_loaded_by_this_version(table: Table, now: Fingerprint) -> bool:
+    """Whether a load has set rows of the table ``now``, and so after anything that an earlier version saved.
+
+    That version's own loads may count as ``overwrites``, but they shut nobody out.
+    """
+    return bool(now.overwrites and now.origin and table.client._connect().last_load(now.origin[1], 0)[0])
+
+
 def require_same(table: Table, saved: Fingerprint) -> None:
     now = take_afresh(table, saved)
     if not is_same(saved, now):

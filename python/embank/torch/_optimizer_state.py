@@ -134,7 +134,8 @@ def _look_for_awaited(table: Table) -> Fingerprint | None:
     if is_restored and not has_not_stepped and _updates(now):  # That load may have been an earlier attempt's.
         is_restored = table.client._connect().is_trained(table.name)
     if saved.is_blank:  # Rows that were never trained, or that a load has had to change, are not those.
-        is_restored = not past.overwritten(now) and table.client._connect().is_trained(table.name)
+        is_loaded = _fingerprint.was_loaded_by_this_version(table, now)
+        is_restored = not is_loaded and table.client._connect().is_trained(table.name)
     if has_not_stepped or is_restored or (was_fresh and _is_fresh(table, now)):
         past.awaited = None
         return None
