@@ -21,6 +21,7 @@ mod interface;
 mod lag;
 mod log;
 mod message;
+mod notices;
 mod open_round;
 mod outline;
 mod overflow;
@@ -107,6 +108,8 @@ struct Core {
     /// What accepted losses went on without, and whether our files have been set aside for it.
     given_up: Option<GivenUp>,
     is_set_aside: bool,
+    /// See [`ReplicaReport::former`].
+    former: Option<Position>,
     /// The files could not be read, so the log only seems to be empty.
     was_damaged: bool,
     /// As a primary, it had its lease at the start of this turn: no later one can have committed anything.
@@ -146,6 +149,7 @@ impl Replica {
             granted_lease: None,
             given_up: None,
             is_set_aside: false,
+            former: None,
             was_damaged: found.damage.is_some(),
             is_current: false,
             reads: 0,
@@ -164,6 +168,9 @@ impl Replica {
         let Some(pair) = placement.newest() else { return };
         if pair.epoch < self.epoch.max(core.log.outline.tip.epoch) {
             return;
+        }
+        if map.goes_back(core.out.shard, core.me) && core.former.is_some() && !core.has_rows() {
+            return core.out.push(Output::GoBack);
         }
         self.epoch = pair.epoch;
         core.note_given_up(map.given_up.get(&core.out.shard).copied());
@@ -192,7 +199,9 @@ impl Replica {
             if placement.from_scratch {
                 core.start_after(Position::default());
             }
-            let service = service.take().unwrap_or_else(|| Box::new(WorkerService::new(map)));
+            let service = service
+                .take()
+                .unwrap_or_else(|| Box::new(WorkerService::new(map, placement.from_scratch, core.now)));
             self.role = Role::Primary(
                 Box::new(Primary::new(pair, placement.active, map.is_spread(pair), core)),
                 service,
@@ -204,7 +213,7 @@ impl Replica {
         match &mut self.role {
             Role::Primary(primary, service) => {
                 primary.handle_map(placement, core);
-                service.handle_map(map, &mut core.out);
+                service.handle_map(map, core.now, &mut core.out);
             }
             Role::Idle if follows => {
                 self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_awaited))
@@ -219,6 +228,11 @@ impl Replica {
             core.set_aside_if_given_up();
             core.out.push(Output::Retire);
         }
+    }
+
+    /// Notes where the log ends of the rows that are kept after an [`Output::Supersede`], or that none are.
+    pub fn note_former(&mut self, tip: Option<Position>) {
+        self.core.former = tip;
     }
 
     /// Takes a worker's request. Nothing is read before the next [`Self::advance`].
@@ -417,8 +431,13 @@ impl Replica {
             backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
+            former: self.core.former,
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
-            catalog: if let Role::Primary(_, service) = &self.role { service.oldest_catalog() } else { 0 },
+            catalog: if let Role::Primary(_, service) = &self.role {
+                service.catalog_in_force(&self.core)
+            } else {
+                0
+            },
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -317,6 +317,7 @@ impl ShardCache {
             self.push_old_gradients();
         }
         let state = &mut self.state;
+        writing::stop_merging_rowless(state);
         state.dating.begin_half(state.now, state.mode);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
