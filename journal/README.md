@@ -313,6 +313,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
+- [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
+- [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)
 - [Lookups ended with the container of the trainer that had started the agent](bug-lookups-end-with-the-agents-container.md)
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
@@ -323,3 +325,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [On PyTorch 2.6 a state dict could crash the trainer, or give wrong rows](bug-state-dicts-on-older-pytorch.md)
 - [On PyTorch 2.6 the rows did not follow FSDP's divide factor](bug-fsdps-factor-missed-on-older-pytorch.md)
 - [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](bug-backward-for-a-weight-on-older-pytorch.md)
+- [`resume` paired the dense weights with rows that were not theirs](bug-resume-beside-other-rows.md)
+- [After a restore, a small table refused the state dict of that very moment](bug-small-table-refuses-its-restored-state.md)
+- [An optimizer's state dict of an earlier build resumed without the rows' state](bug-earlier-optimizer-state-is-not-checked.md)
+- [Under DDP with a smaller group, the rows' gradients were divided by all ranks](bug-ddps-smaller-group-is-ignored.md)
+- [A padding row that another process had loaded still gave zeros](bug-padding-loaded-elsewhere-stays-zero.md)
+- [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)
