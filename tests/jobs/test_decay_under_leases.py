@@ -6,17 +6,16 @@ import numpy as np
 import pytest
 
 import embank
-from known_issues import expect, known_issue
 
 HOSTS, STEPS, ROWS, LR, DECAY = 3, 200, 100, 0.01, 0.001
 USED = np.random.default_rng(0).random((HOSTS, STEPS + 2, ROWS)) < np.linspace(0.01, 1, ROWS)
-ISSUE = known_issue("With `prefetch`, a row under a lease can decay twice for one step")
 
 
-@pytest.mark.parametrize("prefetches", [False, pytest.param(True, marks=ISSUE)])
-def test_a_row_decays_once_in_a_step_that_several_hosts_use_it_in(connect, name, prefetches):
+@pytest.mark.parametrize("slack", [0.05, 0.5])
+@pytest.mark.parametrize("prefetches", [False, True])
+def test_a_row_decays_once_in_a_step_that_several_hosts_use_it_in(connect, name, slack, prefetches):
     """Every gradient is zero, so a row's value counts its decays."""
-    rule, staleness = embank.Sgd(LR, DECAY), embank.Staleness(slack=0.5)
+    rule, staleness = embank.Sgd(LR, DECAY), embank.Staleness(slack=slack)
     saved = connect().table(name, 1, optimizer=rule, init=embank.Uniform(1, 1.001), staleness=staleness)
     first = saved.read(range(ROWS))[0]
 
@@ -36,4 +35,4 @@ def test_a_row_decays_once_in_a_step_that_several_hosts_use_it_in(connect, name,
         assert not any(pool.map(train, range(HOSTS), [connect() for _ in range(HOSTS)]))
     decays = np.log(first / saved.read(range(ROWS))[0])[:, 0] / (LR * DECAY)
     excess = np.rint(decays) - USED[:, :STEPS].any(axis=0).sum(axis=0)
-    expect(not excess.any(), excess)
+    assert not excess.any()

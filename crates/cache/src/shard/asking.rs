@@ -193,6 +193,68 @@ pub(super) fn ask_exactly(ticket: Ticket, into: &Arc<BatchRows>, state: &mut Sta
     questions.send(state);
 }
 
+/// Asks again for the doubtful leases of the rows in these `batches`, which are for the step that the host has come to.
+///
+/// A shard decays a row once for a step only if all hosts push that step's gradients in one round, so they must agree on
+/// when the row is due. The answer comes when the last round has closed, which the next step waits for anyway.
+pub(super) fn ask_for_leases<'a>(batches: impl Iterator<Item = &'a [Slot]>, state: &mut State) {
+    if state.mode != Mode::Synchronous || !state.tables.values().any(|it| it.table.spec().optimizer.decays())
+    {
+        return;
+    }
+    let mut doubted = BTreeMap::<_, Vec<_>>::new();
+    for &slot in batches.flatten() {
+        let entry = &mut state.copies[slot];
+        if entry.is(Flags::LEASE_IN_DOUBT) && entry.expires > state.step {
+            (entry.flags, entry.pins) = (entry.flags - Flags::LEASE_IN_DOUBT, entry.pins + 1);
+            doubted.entry(entry.table).or_default().push(slot);
+        }
+    }
+    let mut questions =
+        Questions::new(ReadKind::Current { step: Step(state.step) }, state.step, true, false, state);
+    for (handle, slots) in doubted {
+        let table = state.tables[&handle].table.clone();
+        state.reports.counts(handle).rows_requested += slots.len() as u64;
+        for slots in slots.chunks(WantedRows::max_rows(table.format, table.spec())) {
+            let (rows, destination) =
+                (describe(&table, slots, table.format, state), Destination::Leases(slots.to_vec()));
+            questions.add(Section { table: table.clone(), rows, destination, held_until: Vec::new() });
+        }
+    }
+    questions.send(state);
+}
+
+/// Takes the answer to [`ask_for_leases`]. Copies stay as they are, so that no lookup depends on when it came.
+pub(super) fn renew_leases(
+    question: &Question,
+    section: &Section,
+    slots: &[Slot],
+    found: Option<&FoundRows>,
+    state: &mut State,
+) {
+    let Section { table, rows, .. } = section;
+    let is_valid = state.tables.get(&table.handle).is_some_and(|known| known.void_reads < question.number);
+    let answers = found.filter(|_| is_valid).into_iter().flat_map(|it| it.iter(rows.format(), table.spec()));
+    for (&slot, answer) in slots.iter().zip(answers) {
+        let is_unchanged = matches!(answer, Found::Unchanged { .. });
+        let (Found::Unchanged { lease } | Found::Unwritten { lease } | Found::Row { lease, .. }) = answer
+        else {
+            continue;
+        };
+        let counts = state.reports.counts(table.handle);
+        counts.rows_checked += u64::from(is_unchanged);
+        counts.rows_pulled += u64::from(!is_unchanged);
+        let (entry, due_in) = (&mut state.copies[slot], u64::from(lease.due_in));
+        if entry.expires > question.step {
+            let ends = question.step + 1 + due_in.min(u64::from(table.longest_lease) - 1);
+            entry.expires = entry.expires.min(ends);
+            (entry.lease_beyond_copy, entry.max_occurrences) =
+                ((ends - entry.expires) as u16, lease.max_occurrences);
+        }
+    }
+    state.copies.unpin_all(slots);
+}
+
 fn describe(table: &Table, slots: &[Slot], format: Format, state: &State) -> WantedRows {
     let (mut rows, is_solo) = (WantedRowsBuilder::new(slots.len()), state.mode == Mode::Solo);
     // One float of state lets a solo host step any copy, and tells the compact format how a row's gradients usually are.
@@ -249,7 +311,7 @@ impl Arrived {
         let (was_for_later, slots) = match destination {
             Destination::Copies(slots) => (false, slots),
             Destination::LaterCopies(slots) => (true, slots),
-            Destination::Trainer { .. } => (false, Vec::new()),
+            Destination::Leases(_) | Destination::Trainer { .. } => (false, Vec::new()),
         };
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
         let values = &mut state.copies.values;
@@ -321,6 +383,9 @@ impl Arrived {
         let (mut rows, mut to_peek) = (self.rows.into_iter(), Vec::new());
         let admits_all =
             state.tables.get(&self.table.handle).is_some_and(|known| known.admits_all(state.now));
+        let decays = state.mode == Mode::Synchronous
+            && self.table.longest_lease > 1
+            && self.table.spec().optimizer.decays();
         let mut has_rowless = false;
         let mut held_until = self.held_until.iter().peekable();
         for (i, &slot) in self.slots.iter().enumerate() {
@@ -366,6 +431,7 @@ impl Arrived {
                 entry.max_occurrences = lease.max_occurrences;
             }
             entry.flags.set(Flags::URGENT, lease.is_urgent || (is_rowless && !admits_all));
+            entry.flags.set(Flags::LEASE_IN_DOUBT, decays && (!lease.is_lasting || lease.is_urgent));
             entry.flags.set(Flags::ROWLESS, is_rowless && admits_all);
             has_rowless |= is_rowless && admits_all;
             // A copy that lacks gradients which the host was holding ends when those are pushed, whatever its lease.

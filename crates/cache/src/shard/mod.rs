@@ -289,7 +289,9 @@ impl ShardCache {
     pub fn check_invariants(&self) {
         let stream = &self.state.stream;
         let asked = stream.reads.pending().flat_map(|it| &it.sections).flat_map(|it| match &it.destination {
-            Destination::Copies(slots) | Destination::LaterCopies(slots) => &slots[..],
+            Destination::Copies(slots) | Destination::LaterCopies(slots) | Destination::Leases(slots) => {
+                &slots[..]
+            }
             Destination::Trainer { .. } => &[],
         });
         let pushed =
@@ -365,6 +367,9 @@ impl ShardCache {
             let due = self.calendar.get(&state.step).map(Vec::as_slice);
             self.expected =
                 ExpectedPushes::announce(batches.chain(due), writing::room_in_round(&plan, state), state);
+        }
+        if let Some(batches) = self.reader.batches_of(state.step) {
+            asking::ask_for_leases(batches, state);
         }
         self.reader.batches.release(&plan.step.finished, state);
         plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));

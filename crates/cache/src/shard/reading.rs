@@ -5,7 +5,7 @@ use std::sync::Arc;
 use embank_planted::planted;
 use embank_wire::{TableRows, Time};
 
-use super::asking::{Arrived, Occasion, Wanted, decode_exact};
+use super::asking::{Arrived, Occasion, Wanted, decode_exact, renew_leases};
 use super::batches::Batches;
 use super::execute::gather;
 use super::index::Slot;
@@ -102,7 +102,7 @@ impl Reader {
             Destination::Copies(slots) => {
                 !slots.is_empty() && slots.iter().all(|&slot| copies[slot].pins == 1)
             }
-            Destination::LaterCopies(_) | Destination::Trainer { .. } => false,
+            Destination::LaterCopies(_) | Destination::Leases(_) | Destination::Trainer { .. } => false,
         };
         for question in stream.reads.cancel(|question| question.sections.iter().all(is_unwanted)) {
             self.handle_answer(question, &[], state.now, state);
@@ -188,6 +188,10 @@ impl Reader {
                 if let Some(piece) = decode_exact(&section, found, rows, offset, state) {
                     state.reports.add(Report::Rows { ticket, piece, as_of });
                 }
+                continue;
+            }
+            if let Destination::Leases(slots) = &section.destination {
+                renew_leases(&question, &section, slots, found.map(|it| it.1), state);
                 continue;
             }
             let arrived = Arrived::new(&question, section, found, state);

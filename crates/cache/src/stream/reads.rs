@@ -49,6 +49,8 @@ pub(crate) enum Destination {
     Copies(Vec<u32>),
     /// Into these entries, once the step that they are for has come.
     LaterCopies(Vec<u32>),
+    /// Only their leases, into these entries.
+    Leases(Vec<u32>),
     /// To a trainer's exact read, after so many of this shard's rows.
     Trainer { ticket: Ticket, rows: Arc<BatchRows>, offset: usize },
 }
