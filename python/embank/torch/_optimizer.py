@@ -21,6 +21,7 @@ from embank.torch._converted import Converted, refuse_dead_copies, replace_old_w
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
+from embank.torch._finetuning import watch_finetuning
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
@@ -100,6 +101,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
         refuse_dead_copies(model)
+        watch_finetuning()
         if dense is not None:
             refuse_closures(dense)
             replace_old_weights(dense)
@@ -154,6 +156,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+            self._membership.assumes_all_ranks = average and group is None
             stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
             self._membership.check_all_rows(
                 {table: len(rows) for table, (rows, _) in stepped.items()},
@@ -432,6 +435,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
+        _shutting_out.note_arrival(
+            it for it in self.tables if it.client is client and it.name in self._loadable
+        )
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
