@@ -169,8 +169,12 @@ impl Replica {
         if pair.epoch < self.epoch.max(core.log.outline.tip.epoch) {
             return;
         }
-        if map.goes_back(core.out.shard, core.me) && core.former.is_some() && !core.has_rows() {
-            return core.out.push(Output::GoBack);
+        if map.goes_back(core.out.shard, core.me) && !core.has_rows() {
+            // If the former rows are gone, it takes no role, and the shard is lost again.
+            if core.former.is_some() {
+                core.out.push(Output::GoBack);
+            }
+            return;
         }
         self.epoch = pair.epoch;
         core.note_given_up(map.given_up.get(&core.out.shard).copied());

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
+use embank_placement::Position;
 use embank_rows::ShardId;
-use embank_store::{Completion, Disk, DiskConfig, RealFs, Recovered, wait_for_room};
+use embank_store::{Command, Completion, Disk, DiskConfig, RealFs, Recovered, wait_for_room};
 
 use super::Server;
 use super::capacity::POLL_INTERVAL;
@@ -86,10 +87,24 @@ fn run_disk(
         }
         Shutdown::GoBack(replica) => {
             server.replicas.write().insert(shard, None);
+            let base = replica.report().base;
             drop((replica, disk));
-            former.map_or(Ok(()), |former| former.put_back(server))?;
+            if !former.map_or(Ok(false), |former| former.put_back(server))? {
+                keep_unfinished(server, shard, base)?;
+            }
             start(server.clone(), shard);
         }
+    }
+    Ok(())
+}
+
+/// Makes sure that a copy whose log starts after `base` opens without rows again. The map names it as the primary, and
+/// one that is damaged too would pass for an empty shard.
+fn keep_unfinished(server: &Server, shard: ShardId, base: Position) -> io::Result<()> {
+    if open(server, shard)?.1.base.1.0 == 0 {
+        let orphan = server.data_dir.set_aside(shard)?;
+        tracing::error!(?orphan, "an unfinished copy is damaged: it is set aside, and may be deleted");
+        open(server, shard)?.0.run(Command::Reset { after: (base.epoch, base.index) })?;
     }
     Ok(())
 }
@@ -141,6 +156,8 @@ fn run_requests(
             |it: &mut FormerCopy| is_replaced || (shutdown.is_none() && it.is_due(server, hosted));
         former.take_if(has_ended).map_or(Ok(()), |former| former.end(server, hosted))?;
         if superseded.is_some() && !server.capacity.is_disk_nearly_full() {
+            // Or a power cut could leave its log shorter than is noted, which counts as damage.
+            disk.run(Command::Sync { ticket: 0 })?;
             server.data_dir.supersede(hosted.shard)?;
             *disk = open(server, hosted.shard)?.0;
             *former = FormerCopy::find(server, hosted, superseded)?;

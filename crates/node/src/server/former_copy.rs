@@ -4,16 +4,19 @@
 //! out. So their room is reported as free, and they go before the disk is full.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use embank_placement::{ClusterMap, Position, RowsHeld};
+use anyhow::{Context, bail, ensure};
+use embank_placement::{Position, RowsHeld};
 use embank_rows::ShardId;
+use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
 
 use super::Server;
 use super::hosted::HostedReplica;
 
 /// Tells a later run where the log ends. Without it, any loss that was ever accepted may be about these rows.
 const TIP_FILE: &str = "former-tip";
+const CHECKED_AT_ONCE_BYTES: usize = 1 << 20;
 
 pub(super) struct FormerCopy {
     shard: ShardId,
@@ -46,20 +49,37 @@ impl FormerCopy {
     pub fn is_due(&self, server: &Server, hosted: &HostedReplica) -> bool {
         let report = hosted.drive(|replica, _| replica.report());
         let has_rows = report.is_some_and(|it| it.rows == RowsHeld::Ready && it.tip.index.0 > 0);
-        let is_chosen = |map: &ClusterMap| map.goes_back(self.shard, server.member);
-        let is_in_the_way = server.capacity.is_disk_nearly_full() || self.was_given_up(server);
-        has_rows || (is_in_the_way && !server.map().as_deref().is_some_and(is_chosen))
+        // Until a shard has started from a former copy, its loss may have to be accepted again, from this one or another.
+        let chosen = server.map().and_then(|map| {
+            let placement = map.shards.get(self.shard.0 as usize).filter(|it| it.from_former)?;
+            Some(placement.forming?.primary.server)
+        });
+        has_rows
+            || (server.capacity.is_disk_nearly_full() && chosen != Some(server.member.server))
+            || (self.was_given_up(server) && chosen.is_none())
     }
 
-    /// Makes it the replica's folder again. The unfinished copy has the newest log, and so is set aside.
-    pub fn put_back(self, server: &Server) -> io::Result<()> {
+    /// Makes it the replica's folder again, or sets it aside if it no longer has what was reported. Returns whether it is back.
+    pub fn put_back(self, server: &Server) -> io::Result<bool> {
         server.capacity.count_reclaimable(self.bytes, 0);
+        let path = server.data_dir.former_path(self.shard);
+        if let Err(error) = self.check(&path, server.replica_files) {
+            let orphan = path.exists().then(|| self.set_aside(server)).transpose()?;
+            tracing::error!(
+                shard = self.shard.0,
+                ?orphan,
+                "an accepted loss cannot go back to a replica's old rows, so run accept-loss again: {error:#}"
+            );
+            return Ok(false);
+        }
+        // The unfinished copy has the newest log.
         let orphan = server.data_dir.set_aside(self.shard)?;
         tracing::error!(
             ?orphan,
             "an accepted loss goes back to a replica's old rows: its unfinished copy is set aside, and may be deleted"
         );
-        server.data_dir.put_back(self.shard)
+        server.data_dir.put_back(self.shard)?;
+        Ok(true)
     }
 
     /// Deletes it, unless it may have what an accepted loss went on without.
@@ -67,9 +87,11 @@ impl FormerCopy {
         hosted.drive(|replica, _| replica.note_former(None));
         server.capacity.count_reclaimable(self.bytes, 0);
         let path = server.data_dir.former_path(self.shard);
+        if !path.try_exists()? {
+            return Ok(());
+        }
         if self.was_given_up(server) {
-            remove_note(&path)?;
-            let orphan = server.data_dir.set_aside_from(&path, self.shard)?;
+            let orphan = self.set_aside(server)?;
             tracing::error!(
                 ?orphan,
                 "a replica's old rows may have updates that an accepted loss gave up: they are set aside, and may be deleted"
@@ -85,6 +107,35 @@ impl FormerCopy {
             }
         };
         std::thread::Builder::new().name("delete".into()).spawn(delete).map(drop)
+    }
+
+    /// Reads all of it. Nothing has since it was superseded, and the new primary's backup will give up its own rows for these.
+    fn check(&self, path: &Path, open_files: usize) -> anyhow::Result<()> {
+        ensure!(path.try_exists()?, "their folder is gone");
+        let (mut disk, found) =
+            Disk::open(RealFs::open(path)?.keeping_open(open_files), DiskConfig::default())?;
+        if let Some(damage) = found.damage {
+            bail!("they are damaged: {damage}");
+        }
+        let (tip, (epoch, index)) = (self.tip.context("it is not known where their log ends")?, found.last);
+        ensure!(Position { epoch, index } >= tip, "their log ends at entry {index}, not {}", tip.index);
+        ensure!(
+            found.manifest.is_some() || found.base.1.0 == 0,
+            "their manifest or an extent is gone or damaged"
+        );
+        loop {
+            match disk.run(Command::Load { bytes: CHECKED_AT_ONCE_BYTES })? {
+                Some(Completion::Loaded(blocks)) if blocks.is_empty() => return Ok(()),
+                Some(Completion::Loaded(_)) => {}
+                _ => bail!("an extent is damaged"),
+            }
+        }
+    }
+
+    fn set_aside(&self, server: &Server) -> io::Result<PathBuf> {
+        let path = server.data_dir.former_path(self.shard);
+        remove_note(&path)?;
+        server.data_dir.set_aside_from(&path, self.shard)
     }
 
     fn was_given_up(&self, server: &Server) -> bool {
