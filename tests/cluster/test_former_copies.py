@@ -1,4 +1,4 @@
-"""An accepted loss starts from a stale backup's old rows only if they are all there, and wipes no others for them."""
+"""An accepted loss starts from the old rows of a stale backup only if they are all there."""
 
 import os
 import shutil
