@@ -289,6 +289,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
+- [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
 - [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)

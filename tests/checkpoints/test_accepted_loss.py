@@ -82,3 +82,13 @@ def test_it_does_so_too_if_the_first_after_the_loss_is_a_jobs_save(cluster: Clus
         embank.torch.save_tables(embank.torch.Embedding(open_table(client)), url)
     cluster.run("checkpoint", url, "--keep", 1)
     assert [it.id for it in embank.list_checkpoints(url)] == [1, 3]
+
+
+def test_and_if_the_table_was_dropped_and_made_anew(cluster: Cluster, url: Path) -> None:
+    lose_the_shard(cluster)
+    cluster.run("accept-loss", 0)
+    with embank.connect(cluster.address) as client:
+        client.drop_table("ads")
+        open_table(client)
+    cluster.run("checkpoint", url, "--keep", 1)
+    assert [it.id for it in embank.list_checkpoints(url)] == [1, 2]

@@ -13,6 +13,7 @@ import pytest
 from trained import IDS, contents, open_table, train
 
 import embank
+import embank.torch
 from harness import NO_CACHE
 from harness.faulty_s3 import FaultyS3
 from harness.process import PATIENCE_S
@@ -131,7 +132,10 @@ def test_a_restore_needs_no_right_to_write(s3: FaultyS3, client: embank.Client) 
     assert contents(client) == expected
 
 
-@pytest.mark.parametrize("first", ["a part is restored", "a part is restored in place", "a trainer comes"])
+@pytest.mark.parametrize(
+    "first",
+    ["a part is restored", "a part is restored in place", "a trainer comes", "it imports", "it saves"],
+)
 def test_a_prune_spares_a_checkpoint_with_tables_that_are_yet_to_be_restored(
     client: embank.Client, tmp_path: Path, first: str
 ) -> None:
@@ -142,13 +146,18 @@ def test_a_prune_spares_a_checkpoint_with_tables_that_are_yet_to_be_restored(
         target = client if first.endswith("in place") else new
         for table in target.tables():
             target.drop_table(table.name)
-        if first == "a trainer comes":
-            for name in "ads", "other":
-                open_table(target, name)
-        else:
+        if first.startswith("a part"):
             target.restore(url, tables=["other"])
-        for _ in range(2):
+        for name in () if first.startswith("a part") else ("ads", "other"):
+            if first == "it imports":
+                target.import_table(name, [[1.0]], optimizer=embank.Sgd(lr=1.0))
+            else:
+                open_table(target, name)
+        if first == "it saves":
+            embank.torch.save_tables(embank.torch.Embedding(target.table("ads")), url)
+        else:
             target.checkpoint(url)
+        target.checkpoint(url)
         assert embank.prune_checkpoints(url, keep=1) == [2]
         target.restore(url, checkpoint=1, tables=["ads"], overwrite=True)
         assert contents(target) == expected

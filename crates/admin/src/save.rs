@@ -133,7 +133,7 @@ impl Transfers {
         };
         check_supersedes(at_first.tables.iter().map(|table| &*table.name).collect())?;
         let of_loss = earlier.as_ref().filter(|it| self.has_lost_rows_of(it, at_first));
-        let of_other = superseded.filter(|it| self.is_yet_to_restore(it, at_first));
+        let of_other = earlier.as_ref().filter(|it| self.is_yet_to_restore(it, at_first));
         if let Some(Checkpoint { id, .. }) = of_loss.or(of_other) {
             location.hold(*id)?;
             let why =
@@ -203,18 +203,17 @@ impl Transfers {
         Err(Cause::Other(format!("no checkpoint was taken, because {why}")).into())
     }
 
-    /// Whether a loss has been accepted since the `earlier` checkpoint, and not all its tables have been restored.
+    /// Whether a loss has been accepted since the `earlier` checkpoint, and no restore has made up for it.
     fn has_lost_rows_of(&self, earlier: &Checkpoint, catalog: &Catalog) -> bool {
         earlier.cluster == self.id
             && earlier.history < catalog.last_loss
-            && earlier.tables.iter().any(|table| catalog.table(table.id).is_some())
+            && (!is_restored(earlier, catalog)
+                || earlier.tables.iter().any(|table| catalog.table(table.id).is_some()))
     }
 
-    /// Whether the `earlier` checkpoint is another cluster's, with a table that has not been loaded into this one.
+    /// Whether the `earlier` checkpoint is another cluster's, and no restore has brought its tables here.
     fn is_yet_to_restore(&self, earlier: &Checkpoint, catalog: &Catalog) -> bool {
-        let loaded = catalog.tables.iter().filter(|table| table.is_imported).map(|table| &table.name);
-        let loaded = BTreeSet::from_iter(loaded);
-        earlier.cluster != self.id && earlier.tables.iter().any(|table| !loaded.contains(&table.name))
+        earlier.cluster != self.id && !is_restored(earlier, catalog)
     }
 
     /// Whether a new history has followed `before`, and no loss has been accepted.
@@ -275,6 +274,15 @@ impl Transfers {
         }
         Ok(base)
     }
+}
+
+/// Whether the present history began with a restore, and each of the `earlier` tables has been loaded since.
+///
+/// A table that is merely new, or imported, may be a restarted trainer's first rows.
+fn is_restored(earlier: &Checkpoint, catalog: &Catalog) -> bool {
+    let loaded = catalog.tables.iter().filter(|table| table.is_imported).map(|table| &table.name);
+    let loaded = BTreeSet::from_iter(loaded);
+    catalog.history > catalog.last_loss && earlier.tables.iter().all(|table| loaded.contains(&table.name))
 }
 
 fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
