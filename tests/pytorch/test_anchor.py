@@ -11,7 +11,8 @@ from torch import nn
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 from twins import ROWS, assert_close, loss_of, versions_of
 
-from embank.torch import Embedding, Optimizer, WeightError, convert
+import embank
+from embank.torch import Embedding, Optimizer, WeightError, convert, resume, save
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -108,3 +109,86 @@ def test_a_thread_that_evaluates_in_the_middle_of_a_step_is_not_blamed_for_a_wri
     model.anchor.data.zero_()
     with pytest.raises(WeightError, match="written"):
         model(IDS)
+
+
+def parameters_of(model):
+    return [it.detach().clone() for it in model.parameters()]
+
+
+def copy_into(model, values):
+    for parameter, value in zip(model.parameters(), values, strict=True):
+        parameter.data.copy_(value)
+
+
+@pytest.mark.parametrize("share", [1, 0.5, 0.005])
+@pytest.mark.parametrize("steps", [0, 2])
+def test_another_models_parameters_cannot_be_copied_or_averaged_in(client, device, steps, share):
+    model, other = (convert(nn.Embedding(ROWS, 4).to(device), client, prefix=it) for it in "ab")
+    for it in model, other:
+        train(it, Optimizer(it), steps)
+    model.anchor.data.lerp_(other.anchor.data, share)
+    with pytest.raises(WeightError, match="another model"):
+        model.eval()(IDS)
+
+
+def test_nor_can_those_of_a_model_with_the_same_names_on_another_cluster(client):
+    with embank.local() as elsewhere:
+        model, other = (convert(nn.Embedding(ROWS, 4), it) for it in (client, elsewhere))
+        copy_into(model, other.parameters())
+        with pytest.raises(WeightError, match="another model"):
+            model(IDS)
+
+
+def test_parameters_cannot_be_put_back_after_a_load_that_changed_rows(client):
+    model = convert(nn.Embedding(ROWS, 4), client)
+    best = copy.deepcopy(model.state_dict())
+    train(model, Optimizer(model))
+    backup = parameters_of(model)
+    model.load_state_dict(copy.deepcopy(model.state_dict()))
+    copy_into(model, backup)
+    model(IDS)
+    model.load_state_dict(best)
+    copy_into(model, backup)
+    with pytest.raises(WeightError, match="written"):
+        model(IDS)
+
+
+def test_parameters_cannot_be_put_back_after_a_roll_back(client, tmp_path):
+    model = convert(nn.Embedding(ROWS, 4), client)
+    save(tmp_path, {"model": model})
+    train(model, Optimizer(model))
+    backup = parameters_of(model)
+    resume(tmp_path, {"model": model}, tables="roll back")
+    copy_into(model, backup)
+    with pytest.raises(WeightError, match="written"):
+        model(IDS)
+
+
+@pytest.mark.filterwarnings("ignore:.*too large for state_dict")
+@pytest.mark.parametrize("by_state_dict", [False, True])
+def test_earlier_parameters_are_not_saved_beside_later_rows(client, tmp_path, by_state_dict):
+    model = convert(nn.Embedding(ROWS, 4), client, small_table_bytes=0)
+    best = parameters_of(model)
+    train(model, Optimizer(model))
+    copy_into(model, best)
+    with pytest.raises(WeightError, match="written"):
+        model.state_dict() if by_state_dict else save(tmp_path, {"model": model})
+    assert resume(tmp_path, {"model": model}, tables="roll back") is None
+
+
+def test_a_copy_from_128_steps_ago_is_noticed_in_bfloat16(make_table):
+    model = Embedding(make_table(), dtype=torch.bfloat16)
+    first = parameters_of(model)
+    train(model, Optimizer(model), steps=128)
+    copy_into(model, first)
+    with pytest.raises(WeightError, match="written"):
+        model(IDS)
+
+
+def test_a_model_that_was_pickled_before_anchors_had_tags_still_trains(make_table):
+    model = Embedding(make_table())
+    model.anchor.data[:] = torch.tensor([64, -64, 2.0**-10, -(2.0**-10), 0])
+    model._value.__dict__ = {"expected": 64.0, "is_checked": True}
+    unpickled = pickle.loads(pickle.dumps(model))
+    with unpickled.table.client:
+        train(unpickled, Optimizer(unpickled))

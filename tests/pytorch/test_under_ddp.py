@@ -8,6 +8,7 @@ import traceback
 import warnings
 from contextlib import nullcontext
 from functools import partial
+from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 import pytest
@@ -329,6 +330,43 @@ def wrap_a_trained_model_again(client):
     return job.weights()
 
 
+def load_on_one_rank_and_broadcast(client):
+    results = []
+    for by_hand in False, True:
+        model = Model()
+        if client:
+            embank.torch.convert(model, client, prefix=f"{next(PREFIXES)}.")
+        dist.barrier()
+        if dist.get_rank() == 0:
+            model.load_state_dict({key: it + 1 for key, it in model.state_dict().items()})
+        for parameter in model.parameters() if by_hand else ():
+            dist.broadcast(parameter.data, 0)
+        results.append((model if by_hand else DistributedDataParallel(model))(torch.arange(6).view(3, 2)))
+    return results
+
+
+def wrap_ranks_that_have_tables_of_their_own(client):
+    results = []
+    for wrap in DistributedDataParallel, sharded:
+        model = Model()
+        if client:
+            embank.torch.convert(model, client, prefix=f"{next(PREFIXES)}.{dist.get_rank()}.")
+        results.append(wrap(model)(torch.arange(6).view(3, 2)))
+    return results
+
+
+def save_earlier_parameters_under_fsdp(client):
+    job = Job(client, sharded)
+    best = [it.detach().clone() for it in job.model.parameters()]
+    job.train()
+    with torch.no_grad():
+        for parameter, saved in zip(job.model.parameters(), best, strict=True):
+            parameter.copy_(saved)
+    if client:
+        with TemporaryDirectory() as folder, pytest.raises(embank.Error, match="written"):
+            embank.torch.save(folder, {"model": job.model})
+
+
 SCRIPTS = [
     clip,
     clip_under_fsdp,
@@ -349,6 +387,9 @@ SCRIPTS = [
     step_while_fsdp_has_the_weights_gathered,
     divide_by_the_ranks_that_are_left,
     copy_earlier_parameters_back,
+    load_on_one_rank_and_broadcast,
+    wrap_ranks_that_have_tables_of_their_own,
+    save_earlier_parameters_under_fsdp,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,

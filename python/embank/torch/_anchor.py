@@ -3,7 +3,7 @@
 Code that handles "every parameter" gets the anchor, and means the rows. Whatever it does must therefore reach
 the rows, or raise. A parameter can be handled in four ways, and each is watched in one place:
 
-- Its value is written. :func:`refuse_changes` sees that at the next lookup or step.
+- Its value is written. :func:`refuse_changes` sees that at the next lookup, step or save.
 - It is copied or averaged into a plain model's weight. Its shape fits no table's, so PyTorch raises.
 - Its value enters the loss. That leaves a gradient which no lookup gave, for :func:`is_foreign` to find.
 - Its gradient is read or written. :class:`AnchorGradient` passes that on to the rows' gradient.
@@ -14,6 +14,7 @@ from __future__ import annotations
 
 import math
 import threading
+import zlib
 from collections.abc import Callable, Sequence
 from functools import cache
 from typing import Any, Protocol
@@ -24,7 +25,8 @@ import torch
 from torch import Tensor, nn
 
 import embank
-from embank.torch._sharded import is_sharded
+from embank.torch._device import to_device
+from embank.torch._sharded import is_managed, is_sharded
 
 NAME = "anchor_weight"
 """Much code picks the weights out of ``named_parameters()`` by this word, or by their two dimensions."""
@@ -39,8 +41,15 @@ MOVE_THE_PENALTY = (
 # Each row of an anchor has these values: large and small ones of both signs, and zero. So a decay, a bound, a
 # threshold or a penalty meets one that it does not leave alone. Every dtype holds them exactly.
 _FIRST_VALUE = 64.0
-_OTHER_VALUES = [-_FIRST_VALUE, 2.0**-10, -(2.0**-10), 0.0]
-WIDTH = 1 + len(_OTHER_VALUES)
+_TAG_UNITS = [-_FIRST_VALUE, 2.0**-10, -(2.0**-10)]
+WIDTH = 2 + len(_TAG_UNITS)
+# Each digit of a tag makes a value of between one and two units, in as many bits as bfloat16 has.
+_BASE = 128
+_TAGS = _BASE ** len(_TAG_UNITS)
+_TAG_STRIDE = 1_296_111  # It is odd, so every tag comes in turn, and it changes every digit.
+_LOADS_AHEAD = 64
+_CLUSTERS: dict[str, int] = {}
+"""Numbers them by address, so that a tag does not depend on a port and every run has the same."""
 _HEIGHT = 2
 # Ranks may average their equal anchors, as in local SGD, and that rounds.
 _ROUNDING = 15 * 2.0**-23
@@ -56,30 +65,57 @@ class WeightError(embank.Error, RuntimeError):
 
 def new_anchor(device: torch.device | str | None, dtype: torch.dtype | None, rows: int = 0) -> nn.Parameter:
     """Its shape does not broadcast to that of a weight with so many ``rows``."""
-    values = [[_FIRST_VALUE, *_OTHER_VALUES]] * (_HEIGHT + (rows == _HEIGHT))
+    values = [[_FIRST_VALUE, *_spell(0)]] * (_HEIGHT + (rows == _HEIGHT))
     return nn.Parameter(torch.tensor(values, device=device, dtype=dtype))
 
 
 class AnchorValue:
-    """The value that an anchor should have. Only its first column varies."""
+    """The value that an anchor should have, which changes whenever its rows do.
+
+    The first column counts steps. The others spell a tag, which tells one table from another and the rows
+    before a load from those after it. So a value from earlier or from another model differs, as do averages.
+    """
 
     stepping_thread = 0
+    is_broadcast = False
+    """Whether DDP may have given the anchor another rank's tag since it was last checked."""
 
-    def __init__(self) -> None:
+    def __init__(self, tables: Sequence[embank.Table]) -> None:
         self.expected = _FIRST_VALUE
         self.is_checked = True
+        # Ranks must agree, and may know one cluster by different addresses.
+        is_rank = torch.distributed.is_initialized()
+        addresses = [] if is_rank else [it.client.address for it in tables]
+        clusters = [_CLUSTERS.setdefault(it, len(_CLUSTERS)) for it in addresses]
+        names = [it.name for it in tables], sum(clusters)
+        self.set_tag(zlib.crc32(repr(names).encode()))
+
+    def set_tag(self, tag: int) -> None:
+        self.tag, self.others = tag % _TAGS, _spell(tag)
 
     def advance(self, dtype: torch.dtype) -> None:
-        """The rows have changed, so an earlier value that is copied back, or an average, must differ too."""
+        """The rows have taken a step."""
         self.before_step()
         self.expected += _spacing(dtype)
         if self.expected >= 2 * _FIRST_VALUE:
             self.expected = _FIRST_VALUE
+            self.set_tag(self.tag + _TAG_STRIDE)
 
     def adopt(self, anchor: Tensor) -> None:
         """DDP has copied another rank's anchor over this one, and that rank may have taken more steps."""
         if type(anchor) is nn.Parameter and _FIRST_VALUE <= (found := anchor[0, 0].item()) < 2 * _FIRST_VALUE:
             self.expected = found
+            if (tag := _tag_in(anchor[0].tolist())) is not None:
+                self.set_tag(tag)
+
+    def follow_other_ranks(self, found: list[list[float]]) -> None:
+        """Takes a tag that was broadcast. Without DDP it must be this table's, after another rank's loads."""
+        is_broadcast, self.is_broadcast = self.is_broadcast, False
+        if found[0][1:] == self.others or (tag := _tag_in(found[0])) is None:
+            return
+        later = ((self.tag + it * _TAG_STRIDE) % _TAGS for it in range(_LOADS_AHEAD))
+        if is_broadcast or (torch.distributed.is_initialized() and tag in later):
+            self.set_tag(tag)
 
     def before_step(self) -> None:
         self.stepping_thread = threading.get_ident()
@@ -89,47 +125,59 @@ class AnchorValue:
         others = (it.ident for it in threading.enumerate() if it.ident != threading.get_ident())
         return self.stepping_thread in others
 
-    def is_changed(self, found: list[list[float]], dtype: torch.dtype) -> bool:
-        if not self.is_checked or found.count([self.expected, *_OTHER_VALUES]) == len(found):
+    def is_changed(self, found: list[list[float]], dtype: torch.dtype, is_gathered: bool) -> bool:
+        """An anchor that FSDP has gathered has rows from several ranks, each with its own tag."""
+        if not self.is_checked or found.count([self.expected, *self.others]) == len(found):
             return False
-        expected = [torch.tensor(self.expected, dtype=dtype, device="cpu").item(), *_OTHER_VALUES]
+        first = torch.tensor(self.expected, dtype=dtype, device="cpu").item()
+        tags = [_tag_in(row) if is_gathered else None for row in found]
+        expected = [[first, *(self.others if tag is None else _spell(tag))] for tag in tags]
         tolerance = _ROUNDING if torch.distributed.is_initialized() else 0
         return not np.allclose(found, expected, rtol=tolerance, atol=0)
 
 
 def put_back(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> None:
     """Gives these modules' ``anchors`` the values that they should have."""
-    groups: dict[tuple[float, torch.dtype, torch.device, int], list[Tensor]] = {}
+    groups: dict[tuple[torch.dtype, torch.device], list[tuple[Tensor, AnchorValue]]] = {}
     with torch.no_grad():
         for module, anchor in zip(modules, anchors or [it.anchor for it in modules], strict=True):
             if is_sharded(anchor):
                 anchor = anchor._local_tensor
             if anchor.numel():
-                kind = module._value.expected, anchor.dtype, anchor.device, anchor.shape[0]
-                groups.setdefault(kind, []).append(anchor)
-        for (value, dtype, device, _), (first, *others) in groups.items():
-            is_plain = type(first) in (nn.Parameter, Tensor)  # A tracer's tensors must not be kept.
-            first.copy_((_first_row if is_plain else _first_row.__wrapped__)(dtype, device))
-            first[:, 0] = value
-            if others:  # One kernel on a GPU.
-                torch._foreach_copy_(others, [first] * len(others))
+                groups.setdefault((anchor.dtype, anchor.device), []).append((anchor, module._value))
+        for (dtype, device), group in groups.items():  # One copy to a GPU, and one kernel there.
+            heights = [anchor.shape[0] for anchor, _ in group]
+            rows = np.array([[it.expected, *it.others] for _, it in group]).repeat(heights, axis=0)
+            values = to_device(torch.from_numpy(rows).to(dtype), device)
+            torch._foreach_copy_([anchor for anchor, _ in group], values.split_with_sizes(heights))
+
+
+def note_load(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> None:
+    """The rows have been replaced, so the values that their ``anchors`` had no longer stand for them."""
+    for value in {module._value for module in modules}:
+        value.set_tag(value.tag + _TAG_STRIDE)
+    put_back(modules, anchors)
 
 
 def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
     """Raises, once, if the anchor was written to. Unless its values were ``found``, this waits for a GPU."""
-    anchor = module.anchor
-    if found is None and (anchor.is_meta or type(anchor) is not nn.Parameter):
+    anchor, is_part = module.anchor, is_sharded(module.anchor)
+    if found is None and (anchor.is_meta or not (is_part or type(anchor) is nn.Parameter)):
         return
-    if module._value.is_changed(anchor.tolist() if found is None else found, anchor.dtype):
+    if not (rows := found or (anchor._local_tensor if is_part else anchor).tolist()):
+        return
+    module._value.follow_other_ranks(rows)
+    if module._value.is_changed(rows, anchor.dtype, is_gathered=is_managed(module) and not is_part):
         if found is None and module._value.may_be_in_a_step():
             return
         put_back([module])
         names = module._gradients.names
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
-            "initialiser, a decay, a constraint, or a copy of model.parameters() from earlier or from "
-            "another rank. The rows are on the cluster, and have not changed. Set their first values before "
-            "convert, or with the table's `init`, and keep earlier ones with embank.torch.save. "
+            "initialiser, a decay, a constraint, or a copy of model.parameters() from earlier, from another "
+            "model or from another rank. The rows are on the cluster, and have not changed. Set their first "
+            "values before convert, or with the table's `init`. Copy or average those of a small converted "
+            "table through state_dict() and load_state_dict(), and keep any with embank.torch.save. "
             f"{LEAVE_IT_OUT}"
         )
 
@@ -204,9 +252,16 @@ def _gradients_for(largest: Tensor, dtype: torch.dtype, height: int) -> Tensor:
     return gradients
 
 
-@cache
-def _first_row(dtype: torch.dtype, device: torch.device) -> Tensor:
-    return torch.tensor([_FIRST_VALUE, *_OTHER_VALUES], dtype=dtype, device=device)
+def _spell(tag: int) -> list[float]:
+    """An anchor's values after its first."""
+    return [unit * (1 + tag // _BASE**it % _BASE / _BASE) for it, unit in enumerate(_TAG_UNITS)] + [0.0]
+
+
+def _tag_in(row: list[float]) -> int | None:
+    digits = [(value / unit - 1) * _BASE for value, unit in zip(row[1:], _TAG_UNITS, strict=False)]
+    if all(it.is_integer() and 0 <= it < _BASE for it in digits):
+        return sum(int(digit) * _BASE**it for it, digit in enumerate(digits))
+    return None
 
 
 @cache

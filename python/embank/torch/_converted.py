@@ -195,6 +195,7 @@ def convert_in_place(
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
     first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
+    _anchor.put_back([first])
     shared = {"_gradients": first._gradients, "_value": first._value}
     weight = Weight.take_over(parameter, table, is_small)
     for plain in modules:

@@ -13,14 +13,10 @@ from torch import Tensor
 
 from embank.torch._anchor import WeightError, own_hook, size_column
 from embank.torch._gradients import BackwardPass, PendingGradients
-from embank.torch._sharded import is_sharded
+from embank.torch._sharded import is_managed, is_sharded
 
 # FSDP's parameter group of each module, which only its private attributes lead to.
 _GROUPS: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()
-
-
-def is_managed(module: Any) -> bool:
-    return "_is_fsdp_managed_module" in vars(module)
 
 
 def stepped_anchor(module: Any) -> Tensor:

@@ -17,8 +17,9 @@ from torch import Tensor, nn
 
 from embank import Conflict, Job, Table
 from embank._batch import as_weights
-from embank.torch import _handed_out
+from embank.torch import _anchor, _handed_out
 from embank.torch._fingerprint import RowsMismatch
+from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import Membership
 from embank.torch._past import past_of
 from embank.torch._sharded import is_sharded
@@ -91,6 +92,8 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     else:
         written = _prepare(weight, rows)()
     past_of(table).note_load(table, written)
+    if written or torch.distributed.is_initialized():  # Another rank may have been first to write them.
+        _anchor.note_load([weight.owner()], [stepped_anchor(weight.owner())])
     _handed_out.note_loaded(table, rows)
     weight.follow_padding()
     _handed_out.guard()

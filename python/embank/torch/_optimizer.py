@@ -28,7 +28,7 @@ from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
-from embank.torch._sharded import is_sharded, refuse_unsupported
+from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import TableModule, identity, table_modules
 from embank.torch._vote import Vote
@@ -382,7 +382,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._early:
             self._early.has_agreed = False
         # While FSDP has an anchor gathered, a write to it would be lost.
-        owners = (it for it in self._owners if is_sharded(it.anchor) or not _fsdp.is_managed(it))
+        owners = (it for it in self._owners if is_sharded(it.anchor) or not is_managed(it))
         trained = [it for it in owners if it.anchor.requires_grad]
         try:
             for module in trained:

@@ -13,6 +13,11 @@ from torch.utils._pytree import tree_map
 from embank.torch._ranks import Ranks
 
 
+def is_managed(module: Any) -> bool:
+    """Whether FSDP2 shards this module's parameters."""
+    return "_is_fsdp_managed_module" in vars(module)
+
+
 def is_sharded(value: object) -> bool:
     if type(value) is Tensor or type(value) is nn.Parameter:  # It is asked of every table in every step.
         return False

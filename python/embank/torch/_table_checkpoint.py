@@ -12,8 +12,9 @@ import torch.distributed as dist
 from torch import nn
 
 from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
-from embank.torch import _handed_out
+from embank.torch import _anchor, _handed_out
 from embank.torch._fingerprint import Fingerprint, RowsMismatch, origins
+from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
@@ -49,6 +50,7 @@ def save_tables(
     # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
     own: set[tuple[str, int, int]] = set()
     with ranks.in_step():
+        ranks.on_all(lambda: _refuse_changes(modules))
         ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
         ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
         needed = sorted(set().union(*ranks.gather(own)))
@@ -132,12 +134,19 @@ def find_checkpoint(saved: Mapping[str, Any]) -> dict[str, TableInfo]:
 
 def reopen(modules: Sequence[TableModule], saved: Mapping[str, Any]) -> None:
     set_first_step(modules, saved.get("step", 0))
+    _anchor.note_load(modules, [stepped_anchor(it) for it in modules])
     for module in modules:
         module._gradients.clear()
         for table in module.tables:
             table.reopen()
     for module in modules:
         module._follow_rows()
+
+
+def _refuse_changes(modules: Sequence[TableModule]) -> None:
+    """The dense weights would be saved as they were set, and the rows as they were trained."""
+    for module in modules:
+        _anchor.refuse_changes(module)
 
 
 def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, Any]:

@@ -66,7 +66,8 @@ class TableModule(nn.Module):
         self.tables = tuple(tables)
         self.padding_idx = padding_idx
         self.register_parameter(_anchor.NAME, _anchor.new_anchor(device, dtype))
-        self._value = _anchor.AnchorValue()
+        self._value = _anchor.AnchorValue(self.tables)
+        _anchor.put_back([self])
         self._gradients = PendingGradients([table.name for table in tables])
         self._calls = _Calls(len(tables))
         self._pickled_with: list[_fingerprint.Fingerprint] = []
@@ -110,6 +111,8 @@ class TableModule(nn.Module):
         return super().state_dict(*args, **kwargs)
 
     def get_extra_state(self) -> Tensor:
+        if _fingerprint.current_check() and not _fingerprint.are_rows_saved_apart():
+            _anchor.refuse_changes(self)
         return _fingerprint.encode(self._fingerprints())
 
     def set_extra_state(self, state: Tensor) -> None:
@@ -165,7 +168,10 @@ class TableModule(nn.Module):
         super().__setstate__(state)  # type: ignore[no-untyped-call]
         if (anchor := self.anchor).shape == (1, 1):  # As it was at first.
             anchor.data = _anchor.new_anchor(anchor.device, anchor.dtype).data
-            self._value.expected = _anchor.AnchorValue().expected
+            self._value.expected = _anchor.AnchorValue(self.tables).expected
+            self._value.set_tag(0)
+        elif not hasattr(self._value, "tag"):  # Nor had it a tag until later.
+            self._value.set_tag(0)
         self._register()
 
     def __deepcopy__(self, memo: dict[int, Any]) -> TableModule:
@@ -419,3 +425,14 @@ def live_modules() -> list[TableModule]:
 def identity(table: Table) -> tuple[object, str]:
     """Equal for two handles that share one cache, as those of two calls to ``client.table(name)`` do."""
     return table.client, table.name
+
+
+def _expect_broadcast(parent: nn.Module, name: str, child: nn.Module | None) -> None:
+    """DDP is about to copy its first rank's anchors, and that rank may have other tables, or have loaded."""
+    if isinstance(parent, nn.parallel.DistributedDataParallel) and name == "module" and child is not None:
+        held = {id(it) for it in child.parameters()}
+        for module in live_modules() if torch.distributed.get_rank(parent.process_group) else ():
+            module._value.is_broadcast |= id(module.anchor) in held
+
+
+nn.modules.module.register_module_module_registration_hook(_expect_broadcast)
