@@ -460,3 +460,44 @@ def test_a_part_of_a_model_with_a_tie_to_the_rest_is_not_reverted(client, make_t
     for part in model.users, embank.torch.Embedding(make_table()):
         with pytest.raises(ValueError, match="not made by convert, or is tied"):
             embank.torch.revert(part)
+
+
+CONSTRUCTORS = {
+    "tensor": torch.tensor,
+    "as_tensor": lambda it: torch.as_tensor(it, dtype=torch.float64),
+    "Tensor": torch.Tensor,
+    "new_tensor": lambda it: torch.zeros(1).new_tensor(it),
+    "asarray": lambda it: torch.asarray(it, copy=True),
+    "Variable": torch.autograd.Variable,
+    "vmap": torch.vmap(lambda row: row * 1),
+}
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("place", ["cpu", "meta"])
+@pytest.mark.parametrize("use", CONSTRUCTORS)
+def test_what_asks_no_subclass_finds_the_rows_too(make_table, use, place):
+    table = make_table()
+    model = convert(nn.Embedding(ROWS, 4, device=place), table.client, prefix=table.name)
+    train(model, Optimizer(model))
+    for mode in torch.enable_grad, torch.no_grad, torch.inference_mode:
+        with mode():
+            assert_close(CONSTRUCTORS[use](model.weight).detach().float(), model(IDS))
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_what_asks_no_subclass_can_neither_train_nor_write_nor_take_the_memory(client):
+    model = convert(nn.Embedding(ROWS, 4), client)
+    weight = model.weight
+    with pytest.raises(embank.torch.WeightError, match="cannot reach the rows"):
+        torch.as_tensor(weight, dtype=torch.float64).sum().backward()
+    with pytest.raises(embank.torch.WeightError, match="cannot be set"), torch.no_grad():
+        torch.Tensor(weight).zero_()
+    with pytest.raises(RuntimeError, match="incompatible tensor type"):
+        nn.Embedding(ROWS, 4).weight.data = weight
+    with pytest.raises(TypeError, match="layout"):
+        torch.FloatTensor(weight)
+    torch.tensor(weight).zero_()
+    assert (weight.layout, weight.is_sparse, weight.is_leaf) == (torch.strided, False, True)
+    with pytest.raises(embank.torch.WeightError, match="too large"):
+        torch.tensor(convert(nn.Embedding(10**12, 4, device="meta"), client, prefix="large").weight)

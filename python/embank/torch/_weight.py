@@ -2,6 +2,10 @@
 
 ``convert`` changes the class of the very ``nn.Parameter`` that held the rows, and frees its memory. So a list
 or another layer that kept it holds no dead copy: every use comes through :meth:`Weight.__torch_function__`.
+
+Constructors such as ``torch.tensor`` ask no subclass, and are seen only by the dispatcher. That calls a
+tensor only if it was born of a subclass, so a weight gets the insides of such a tensor. They are sparse and
+empty, so that PyTorch raises for what takes the memory unseen, as ``other.data = weight`` does.
 """
 
 from __future__ import annotations
@@ -9,6 +13,7 @@ from __future__ import annotations
 import gc
 import inspect
 import warnings
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 from weakref import WeakSet, ref
@@ -38,6 +43,8 @@ class Weight(nn.Parameter):
     table: Table
     is_small: bool
     recipe: _Recipe
+    old_insides: Tensor
+    """Those of the plain parameter, without its values. They answer for the layout."""
     owners: WeakSet[Any]
     """The modules that look this table up. They share one anchor."""
     old_memory: tuple[ref[torch.UntypedStorage], int]
@@ -51,26 +58,35 @@ class Weight(nn.Parameter):
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
         _see_inputs_of_backward()
         old_memory = ref(parameter.untyped_storage()), parameter.data_ptr()
-        # What gets past `__torch_function__`, as a C++ extension does, finds NaN and can leave no gradient.
+        # What has kept the old insides, as a graph does, finds NaN and can leave no gradient.
         parameter.grad, parameter.data = None, parameter.new_full((1, 1), torch.nan).expand(parameter.shape)
-        parameter.requires_grad_().register_hook(_refuse_training(table.name))  # type: ignore[no-untyped-call]
+        device = "cpu" if parameter.is_meta else parameter.device
+        hollow = torch.empty(parameter.shape, dtype=parameter.dtype, device=device, layout=torch.sparse_coo)
+        other = Tensor._make_subclass(Weight, hollow)
+        with torch._C.DisableTorchFunctionSubclass():
+            for it in parameter, other:
+                Tensor.register_hook(it.requires_grad_(), _refuse_training(table.name))  # type: ignore[no-untyped-call]
         parameter.__class__ = Weight
+        torch._C._swap_tensor_impl(parameter, other)
+        other.__class__ = nn.Parameter  # type: ignore[assignment]
         assert isinstance(parameter, Weight)
         parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
-        parameter.old_memory, parameter.snapshot = old_memory, Snapshot(table, len(parameter))
-        parameter.has_warned_of_old_memory, parameter.watched = False, []
-        parameter.recipe = _Recipe(table, tuple(parameter.shape), is_small)
+        parameter.old_memory, parameter.snapshot = old_memory, Snapshot(table, hollow.shape[0])
+        parameter.has_warned_of_old_memory, parameter.watched, parameter.old_insides = False, [], other
+        parameter.recipe = _Recipe(table, tuple(hollow.shape), is_small)
         return parameter
 
     def give_back(self, rows: Tensor) -> nn.Parameter:
         """Makes this a plain parameter again. One that was on the ``meta`` device has to be replaced."""
         requires_grad, parameter = self.requires_grad, self
+        self.old_insides.__class__ = Weight
+        torch._C._swap_tensor_impl(self, self.old_insides)
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
         del self.table, self.is_small, self.owners, self.recipe, self.old_memory, self.snapshot
-        del self.has_warned_of_old_memory, self.watched
+        del self.has_warned_of_old_memory, self.watched, self.old_insides
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
-        parameter._backward_hooks.clear()  # type: ignore[union-attr]
+        parameter._backward_hooks = OrderedDict()
         parameter.data = rows
         parameter.requires_grad_(requires_grad)
         return parameter
@@ -148,6 +164,7 @@ class Weight(nn.Parameter):
             if not any(isinstance(it, cls) for it in tree_leaves((args, kwargs | {"inputs": None}))):
                 return function(*args, **kwargs | {"inputs": inputs})
         if is_about_layout(name):
+            args = tuple(it.old_insides if isinstance(it, cls) else it for it in args)
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
         if name == "grad" and is_asked_by_the_compiler():  # It asks this of every tensor.
@@ -160,6 +177,10 @@ class Weight(nn.Parameter):
                 f"their ids. If another layer is tied to this weight, {_LEAVE_DENSE}."
             )
         return _call_on_copies(function, name, args, kwargs)
+
+    @classmethod
+    def __torch_dispatch__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        return _call_on_copies(function, function.overloadpacket.__name__, args, kwargs or {})
 
     def __repr__(self) -> str:  # type: ignore[override]
         return f"Weight({self.table.name!r}, {tuple(self.shape)})"
