@@ -12,8 +12,8 @@ They ask no subclass's `__torch_function__`, and so found the filler that had re
 ## The fix
 
 The weight gets the insides of a tensor that the dispatcher asks, as rows in a state dict do, and answers with a copy of the rows.
-Those insides are sparse, so PyTorch raises for the two uses that take the memory and run no operator: `other.data = weight` and `torch.FloatTensor(weight)`.
-Neither has a hook, so the message is PyTorch's, and the guide says what to do.
+Those insides are sparse, so PyTorch raises for `other.data = weight`, which takes the memory and runs no operator.
+That has no hook, so the message is PyTorch's, and the guide says what to do.
 
 ## What it cost
 

@@ -164,10 +164,11 @@ def test_parameters_cannot_be_put_back_after_a_roll_back(client, tmp_path):
         model(IDS)
 
 
-@pytest.mark.filterwarnings("ignore:.*too large for state_dict")
 @pytest.mark.parametrize("by_state_dict", [False, True])
 def test_earlier_parameters_are_not_saved_beside_later_rows(client, tmp_path, by_state_dict):
     model = convert(nn.Embedding(ROWS, 4), client, small_table_bytes=0)
+    with pytest.warns(RuntimeWarning, match="too large"):
+        model.state_dict()
     best = parameters_of(model)
     train(model, Optimizer(model))
     copy_into(model, best)

@@ -455,6 +455,25 @@ def test_a_table_from_the_meta_device_reverts_with_its_padding(client):
     assert_close(embank.torch.revert(model).weight, expected)
 
 
+@pytest.mark.parametrize("kind", [nn.Embedding, nn.EmbeddingBag])
+def test_the_padding_of_a_table_from_the_meta_device_steps_as_in_pytorch(client, kind):
+    rule = embank.Sgd(0.1, weight_decay=0.3)
+    model = kind(ROWS, 4, padding_idx=2, device="meta")
+    convert(model, client, optimizer=rule, init=embank.Normal(), step_all_rows=True)
+    plain = kind.from_pretrained(model.weight.detach().clone(), freeze=False, padding_idx=2)
+    assert not plain.weight[2].any()
+    optimizers = Optimizer(model), torch.optim.SGD(plain.parameters(), 0.1, weight_decay=0.3)
+    for _ in range(2):
+        for it, optimizer in zip((model, plain), optimizers, strict=True):
+            loss_of(it(IDS[:4].view(2, 2))).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+        optimizers[0].drain()
+        assert_close(model.state_dict()["weight"], plain.weight)
+        plain.weight.data[2] = 1  # From now on it decays.
+        model.load_state_dict(plain.state_dict())
+
+
 def test_a_part_of_a_model_with_a_tie_to_the_rest_is_not_reverted(client, make_table):
     model = convert(Towers(), client)
     for part in model.users, embank.torch.Embedding(make_table()):
@@ -466,6 +485,7 @@ CONSTRUCTORS = {
     "tensor": torch.tensor,
     "as_tensor": lambda it: torch.as_tensor(it, dtype=torch.float64),
     "Tensor": torch.Tensor,
+    "FloatTensor": torch.FloatTensor,
     "new_tensor": lambda it: torch.zeros(1).new_tensor(it),
     "asarray": lambda it: torch.asarray(it, copy=True),
     "Variable": torch.autograd.Variable,
@@ -495,8 +515,6 @@ def test_what_asks_no_subclass_can_neither_train_nor_write_nor_take_the_memory(c
         torch.Tensor(weight).zero_()
     with pytest.raises(RuntimeError, match="incompatible tensor type"):
         nn.Embedding(ROWS, 4).weight.data = weight
-    with pytest.raises(TypeError, match="layout"):
-        torch.FloatTensor(weight)
     torch.tensor(weight).zero_()
     assert (weight.layout, weight.is_sparse, weight.is_leaf) == (torch.strided, False, True)
     with pytest.raises(embank.torch.WeightError, match="too large"):

@@ -48,6 +48,8 @@ class Converted(TableModule):
     """Whether a later ``convert`` has given this module's table to another model."""
     _has_warned_of_size = False
     _steps_all_rows: bool
+    _has_unstored_padding = False
+    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
 
     @property
     def weight(self) -> Weight:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -467,7 +468,7 @@ class _TableGradients:
     table: Table
     parts: list[RowGradient] = field(default_factory=list)
     anchors: list[Tensor] = field(default_factory=list)
-    all_rows: tuple[Batch, TableModule] | None = None
+    all_rows: tuple[Batch, Converted] | None = None
     """The rows that take a step whenever any does, under ``step_all_rows``, and their module."""
 
     def parameter_group(self, lr: float | None) -> dict[str, Any]:
@@ -485,11 +486,21 @@ class _TableGradients:
         """As in PyTorch, all rows also take a step on a gradient that ``zero_grad`` has left as zeros."""
         parts = self.given()
         if self.all_rows:
-            every_row, anchor = self.all_rows[0], self.all_rows[1].anchor
+            anchor = self.all_rows[1].anchor
             if parts or getattr(anchor.grad, "was_zeroed", False):
+                every_row = (
+                    self._without_padding if self.all_rows[1]._has_unstored_padding else self.all_rows[0]
+                )
                 shape, device = (len(every_row), self.table.dim), anchor.device
                 parts.append((every_row, torch.zeros(shape, dtype=torch.float32, device=device)))
         return merge(parts) if parts else None
+
+    @cached_property
+    def _without_padding(self) -> Batch:
+        """No rule moves a row of zeros that never has a gradient."""
+        assert self.all_rows
+        every_row, module = self.all_rows
+        return Batch(every_row.distinct[every_row.distinct != module.padding_idx])
 
     def given(self) -> list[tuple[Batch, Tensor]]:
         return [(it.batch, it.values) for it in self.parts if it.values is not None]

@@ -62,7 +62,7 @@ class Weight(nn.Parameter):
         parameter.grad, parameter.data = None, parameter.new_full((1, 1), torch.nan).expand(parameter.shape)
         device = "cpu" if parameter.is_meta else parameter.device
         hollow = torch.empty(parameter.shape, dtype=parameter.dtype, device=device, layout=torch.sparse_coo)
-        other = Tensor._make_subclass(Weight, hollow)
+        other = Tensor._make_subclass(Weight, hollow, dispatch_layout=True)
         with torch._C.DisableTorchFunctionSubclass():
             for it in parameter, other:
                 Tensor.register_hook(it.requires_grad_(), _refuse_training(table.name))  # type: ignore[no-untyped-call]
@@ -136,18 +136,21 @@ class Weight(nn.Parameter):
         """
         owners = list(self.owners)
         for owner in owners:
-            if isinstance(owner, nn.Embedding) and owner.padding_idx is not None:
-                values, versions = self.table.read([owner.padding_idx])
-                is_trained = any(it.padding_idx != owner.padding_idx for it in owners)
-                is_zero = not (is_trained or (is_stored(versions).any() and values.any()))
-                if is_zero != owner._pads_with_zeros:
-                    owner._pads_with_zeros = is_zero  # type: ignore[assignment]
-                    owner._calls.forget_upcoming()  # type: ignore[operator,union-attr]
+            if owner.padding_idx is None:
+                continue
+            values, versions = self.table.read([owner.padding_idx])
+            is_trained = any(it.padding_idx != owner.padding_idx for it in owners)
+            owner._has_unstored_padding = not (is_trained or is_stored(versions).any())
+            is_zero = owner._has_unstored_padding or not (is_trained or values.any())
+            if isinstance(owner, nn.Embedding) and is_zero != owner._pads_with_zeros:
+                owner._pads_with_zeros = is_zero  # type: ignore[assignment]
+                owner._calls.forget_upcoming()  # type: ignore[operator,union-attr]
 
     def _as_weight(self, values: Values) -> Tensor:
         owner, rows = self.owner(), torch.from_numpy(values)
         for it in self.owners:
-            if it._pads_with_zeros and it.padding_idx is not None and isinstance(it, nn.Embedding):
+            is_zero = it._pads_with_zeros if isinstance(it, nn.Embedding) else it._has_unstored_padding
+            if is_zero and it.padding_idx is not None:
                 rows[it.padding_idx] = 0
         return rows.to(owner.anchor.device, owner.anchor.dtype)
 
@@ -180,6 +183,8 @@ class Weight(nn.Parameter):
 
     @classmethod
     def __torch_dispatch__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        if function is torch.ops.prim.layout.default:
+            return torch.strided
         return _call_on_copies(function, function.overloadpacket.__name__, args, kwargs or {})
 
     def __repr__(self) -> str:  # type: ignore[override]
