@@ -367,6 +367,21 @@ def save_earlier_parameters_under_fsdp(client):
             embank.torch.save(folder, {"model": job.model})
 
 
+def zero_a_bucket_view_that_ddp_replaces(client):
+    """It does so in its second forward pass. The first batch takes no step."""
+    results = []
+    for zeroes_first in True, False:
+        job = Job(client, partial(DistributedDataParallel, gradient_as_bucket_view=True))
+        job.loss().backward()
+        loss = None if zeroes_first else job.loss()
+        job.model.zero_grad(set_to_none=False)
+        (job.loss() if loss is None else loss).backward()
+        job.optimizer.step()
+        job.train()
+        results.append(job.weights())
+    return results
+
+
 SCRIPTS = [
     clip,
     clip_under_fsdp,
@@ -390,6 +405,7 @@ SCRIPTS = [
     load_on_one_rank_and_broadcast,
     wrap_ranks_that_have_tables_of_their_own,
     save_earlier_parameters_under_fsdp,
+    zero_a_bucket_view_that_ddp_replaces,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,

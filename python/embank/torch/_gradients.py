@@ -192,6 +192,13 @@ class PendingGradients:
         if self.is_waiting:  # If not, the pass's gradients have been pushed already.
             self._anchor = anchor
 
+    def follow_copy(self, old: AnchorGradient, new: Any) -> None:
+        """DDP has put a copy in place of the anchor's gradient."""
+        AnchorGradient.watch(new, self)
+        new.was_zeroed = old.was_zeroed
+        if self._anchor:
+            self._anchor.follow_copy(old, new)
+
     def values(self) -> list[Tensor]:
         """The gradients of the tables that have any."""
         return [it.values for it in self.by_table if it.values is not None]
@@ -297,11 +304,15 @@ class _AsLeft:
         self._parameter, self._tensor, self._version = parameter, gradient, gradient._version
         self._values, self._position = values, position
 
+    def follow_copy(self, old: Tensor, new: Tensor) -> None:
+        if old is self._tensor:
+            self._tensor, self._version = new, new._version
+
     def was_cleared(self) -> bool:
         now = self._parameter.grad
         if now is None:
             return True
-        if isinstance(now, AnchorGradient) and now.was_zeroed:
+        if any(getattr(it, "was_zeroed", False) for it in (now, self._tensor)):
             return True
         if self._values is None:  # Few ranks have a sharded value, and the ranks must not disagree.
             return False

@@ -16,7 +16,7 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Error, Job, Table
 from embank._client import TrackedUpdates
-from embank.torch import _fsdp, _handed_out, _shutting_out
+from embank.torch import _ddp, _fsdp, _handed_out, _shutting_out  # noqa: F401 (`_ddp` only sets hooks)
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
@@ -31,7 +31,7 @@ from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
-from embank.torch._table_module import TableModule, identity, table_modules
+from embank.torch._table_module import identity, table_modules
 from embank.torch._vote import Vote
 
 # A little less than a table accepts, since DDP may reduce in half precision.

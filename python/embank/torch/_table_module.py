@@ -425,14 +425,3 @@ def live_modules() -> list[TableModule]:
 def identity(table: Table) -> tuple[object, str]:
     """Equal for two handles that share one cache, as those of two calls to ``client.table(name)`` do."""
     return table.client, table.name
-
-
-def _expect_broadcast(parent: nn.Module, name: str, child: nn.Module | None) -> None:
-    """DDP is about to copy its first rank's anchors, and that rank may have other tables, or have loaded."""
-    if isinstance(parent, nn.parallel.DistributedDataParallel) and name == "module" and child is not None:
-        held = {id(it) for it in child.parameters()}
-        for module in live_modules() if torch.distributed.get_rank(parent.process_group) else ():
-            module._value.is_broadcast |= id(module.anchor) in held
-
-
-nn.modules.module.register_module_module_registration_hook(_expect_broadcast)
