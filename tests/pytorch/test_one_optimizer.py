@@ -97,3 +97,16 @@ def clip_in_both_ways(table, rank):
 def test_clipping_by_each_ranks_own_norm_raises(client, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONWARNINGS", "error::RuntimeWarning,ignore:staleness may have hurt")
     on_ranks(2, clip_in_both_ways, client.table("unused", 1), tmp_path)
+
+
+def test_tables_of_two_clients_need_an_optimizer_each(make_table):
+    tables = make_table(), make_table(cache=embank.CacheConfig(bytes=0))
+    model = nn.ModuleList(embank.torch.Embedding(it) for it in tables)
+    with pytest.raises(ValueError, match=r"several clients.*an Optimizer for each"):
+        embank.torch.Optimizer(model)
+    optimizers = [embank.torch.Optimizer(it) for it in model]
+    sum(it(torch.arange(2)).sum() for it in model).backward()
+    for optimizer, table in zip(optimizers, tables, strict=True):
+        optimizer.step()
+        optimizer.drain()
+        assert table.client.table_stats(table.name) == (2, 2)

@@ -51,7 +51,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     tables ends this one's job. Without a process group, it steps the job that you have declared, if any.
 
     Args:
-        model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
+        model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not. Their
+            tables must be those of one client.
         dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
             and any that are added later after them. ``step``, ``zero_grad`` and ``state_dict`` cover
             both. Give schedulers the result. If it was made before :func:`convert`, it gets the converted
@@ -97,6 +98,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules = table_modules(model)
+        self._client = _client_of(self._table_modules)
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
@@ -122,7 +124,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 by_identity[identity(module.tables[0])].anchors.append(module.anchor)
         self._by_table = list(by_identity.values())
         self.tables = tuple(it.table for it in self._by_table)
-        self._clients = list(dict.fromkeys(table.client for table in self.tables))
         betas = dense.defaults.get("betas") if dense else None
         defaults = {"betas": betas} if betas else {"momentum": 0.0}
         self._groups = Groups()
@@ -215,7 +216,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
-        timeout = self._clients[0]._options["timeout"]
+        timeout = self._client._options["timeout"]
         has_pushed = bool(self._early and self._early.end_step(found_inf is not None, timeout))
         if found_inf or self._has_overflowed():
             self.zero_grad()
@@ -265,12 +266,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        for client in self._clients:
-            if job := self._job_on(client):
-                job.drain()
-                _shutting_out.date_training(job.tables)
-            else:
-                client.flush([table for table in self.tables if table.client is client])
+        if job := self._open_job():
+            job.drain()
+            _shutting_out.date_training(job.tables)
+        else:
+            self.flush()
 
     def flush(self) -> None:
         """Sends at once all that this host holds back, and returns when that is acknowledged.
@@ -278,8 +278,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
-        for client in self._clients:
-            client.flush([table for table in self.tables if table.client is client])
+        self._client.flush(self.tables)
 
     def join_hook(self, **options: Any) -> JoinHook:
         """For PyTorch's ``Join``: a rank that has run out of data goes on taking empty steps."""
@@ -417,18 +416,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             )
         for module in self._table_modules:
             module._calls.forget()
-        for client in self._clients:
-            self._push_to(client, divisor)
-
-    def _job_on(self, client: Client) -> Job | None:
-        if self._membership:
-            return self._membership.open_job()
-        return next((table.job for table in self.tables if table.client is client and table.job), None)
-
-    def _push_to(self, client: Client, divisor: float) -> None:
         tables, batches, gradients, rates = list[Table](), list[Batch](), list[Tensor](), list[float]()
         for it, rate in zip(self._by_table, self._rates(), strict=True):
-            if it.table.client is client and (merged := it.update()):
+            if merged := it.update():
                 tables.append(it.table)
                 batches.append(merged[0])
                 gradients.append(merged[1])
@@ -438,27 +428,41 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         )
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
-        job = self._job_on(client)
+        job = self._open_job()
         handovers = job._native.handovers() if job else 0
         try:
             if job:
                 job.step(updates, lr=rates)
             elif updates:
-                client.update_many(updates, lr=rates)
-            self._forget_gradients(client)
+                self._client.update_many(updates, lr=rates)
+            self._forget_gradients()
         except BaseException:
             # A signal handler may raise after they were taken.
             if updates.receipts or (job and job._native.handovers() != handovers):
-                self._forget_gradients(client)
+                self._forget_gradients()
             raise
         if job and handovers == 1:  # Its second step has waited for all of the job's trainers.
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
 
-    def _forget_gradients(self, client: Client) -> None:
+    def _open_job(self) -> Job | None:
+        if self._membership:
+            return self._membership.open_job()
+        return next((table.job for table in self.tables if table.job), None)
+
+    def _forget_gradients(self) -> None:
         for module in self._table_modules:
-            if module.tables[0].client is client:
-                module._gradients.clear()
+            module._gradients.clear()
+
+
+def _client_of(modules: list[TableModule]) -> Client:
+    client, *others = {table.client for module in modules for table in module.tables}
+    if others:
+        raise ValueError(
+            "the model's tables belong to several clients, so a step that failed could have reached some and "
+            "not the others. Open them all on one client, or make an Optimizer for each client's modules."
+        )
+    return client
 
 
 @dataclass
