@@ -235,6 +235,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
 - [A shard stayed lost after `rewrite-map`](bug-shard-lost-after-rewrite-map.md)
+- [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
+- [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)
+- [Two conflicting maps were merged if they were over 512 changes apart](bug-far-apart-maps-were-merged.md)
+- [The rescue of an `orphan-N` exported no rows after a restore](bug-rescued-orphan-had-no-rows.md)
 - [A shard waited for ever when a server from before an accepted loss returned](bug-shard-waited-after-a-second-loss.md)
 - [An empty server that started first after a lost map was shut out](bug-empty-server-shut-out-after-a-lost-map.md)
 - [A primary whose TCP port was blocked was never replaced](bug-primary-with-a-blocked-port-stayed.md)
@@ -280,10 +284,16 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
+- [The audit blamed a job that was told of a full disk 5 ms after it](bug-audit-blames-a-loss-told-after-the-spell.md)
+- [A checkpoint saved an accepted loss as if nothing had happened](bug-checkpoint-hid-an-accepted-loss.md)
+- [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
+- [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
 - [A checkpoint was returned, and could never be restored](bug-checkpoint-of-a-large-round-was-unreadable.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](bug-unreached-limit-changes-bits.md)
 - [A drop made no room on a disk that had filled again soon after an earlier drop](bug-second-drop-found-no-room.md)
+- [A program that filled the disk during a removal left no room for the next](bug-disk-filled-during-a-removal.md)
+- [A drop made no room on a disk that lost its last byte while the server was down](bug-disk-filled-while-server-was-down.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
 - [A link that was put in at the right moment led a server out of its `--checkpoint-root`](bug-late-link-leads-out-of-the-root.md)
 - [A server refused writes for lack of memory, and neither the status nor the alert said so](bug-full-server-not-shown-as-full.md)
