@@ -110,3 +110,86 @@ def test_tables_of_two_clients_need_an_optimizer_each(make_table):
         optimizer.step()
         optimizer.drain()
         assert table.client.table_stats(table.name) == (2, 2)
+
+
+def clip(parameters):
+    nn.utils.clip_grad_norm_(parameters, 0.01)
+
+
+class Clipping(torch.optim.SGD):
+    """Clips all gradients together and then one by one, as ``BertAdam`` does, from step ``first`` on."""
+
+    first, steps = 0, 0
+
+    def step(self, closure=None):
+        if self.steps >= self.first:
+            clip(parameters := self.param_groups[0]["params"])
+            for parameter in parameters:
+                nn.utils.clip_grad_value_(parameter, 0.001)
+        self.steps += 1
+        return super().step(closure)
+
+
+def hooked(parameters, lr):
+    dense = torch.optim.SGD(parameters, lr)
+    dense.register_step_pre_hook(lambda it, *_: clip(it.param_groups[0]["params"]))
+    return dense
+
+
+def small_twins(client):
+    plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
+    return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0)), plain
+
+
+def take_step(model, *optimizers, factor=1.0):
+    model.zero_grad()
+    (loss_of(model(torch.arange(ROWS))) * factor).backward()
+    for optimizer in optimizers:
+        optimizer.step()
+
+
+@pytest.mark.parametrize("is_wrapped", [True, False])
+@pytest.mark.parametrize("kind", [hooked, Clipping])
+def test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows(client, kind, is_wrapped):
+    model, plain = small_twins(client)
+    dense, theirs = kind(model.parameters(), 1.0), kind(plain.parameters(), 1.0)
+    optimizers = [Optimizer(model, dense=dense)] if is_wrapped else [dense, Optimizer(model)]
+    for _ in range(3):
+        take_step(model, *optimizers)
+        take_step(plain, theirs)
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("kind", [hooked, Clipping])
+def test_a_step_that_clips_and_fails_counts_once(client, kind, monkeypatch):
+    model, plain = small_twins(client)
+    optimizer = Optimizer(model, dense=kind(model.parameters(), 1.0))
+    with pytest.raises(ValueError, match="finite"):
+        take_step(model, optimizer, factor=torch.nan)
+    assert_same_weights(model, plain)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(client, "update_many", lambda *_, **__: 1 / 0)
+        take_step(model, optimizer)
+    optimizer.step()
+    take_step(plain, kind(plain.parameters(), 1.0))
+    assert_same_weights(model, plain)
+
+
+def test_a_step_that_begins_to_clip_later_raises(client):
+    model, _ = small_twins(client)
+    optimizer = Optimizer(model, dense=Clipping(model.parameters(), 1.0))
+    optimizer.dense.first = 1
+    take_step(model, optimizer)
+    with pytest.raises(embank.torch.WeightError, match="Clip before"):
+        take_step(model, optimizer)
+
+
+def test_a_hook_after_the_dense_step_may_read_the_model_but_not_constrain_the_rows(client):
+    model, _ = small_twins(client)
+    dense = torch.optim.Adam(model.parameters())
+    dense.register_step_post_hook(lambda *_: model.state_dict())
+    take_step(model, optimizer := Optimizer(model, dense=dense))
+    dense.register_step_post_hook(lambda *_: [it.clamp_(-1, 1) for it in model.parameters()])
+    take_step(model, optimizer)
+    with pytest.raises(embank.torch.WeightError, match="constraint"):
+        take_step(model, optimizer)

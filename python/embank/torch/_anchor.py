@@ -13,10 +13,12 @@ the rows, or raise. A parameter can be handled in four ways, and each is watched
 from __future__ import annotations
 
 import math
+import sys
 import threading
 import zlib
 from collections.abc import Callable, Sequence
 from functools import cache
+from types import FrameType
 from typing import Any, Protocol
 from weakref import ref
 
@@ -331,17 +333,18 @@ class AnchorGradient(Tensor):
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
-        if not isinstance(gradient, AnchorGradient):
-            gradient.__class__ = _watched_class(type(gradient))
+        plain = gradient._plain_class if isinstance(gradient, AnchorGradient) else type(gradient)
+        gradient.__class__ = _watched_class(AnchorGradient, plain)
         gradient._rows = ref(rows)  # type: ignore[attr-defined]
 
     @staticmethod
-    def unwatch(anchor: Tensor) -> Tensor | None:
+    def unwatch(anchor: Tensor, *, but_for_clipping: bool = False) -> Tensor | None:
         """Makes the anchor's gradient a plain tensor, and returns it, if it was watched."""
         if not isinstance(gradient := anchor.grad, AnchorGradient):
             return None
-        gradient.__class__ = gradient._plain_class  # type: ignore[assignment]
-        return gradient
+        was_watched, plain = not isinstance(gradient, _InStep), gradient._plain_class
+        gradient.__class__ = _watched_class(_InStep, plain) if but_for_clipping else plain  # type: ignore[assignment]
+        return gradient if was_watched else None
 
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -372,14 +375,35 @@ class AnchorGradient(Tensor):
         )
 
 
+class _InStep(AnchorGradient):
+    """In a step of an optimizer that is not PyTorch's. Its rule is not the rows', but its clipping is."""
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if is_clipping() or name_of(function) in ("zero_", "_foreach_zero_"):
+            return super().__torch_function__(function, types, args, kwargs)
+        with torch._C.DisableTorchFunctionSubclass():
+            return function(*args, **kwargs or {})
+
+
+def is_clipping() -> bool:
+    """Whether one of PyTorch's or embank's functions for that is among the callers."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__name__") not in _CLIPPING_MODULES:
+        frame = frame.f_back
+    return frame is not None
+
+
 @cache
-def _watched_class(plain: type[Tensor]) -> type[AnchorGradient]:
+def _watched_class(kind: type[AnchorGradient], plain: type[Tensor]) -> type[AnchorGradient]:
     """Under FSDP the gradient is a ``DTensor``, and has to stay one."""
     if plain is Tensor:
-        return AnchorGradient
-    return type("AnchorGradient", (AnchorGradient, plain), {"_plain_class": plain})
+        return kind
+    return type("AnchorGradient", (kind, plain), {"_plain_class": plain})
 
 
+_CLIPPING_MODULES = {"torch.nn.utils.clip_grad", "embank.torch._clipping"}
 # The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}

@@ -11,6 +11,7 @@ import inspect
 import math
 import warnings
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import nullcontext
 from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary, ref
@@ -22,7 +23,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from embank import Adam, Table
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
 from embank.torch._fsdp import stepped_anchor
-from embank.torch._gradients import check_anchors
+from embank.torch._gradients import PendingGradients, check_anchors
 from embank.torch._groups import Group
 from embank.torch._table_module import MODULES, TableModule, live_modules
 
@@ -163,21 +164,89 @@ _STEPPING: WeakKeyDictionary[torch.optim.Optimizer, dict[TableModule, Tensor | N
 
 
 _CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
+_HOOK = -1  # PyTorch numbers its hooks from 0.
 
 
-def step_dense(dense: torch.optim.Optimizer, checked: Sequence[TableModule]) -> None:
-    """Steps ``dense``, without a second look at anchors that have just been ``checked``."""
-    token = _CHECKED.set(frozenset(checked))
-    try:
-        dense.step()
-    finally:
-        _CHECKED.reset(token)
+class DenseSteps:
+    """Steps ``dense`` and the rows, in such an order that its clipping reaches them.
+
+    The rows go first where they can, so that a push which raises leaves all as it was. They follow the
+    optimizer's hooks, though, and a ``step`` that clips. The first call tells whether it does.
+    """
+
+    def __init__(self, dense: torch.optim.Optimizer, modules: Sequence[TableModule]) -> None:
+        self._dense, self._modules = dense, frozenset(modules)
+        self._gradients = list({it._gradients for it in modules})
+        self._may_clip, self._has_clipped = not _is_pytorchs(dense), False
+        self.is_ahead = False
+        """Whether ``dense`` has taken a step whose push then raised."""
+
+    def step(self, check_rows: Callable[[], None], step_rows: Callable[[], None]) -> None:
+        is_ahead = self.is_ahead and not any(it.is_new for it in self._gradients)
+        waiting = [it for it in self._gradients if it.is_waiting]
+        if not is_ahead and not (self._may_clip and waiting):
+            self.is_ahead = False
+            return self._step_rows_first(step_rows, waiting)
+        if not is_ahead:
+            check_rows()
+            uses = sum(it.uses for it in waiting)
+            self._step_dense()
+            self.is_ahead = True
+            self._may_clip = self._has_clipped = self._has_clipped or uses != sum(it.uses for it in waiting)
+        step_rows()
+        self.is_ahead = False
+
+    def _step_rows_first(self, step_rows: Callable[[], None], waiting: list[PendingGradients]) -> None:
+        to_do = [step_rows]
+
+        def push(*_args: Any) -> None:
+            if to_do:  # A subclass's step runs the hooks again when it calls its parent's.
+                to_do.pop()()
+                for it in waiting:
+                    it.is_past_clipping = True
+
+        has_hooks = bool(getattr(self._dense, "_optimizer_step_pre_hooks", {}).keys() - {_HOOK})
+        try:
+            with self._dense.register_step_pre_hook(push) if has_hooks else nullcontext():
+                if not has_hooks:
+                    push()
+                self._step_dense()
+            push()  # A wrapper may not run its hooks.
+        finally:
+            for it in waiting:
+                it.is_past_clipping = False
+
+    def _step_dense(self) -> None:
+        """Without a second look at anchors that have just been checked."""
+        token = _CHECKED.set(self._modules)
+        try:
+            self._dense.step()
+        finally:
+            _CHECKED.reset(token)
+
+
+def _is_pytorchs(optimizer: torch.optim.Optimizer) -> bool:
+    """None of those clips."""
+    return getattr(type(optimizer).step, "__module__", "").startswith("torch.")
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
+def _before_any_step(optimizer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
+    """The optimizer's own hooks are the user's code, so they run while the anchors are watched."""
     if not MODULES:
         return None
+    if hooks := optimizer._optimizer_step_post_hooks:
+        hooks[_HOOK] = _take_back
+        hooks.move_to_end(_HOOK, last=False)
+    if hooks := optimizer._optimizer_step_pre_hooks:
+        hooks[_HOOK] = _after_own_hooks
+        hooks.move_to_end(_HOOK)
+        return None
+    return _after_own_hooks(optimizer, args, kwargs)  # type: ignore[no-any-return]
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _after_own_hooks(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
     closure: Callable[..., Any] | None = args[1] if len(args) > 1 else kwargs.get("closure")
     if not callable(closure) or hasattr(optimizer, "_table_modules"):
         _hand_over(optimizer)
@@ -216,7 +285,7 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
         anchor, module._gradients.dense = stepped_anchor(module), holder
         module._value.before_step()
         _refit_state(optimizer, anchor)
-        stepping[module] = AnchorGradient.unwatch(anchor)
+        stepping[module] = AnchorGradient.unwatch(anchor, but_for_clipping=not _is_pytorchs(optimizer))
         if refuses_dense_gradients:
             anchor.grad = None
 

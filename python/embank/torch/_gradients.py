@@ -28,6 +28,7 @@ from embank.torch._anchor import (
     MOVE_THE_PENALTY,
     AnchorGradient,
     WeightError,
+    is_clipping,
     is_foreign,
     refuse_changes,
     refuse_hooks,
@@ -166,10 +167,15 @@ class PendingGradients:
         """From the anchor's gradient at the last check: the mean of the ranks' largest gradients, or more."""
         self.sum_over_ranks: Tensor | None = None
         """Tells the same of an anchor whose gradient FSDP has sharded."""
+        self.uses = 0
+        """How often the gradients have been measured, scaled or clamped."""
+        self.is_past_clipping = False
+        """Whether a step that is still under way has pushed them."""
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
-        self._is_new = False  # No optimizer at all has stepped since the last backward pass.
+        self.is_new = False
+        """Whether no optimizer at all has stepped since the last backward pass."""
         self._steps_missed = 0
 
     def clear(self) -> None:
@@ -185,7 +191,7 @@ class PendingGradients:
 
     def add(self, index: int, batch: Batch, gradient: Tensor) -> None:
         self.by_table[index].add(batch, gradient)
-        self._is_new = self.has_had_gradient = self.is_waiting = True
+        self.is_new = self.has_had_gradient = self.is_waiting = True
         self._anchor = None
 
     def leave_pass(self, anchor: _AsLeft | None) -> None:
@@ -225,8 +231,18 @@ class PendingGradients:
                 "have parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
-        self.before_use()
+        self.note_use()
         return self.values()
+
+    def note_use(self) -> None:
+        if self.is_past_clipping and is_clipping():
+            raise WeightError(
+                f"the dense optimizer clips gradients now, but did not in its first step, so the rows of "
+                f"{self.names} have already taken this step unclipped. Clip before calling step(), or in a "
+                "hook from register_step_pre_hook."
+            )
+        self.uses += 1
+        self.before_use()
 
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None:
         """Only once, though a ``GradScaler`` finds the anchor both in the dense optimizer and in ours."""
@@ -264,8 +280,8 @@ class PendingGradients:
         """Hears that an optimizer which does not push these gradients is about to step."""
         self.before_use()
         self.is_due |= holds_anchor and self._anchor is not None
-        if self._is_new:
-            self._is_new = False
+        if self.is_new:
+            self.is_new = False
             self._steps_missed += 1
             limit = _UNRELATED_STEPS_BEFORE_WARNING if self.has_optimizer and not holds_anchor else 2
             if self._steps_missed == limit:
@@ -288,7 +304,7 @@ class PendingGradients:
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None
-        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = False
+        self.is_new = self.is_due = self._is_unscaled = self.is_waiting = False
         self.size = 0.0
 
 

@@ -44,7 +44,7 @@ class Membership:
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
-        ranks.on_all(self._check_tables)
+        ranks.on_all(lambda: check_that_ranks_share(tables[0].client))
         self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
 
     def declare(self, first_step: int) -> None:
@@ -104,14 +104,6 @@ class Membership:
         """A host's ranks may step different tables, and only their cache sees those together."""
         if self._all_rows:
             job._native.steps_all_rows([(table._open(), rows) for table, rows in self._all_rows.items()])
-
-    def _check_tables(self) -> None:
-        if len({table.client for table in self.tables}) > 1:
-            raise ValueError(
-                "in a process group, an optimizer's tables make one job, and so must be opened on one "
-                "client. Give each client's modules an embank.torch.Optimizer of their own."
-            )
-        check_that_ranks_share(self.tables[0].client)
 
     def _try_to_declare(self, first_step: int) -> str | None:
         """Returns the reason, on every rank, if some could not share a cache."""

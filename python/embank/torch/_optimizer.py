@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -19,7 +19,7 @@ from embank._client import TrackedUpdates
 from embank.torch import _ddp, _fsdp, _handed_out, _shutting_out  # noqa: F401 (`_ddp` only sets hooks)
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
-from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
+from embank.torch._dense import DenseSteps, Settings, refuse_closures, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
@@ -31,7 +31,7 @@ from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
-from embank.torch._table_module import identity, table_modules
+from embank.torch._table_module import TableModule, identity, table_modules
 from embank.torch._vote import Vote
 
 # A little less than a table accepts, since DDP may reduce in half precision.
@@ -131,6 +131,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._groups.complete(dense)
         Joinable.__init__(self)
         self.dense = dense
+        self._dense_steps = None if dense is None else DenseSteps(dense, self._table_modules)
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
             # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
@@ -200,6 +201,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         may raise, as on Ctrl-C, after they were accepted. They are then forgotten, so a second call does not
         push them again, but in a job it is another step: ``job.next_step`` tells.
 
+        A ``dense`` that is not one of PyTorch's may clip in its ``step``. So it goes before the push in the
+        first step, and in all if it did clip. If that push times out, the next call does not step it again.
+
         Args:
             closure: Computes the loss and its gradients, as for any optimizer.
 
@@ -224,18 +228,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._finish_step()
             _handed_out.guard()
             return result
-        check_anchors(self._owners)
-        for module in self._owners:
-            if isinstance(module, Converted) and module._gradients.is_waiting:
-                _handed_out.refuse_writes(module.weight)
-        self._refuse_for_any_rank(has_pushed)
-        self._check_settings(has_pushed)
-        if not has_pushed:
-            unscale_as_asked(self, self._owners)
-            self._push(self._divisor())
-        self._finish_step()
-        if self.dense is not None:
-            step_dense(self.dense, self._table_modules)
+        if self._dense_steps:
+            self._dense_steps.step(self._check_push, partial(self._step_rows, has_pushed))
+        else:
+            self._step_rows(has_pushed)
         _handed_out.guard()
         return result
 
@@ -243,6 +239,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """Drops the gradients that have not been pushed."""
         for module in self._table_modules:
             module._gradients.clear()
+        if self._dense_steps:
+            self._dense_steps.is_ahead = False
         super().zero_grad(set_to_none)
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -319,6 +317,28 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _divisor(self) -> float:
         return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
+
+    def _check_step(self, has_pushed: bool) -> None:
+        check_anchors(self._owners)
+        for module in self._owners:
+            if isinstance(module, Converted) and module._gradients.is_waiting:
+                _handed_out.refuse_writes(module.weight)
+        self._refuse_for_any_rank(has_pushed)
+        self._check_settings(has_pushed)
+
+    def _step_rows(self, has_pushed: bool) -> None:
+        self._check_step(has_pushed)
+        if not has_pushed:
+            unscale_as_asked(self, self._owners)
+            self._push(self._divisor())
+        self._finish_step()
+
+    def _check_push(self) -> None:
+        """Raises for all that can be known of a push before it is made."""
+        self._check_step(has_pushed=False)
+        gradients, limit = self._updates()[2], _LARGEST_GRADIENT * self._divisor()
+        if not all(it.abs().amax() <= limit for it in gradients if it.numel()):
+            raise ValueError(UNSOUND)
 
     def _refuse_for_any_rank(self, has_pushed: bool) -> None:
         """A rank whose gradient a table refuses would raise by itself, and the others would step."""
@@ -408,7 +428,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             torch._foreach_mul_(gradients, divisor)
             raise
 
-    def _push(self, divisor: float) -> None:
+    def _updates(self) -> tuple[list[Table], list[Batch], list[Tensor], list[float]]:
         if not self._membership and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
@@ -427,6 +447,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
         before_push(tables)
+        return tables, batches, gradients, rates
+
+    def _push(self, divisor: float) -> None:
+        tables, batches, gradients, rates = self._updates()
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._open_job()
         handovers = job._native.handovers() if job else 0

@@ -62,7 +62,7 @@ class Weight(nn.Parameter):
         parameter.grad, parameter.data = None, parameter.new_full((1, 1), torch.nan).expand(parameter.shape)
         device = "cpu" if parameter.is_meta else parameter.device
         hollow = torch.empty(parameter.shape, dtype=parameter.dtype, device=device, layout=torch.sparse_coo)
-        other = Tensor._make_subclass(Weight, hollow, dispatch_layout=True)
+        other = Tensor._make_subclass(Weight, hollow, dispatch_layout=True)  # type: ignore[call-arg]
         with torch._C.DisableTorchFunctionSubclass():
             for it in parameter, other:
                 Tensor.register_hook(it.requires_grad_(), _refuse_training(table.name))  # type: ignore[no-untyped-call]
