@@ -193,3 +193,32 @@ def test_a_model_that_was_pickled_before_anchors_had_tags_still_trains(make_tabl
     unpickled = pickle.loads(pickle.dumps(model))
     with unpickled.table.client:
         train(unpickled, Optimizer(unpickled))
+
+
+@pytest.mark.parametrize("adds_to_it", [False, True])
+def test_a_gradient_that_was_dropped_cannot_be_put_back(make_table, device, adds_to_it):
+    model = Embedding(make_table()).to(device)
+    optimizer = Optimizer(model)
+    loss_of(model(IDS)).backward()
+    kept = model.anchor.grad
+    optimizer.zero_grad()
+    model.anchor.grad = kept
+    if adds_to_it:
+        loss_of(model(IDS)).backward()
+    with pytest.raises(WeightError, match="put back"):
+        optimizer.step()
+    model.zero_grad(set_to_none=False)
+    loss_of(model(IDS)).backward()
+    optimizer.step()
+    assert versions_of(model.table)[:2] == [1, 1]
+
+
+def test_nor_can_one_that_was_set_aside_for_another_pass(make_table):
+    model = Embedding(make_table())
+    loss_of(model(IDS)).backward()
+    kept, model.anchor.grad = model.anchor.grad, None
+    loss_of(model(IDS)).backward()
+    model.anchor.grad = kept
+    loss_of(model(IDS)).backward()
+    with pytest.raises(WeightError, match="put back"):
+        Optimizer(model).step()

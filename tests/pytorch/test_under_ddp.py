@@ -382,6 +382,25 @@ def zero_a_bucket_view_that_ddp_replaces(client):
     return results
 
 
+class ByHand(torch.optim.Optimizer):
+    """Is not one of PyTorch's, and so steps before the rows at first."""
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data.sub_(parameter.grad.mul_(LR))
+
+
+def step_an_optimizer_of_ones_own(client):
+    results = []
+    for wrap in DistributedDataParallel, sharded:
+        job = Job(client, wrap)
+        job.optimizer = ByHand(job.model.parameters(), {"lr": LR})
+        if client:
+            job.optimizer = embank.torch.Optimizer(job.model, dense=job.optimizer)
+        results.append((job.train(steps=3, max_norm=0.1), job.weights()))
+    return results
+
+
 SCRIPTS = [
     clip,
     clip_under_fsdp,
@@ -406,6 +425,7 @@ SCRIPTS = [
     wrap_ranks_that_have_tables_of_their_own,
     save_earlier_parameters_under_fsdp,
     zero_a_bucket_view_that_ddp_replaces,
+    step_an_optimizer_of_ones_own,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,

@@ -330,6 +330,8 @@ class AnchorGradient(Tensor):
     _plain_class: type[Tensor] = Tensor
     was_zeroed = False
     """Whether that has happened since the last backward pass."""
+    was_dropped = False
+    """Whether the rows' gradient was dropped when this was taken from its anchor, and is lacking from it."""
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
@@ -353,7 +355,7 @@ class AnchorGradient(Tensor):
             lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
             return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
         if name == "zero_":
-            args[0].was_zeroed = True
+            args[0].was_zeroed, args[0].was_dropped = True, False
         with torch._C.DisableTorchFunctionSubclass():
             # FSDP moves gradients about during the backward pass.
             if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name) or is_in_backward():

@@ -183,9 +183,16 @@ class PendingGradients:
         self._drop()
         self._steps_missed = 0
 
+    def discard(self) -> None:
+        """Forgets the gradients after a ``zero_grad()``."""
+        if self._anchor:
+            self._anchor.note_drop()
+        self.clear()
+
     def enter_pass(self, dtype: torch.dtype) -> None:
         """Hears that a backward pass is about to add to the anchor's gradient."""
         if self._anchor and self._anchor.was_cleared():
+            self._anchor.note_drop()
             self._drop()
         self.is_due, self._dtype = False, dtype
 
@@ -216,7 +223,7 @@ class PendingGradients:
         step and clear one optimizer before they come to the next.
         """
         if self._anchor and not self.is_due and self._anchor.was_cleared():
-            self.clear()
+            self.discard()
 
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]:
         """The gradients, for an ``action``. A norm or a clamp needs each table's ``whole`` gradient."""
@@ -342,6 +349,12 @@ class _AsLeft:
                 self._values[self._position, 0].item()
             )
 
+    def note_drop(self) -> None:
+        """The user may have kept the tensor. DDP keeps its views too, and fills them anew."""
+        is_ddps = dist.is_initialized() and self._tensor._base is not None
+        if self._parameter.grad is not self._tensor and not is_ddps:
+            self._tensor.was_dropped = not getattr(self._tensor, "was_zeroed", False)  # type: ignore[attr-defined]
+
     def was_replaced(self) -> bool:
         return self._values is not None and self._parameter.grad is not self._tensor
 
@@ -355,6 +368,12 @@ def check_anchors(modules: Sequence[Any]) -> None:
             pending, anchor = module._gradients, module.anchor
             pending.before_use()
             gradient = None if pending.is_due else anchor.grad
+            if getattr(gradient, "was_dropped", False):
+                raise WeightError(
+                    "a gradient was put back on the parameter that stands in for the rows of "
+                    f"{pending.names}, but theirs was dropped when it was cleared. Call zero_grad() and "
+                    f"backward() again. For a pass in between, use autograd.grad. {LEAVE_IT_OUT}"
+                )
             if pending.is_waiting:
                 refuse_hooks(module)
             if not pending.is_due:

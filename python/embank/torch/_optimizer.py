@@ -237,11 +237,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
+        super().zero_grad(set_to_none)
         for module in self._table_modules:
-            module._gradients.clear()
+            module._gradients.discard()
         if self._dense_steps:
             self._dense_steps.is_ahead = False
-        super().zero_grad(set_to_none)
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         if "table" in param_group:
