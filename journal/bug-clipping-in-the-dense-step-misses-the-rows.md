@@ -13,15 +13,14 @@ In the same way, what a hook wrote to an anchor after the step was undone in sil
 ## The fix
 
 The anchors are handed over after the optimizer's own hooks, and taken back before those that follow the step. The push comes after the first kind too.
-In the step of an optimizer that is not PyTorch's, calls from the clipping functions still reach the rows. Such an optimizer steps before the push the first time, and always if it clipped then.
+In the step of an optimizer that is not PyTorch's, calls from the clipping functions still reach the rows. Such an optimizer steps before the push.
 The push is checked beforehand, and if it fails all the same, a second call does not step the dense weights twice.
 
-Always pushing last would let every timeout leave the dense weights a step ahead. So a `step()` that begins to clip later raises, when the rows have taken that step.
 Arithmetic by hand inside `step()` cannot be told from the optimizer's rule, as in LARS, and does not reach the rows.
 
 ## What it cost
 
-An optimizer that is not PyTorch's pays a Python call for each operation on an anchor's gradient. If it clips, the push no longer overlaps its step.
+An optimizer that is not PyTorch's pays a Python call for each operation on an anchor's gradient. The push no longer overlaps its step, and the gradients are merged and checked twice.
 
 ## The test
 

@@ -175,13 +175,16 @@ def test_a_step_that_clips_and_fails_counts_once(client, kind, monkeypatch):
     assert_same_weights(model, plain)
 
 
-def test_a_step_that_begins_to_clip_later_raises(client):
-    model, _ = small_twins(client)
-    optimizer = Optimizer(model, dense=Clipping(model.parameters(), 1.0))
-    optimizer.dense.first = 1
-    take_step(model, optimizer)
-    with pytest.raises(embank.torch.WeightError, match="Clip before"):
-        take_step(model, optimizer)
+def test_a_step_may_begin_to_clip_later_and_a_hook_after_it_sees_the_new_rows(client):
+    seen = []
+    for model in small_twins(client):
+        dense = Clipping(model.parameters(), 1.0)
+        dense.first = 1
+        dense.register_step_post_hook(lambda *_, it=model: seen.append(copy.deepcopy(it.state_dict())))
+        optimizer = dense if seen else Optimizer(model, dense=dense)
+        for _ in range(2):
+            take_step(model, optimizer)
+    torch.testing.assert_close(seen[len(seen) // 2 - 1], seen[-1])
 
 
 def test_a_hook_after_the_dense_step_may_read_the_model_but_not_constrain_the_rows(client):

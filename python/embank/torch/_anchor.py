@@ -383,16 +383,16 @@ class _InStep(AnchorGradient):
     @classmethod
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if is_clipping() or name_of(function) in ("zero_", "_foreach_zero_"):
+        if _is_clipping() or name_of(function) in ("zero_", "_foreach_zero_"):
             return super().__torch_function__(function, types, args, kwargs)
         with torch._C.DisableTorchFunctionSubclass():
             return function(*args, **kwargs or {})
 
 
-def is_clipping() -> bool:
-    """Whether one of PyTorch's or embank's functions for that is among the callers."""
+def _is_clipping() -> bool:
+    """Whether one of PyTorch's functions for that is among the callers."""
     frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals.get("__name__") not in _CLIPPING_MODULES:
+    while frame and frame.f_globals.get("__name__") != "torch.nn.utils.clip_grad":
         frame = frame.f_back
     return frame is not None
 
@@ -405,7 +405,6 @@ def _watched_class(kind: type[AnchorGradient], plain: type[Tensor]) -> type[Anch
     return type("AnchorGradient", (kind, plain), {"_plain_class": plain})
 
 
-_CLIPPING_MODULES = {"torch.nn.utils.clip_grad", "embank.torch._clipping"}
 # The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}

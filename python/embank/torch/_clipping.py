@@ -39,7 +39,7 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
                 "whole model, clip only the optimizer's part of it, or freeze those tables."
             )
     for module in sparse._table_modules:
-        module._gradients.note_use()
+        module._gradients.before_use()
     dense = [parameter for parameter in dense_parameters(model) if parameter.grad is not None]
     # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
     sharded = [parameter for parameter in dense if is_sharded(parameter)]

@@ -11,7 +11,6 @@ import inspect
 import math
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import nullcontext
 from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary, ref
@@ -23,7 +22,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from embank import Adam, Table
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
 from embank.torch._fsdp import stepped_anchor
-from embank.torch._gradients import PendingGradients, check_anchors
+from embank.torch._gradients import check_anchors
 from embank.torch._groups import Group
 from embank.torch._table_module import MODULES, TableModule, live_modules
 
@@ -164,65 +163,66 @@ _STEPPING: WeakKeyDictionary[torch.optim.Optimizer, dict[TableModule, Tensor | N
 
 
 _CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
-_HOOK = -1  # PyTorch numbers its hooks from 0.
+_HOOK, _ROWS_HOOK = -1, -2  # PyTorch numbers its hooks from 0.
 
 
 class DenseSteps:
     """Steps ``dense`` and the rows, in such an order that its clipping reaches them.
 
     The rows go first where they can, so that a push which raises leaves all as it was. They follow the
-    optimizer's hooks, though, and a ``step`` that clips. The first call tells whether it does.
+    optimizer's hooks, though, and any ``step`` that is not PyTorch's, since that may clip.
     """
 
     def __init__(self, dense: torch.optim.Optimizer, modules: Sequence[TableModule]) -> None:
         self._dense, self._modules = dense, frozenset(modules)
-        self._gradients = list({it._gradients for it in modules})
-        self._may_clip, self._has_clipped = not _is_pytorchs(dense), False
         self.is_ahead = False
         """Whether ``dense`` has taken a step whose push then raised."""
 
-    def step(self, check_rows: Callable[[], None], step_rows: Callable[[], None]) -> None:
-        is_ahead = self.is_ahead and not any(it.is_new for it in self._gradients)
-        waiting = [it for it in self._gradients if it.is_waiting]
-        if not is_ahead and not (self._may_clip and waiting):
-            self.is_ahead = False
-            return self._step_rows_first(step_rows, waiting)
-        if not is_ahead:
-            check_rows()
-            uses = sum(it.uses for it in waiting)
-            self._step_dense()
+    def step(self, check: Callable[[], None], foresee: Callable[[], None], push: Callable[[], None]) -> None:
+        """``check`` comes before both steps, and ``foresee`` raises for a push that would be refused."""
+
+        def check_and_push() -> None:
+            check()
+            push()
+
+        def push_behind() -> None:
             self.is_ahead = True
-            self._may_clip = self._has_clipped = self._has_clipped or uses != sum(it.uses for it in waiting)
-        step_rows()
+            push()
+
+        if self.is_ahead and not any(it._gradients.is_new for it in self._modules):
+            check_and_push()
+        elif _is_pytorchs(self._dense):
+            self._step_dense(check_and_push, is_after=False)
+        else:
+            self.is_ahead = False
+            check()
+            foresee()
+            self._step_dense(push_behind, is_after=True)
         self.is_ahead = False
 
-    def _step_rows_first(self, step_rows: Callable[[], None], waiting: list[PendingGradients]) -> None:
+    def _step_dense(self, step_rows: Callable[[], None], *, is_after: bool) -> None:
+        """The rows step before or after it, but inside of the user's hooks."""
+        hooks: Any = getattr(self._dense, f"_optimizer_step_{'post' if is_after else 'pre'}_hooks", {})
         to_do = [step_rows]
 
-        def push(*_args: Any) -> None:
+        def once(*_args: Any) -> None:
             if to_do:  # A subclass's step runs the hooks again when it calls its parent's.
                 to_do.pop()()
-                for it in waiting:
-                    it.is_past_clipping = True
 
-        has_hooks = bool(getattr(self._dense, "_optimizer_step_pre_hooks", {}).keys() - {_HOOK})
-        try:
-            with self._dense.register_step_pre_hook(push) if has_hooks else nullcontext():
-                if not has_hooks:
-                    push()
-                self._step_dense()
-            push()  # A wrapper may not run its hooks.
-        finally:
-            for it in waiting:
-                it.is_past_clipping = False
-
-    def _step_dense(self) -> None:
-        """Without a second look at anchors that have just been checked."""
-        token = _CHECKED.set(self._modules)
+        if hooks:
+            hooks[_ROWS_HOOK] = once
+            hooks.move_to_end(_ROWS_HOOK, last=not is_after)
+        elif not is_after:
+            once()
+        # The anchors need no second look, unless a hook runs after the check.
+        has_late_hooks = is_after and getattr(self._dense, "_optimizer_step_pre_hooks", None)
+        token = _CHECKED.set(frozenset() if has_late_hooks else self._modules)
         try:
             self._dense.step()
         finally:
             _CHECKED.reset(token)
+            hooks.pop(_ROWS_HOOK, None)
+        once()
 
 
 def _is_pytorchs(optimizer: torch.optim.Optimizer) -> bool:

@@ -28,7 +28,6 @@ from embank.torch._anchor import (
     MOVE_THE_PENALTY,
     AnchorGradient,
     WeightError,
-    is_clipping,
     is_foreign,
     refuse_changes,
     refuse_hooks,
@@ -167,10 +166,6 @@ class PendingGradients:
         """From the anchor's gradient at the last check: the mean of the ranks' largest gradients, or more."""
         self.sum_over_ranks: Tensor | None = None
         """Tells the same of an anchor whose gradient FSDP has sharded."""
-        self.uses = 0
-        """How often the gradients have been measured, scaled or clamped."""
-        self.is_past_clipping = False
-        """Whether a step that is still under way has pushed them."""
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
@@ -238,18 +233,8 @@ class PendingGradients:
                 "have parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
-        self.note_use()
-        return self.values()
-
-    def note_use(self) -> None:
-        if self.is_past_clipping and is_clipping():
-            raise WeightError(
-                f"the dense optimizer clips gradients now, but did not in its first step, so the rows of "
-                f"{self.names} have already taken this step unclipped. Clip before calling step(), or in a "
-                "hook from register_step_pre_hook."
-            )
-        self.uses += 1
         self.before_use()
+        return self.values()
 
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None:
         """Only once, though a ``GradScaler`` finds the anchor both in the dense optimizer and in ours."""

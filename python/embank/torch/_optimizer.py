@@ -201,8 +201,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         may raise, as on Ctrl-C, after they were accepted. They are then forgotten, so a second call does not
         push them again, but in a job it is another step: ``job.next_step`` tells.
 
-        A ``dense`` that is not one of PyTorch's may clip in its ``step``. So it goes before the push in the
-        first step, and in all if it did clip. If that push times out, the next call does not step it again.
+        A ``dense`` that is not one of PyTorch's may clip in its ``step``. So it steps once the gradients
+        have been checked, but before the push. If that times out, the next call does not step it again.
 
         Args:
             closure: Computes the loss and its gradients, as for any optimizer.
@@ -228,10 +228,12 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._finish_step()
             _handed_out.guard()
             return result
+        check, push = partial(self._check_step, has_pushed), partial(self._step_rows, has_pushed)
         if self._dense_steps:
-            self._dense_steps.step(self._check_push, partial(self._step_rows, has_pushed))
+            self._dense_steps.step(check, self._foresee_push, push)
         else:
-            self._step_rows(has_pushed)
+            check()
+            push()
         _handed_out.guard()
         return result
 
@@ -327,17 +329,15 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._check_settings(has_pushed)
 
     def _step_rows(self, has_pushed: bool) -> None:
-        self._check_step(has_pushed)
         if not has_pushed:
             unscale_as_asked(self, self._owners)
             self._push(self._divisor())
         self._finish_step()
 
-    def _check_push(self) -> None:
+    def _foresee_push(self) -> None:
         """Raises for all that can be known of a push before it is made."""
-        self._check_step(has_pushed=False)
-        gradients, limit = self._updates()[2], _LARGEST_GRADIENT * self._divisor()
-        if not all(it.abs().amax() <= limit for it in gradients if it.numel()):
+        sizes = [it.abs().amax().to(self.join_device) for it in self._updates()[2] if it.numel()]
+        if sizes and not torch.stack(sizes).amax() <= _LARGEST_GRADIENT * self._divisor():
             raise ValueError(UNSOUND)
 
     def _refuse_for_any_rank(self, has_pushed: bool) -> None:
