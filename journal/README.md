@@ -178,6 +178,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
 - [Clipping in the dense optimizer's hook or step missed the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
+- [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)

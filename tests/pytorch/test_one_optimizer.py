@@ -1,6 +1,7 @@
 """One object steps the dense weights and the rows, wherever PyTorch's own optimizers go."""
 
 import copy
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -11,6 +12,7 @@ from twins import ROWS, assert_same_weights, loss_of, random_ids
 
 import embank
 from embank.torch import Optimizer, convert
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -196,3 +198,20 @@ def test_a_hook_after_the_dense_step_may_read_the_model_but_not_constrain_the_ro
     take_step(model, optimizer)
     with pytest.raises(embank.torch.WeightError, match="constraint"):
         take_step(model, optimizer)
+
+
+@known_issue("Gradients that are scaled before `backward()` has returned miss the rows")
+def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows_or_raises(client):
+    model, plain = small_twins(client)
+
+    def halve_in_a_step(it, optimizer):
+        queue = torch.autograd.Variable._execution_engine.queue_callback
+        loss = loss_of(it(torch.arange(ROWS)))
+        loss.register_hook(lambda _: queue(lambda: [weight.grad.mul_(0.5) for weight in it.parameters()]))
+        loss.backward()
+        optimizer.step()
+
+    halve_in_a_step(plain, torch.optim.SGD(plain.parameters(), 1.0))
+    with suppress(embank.torch.WeightError):
+        halve_in_a_step(model, Optimizer(model))
+        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
