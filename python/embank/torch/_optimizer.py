@@ -22,6 +22,7 @@ from embank.torch._converted import Converted, refuse_dead_copies, replace_old_w
 from embank.torch._dense import DenseSteps, Settings, refuse_closures, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
+from embank.torch._finetuning import watch_finetuning
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
@@ -103,6 +104,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
         refuse_dead_copies(model)
+        watch_finetuning()
         if dense is not None:
             refuse_closures(dense)
             replace_old_weights(dense)
@@ -157,6 +159,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+            self._membership.assumes_all_ranks = average and group is None
             stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
             self._membership.check_all_rows(
                 {table: len(rows) for table, (rows, _) in stepped.items()},

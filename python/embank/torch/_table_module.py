@@ -6,16 +6,19 @@ import copy
 import threading
 import warnings
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary, ref
 
 import torch
 from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
 
 from embank import Batch, Table
-from embank.torch import _anchor, _device, _fingerprint
+from embank.torch import _anchor, _device, _fingerprint, _fsdp
 from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
 from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
@@ -34,6 +37,8 @@ _KEYS = count()
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
 
+_NOTED: ContextVar[list[TableModule] | None] = ContextVar("noted", default=None)
+
 
 class TableModule(nn.Module):
     """A module that looks rows up in tables.
@@ -46,6 +51,8 @@ class TableModule(nn.Module):
     """Whether ``forward``'s first argument is simply a tensor of ids."""
     _pads_with_zeros = True
     """If not, ``padding_idx`` is looked up like any other id."""
+    _follows_padding = False
+    """Whether a lookup may change that, when a compiled graph is already running."""
 
     def __init__(
         self,
@@ -111,11 +118,13 @@ class TableModule(nn.Module):
         return super().state_dict(*args, **kwargs)
 
     def get_extra_state(self) -> Tensor:
+        _note(self)
         if _fingerprint.current_check() and not _fingerprint.are_rows_saved_apart():
             _anchor.refuse_changes(self)
         return _fingerprint.encode(self._fingerprints())
 
     def set_extra_state(self, state: Tensor) -> None:
+        _note(self)
         if check := _fingerprint.current_check():
             fingerprints = _fingerprint.decode(state, len(self.tables))
             for table, saved in zip(self.tables, fingerprints, strict=True):
@@ -210,6 +219,8 @@ class TableModule(nn.Module):
     def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
+        if has_graph:
+            self._refuse_smaller_group()
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
@@ -245,6 +256,24 @@ class TableModule(nn.Module):
             _anchor.refuse_changes(self)
         if training:
             _anchor.refuse_hooks(self)
+
+    def _refuse_smaller_group(self) -> None:
+        """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
+        membership = self._gradients.membership
+        if not membership or not membership.assumes_all_ranks:
+            return
+        size = membership.ranks.size
+        if ddp := DistributedDataParallel._active_ddp_module:
+            size = ddp.process_group.size()
+        elif _fsdp.is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
+            size = mesh.size()
+        if size < membership.ranks.size:
+            raise WeightError(
+                f"DDP or FSDP averages this model's gradients over {size} of the {membership.ranks.size} "
+                f"ranks, but those of {self._gradients.names} would be averaged over all. Give the same "
+                "group to embank.torch.Optimizer, as `group`. If all ranks are meant to train these rows "
+                "together, pass group=torch.distributed.group.WORLD."
+            )
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()
@@ -415,6 +444,23 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     if not modules:
         raise ValueError(f"{type(model).__name__} holds no embank.torch module")
     return modules
+
+
+@contextmanager
+def adding_modules_to(models: nn.ModuleList) -> Iterator[None]:
+    """Finds those that ``models`` lacks, and whose fingerprints the block takes or loads."""
+    token = _NOTED.set(noted := list[TableModule]())
+    try:
+        yield
+    finally:
+        _NOTED.reset(token)
+    known = set(models.modules())
+    models.extend(it for it in dict.fromkeys(noted) if it not in known)
+
+
+def _note(module: TableModule) -> None:
+    if (noted := _NOTED.get()) is not None:
+        noted.append(module)
 
 
 def live_modules() -> list[TableModule]:

@@ -53,6 +53,8 @@ class Weight(nn.Parameter):
     snapshot: Snapshot
     watched: list[torch.UntypedStorage]
     """The rows in state dicts that may yet be written to, or have been."""
+    followed_through: object = None
+    """The table's handle when the padding was last looked at. Reopening the table gives it another."""
 
     @staticmethod
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
@@ -84,6 +86,7 @@ class Weight(nn.Parameter):
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
         del self.table, self.is_small, self.owners, self.recipe, self.old_memory, self.snapshot
         del self.has_warned_of_old_memory, self.watched, self.old_insides
+        vars(self).pop("followed_through", None)
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks = OrderedDict()
@@ -132,7 +135,8 @@ class Weight(nn.Parameter):
     def follow_padding(self) -> None:
         """PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
 
-        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it.
+        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it. Or
+        unless there is no optimizer, since any one process may then load a stored row.
         """
         owners = list(self.owners)
         for owner in owners:
@@ -141,16 +145,17 @@ class Weight(nn.Parameter):
             values, versions = self.table.read([owner.padding_idx])
             is_trained = any(it.padding_idx != owner.padding_idx for it in owners)
             owner._has_unstored_padding = not (is_trained or is_stored(versions).any())
-            is_zero = owner._has_unstored_padding or not (is_trained or values.any())
+            is_needed = values.any() or not owner._gradients.has_optimizer
+            is_zero = owner._has_unstored_padding or not (is_trained or is_needed)
             if isinstance(owner, nn.Embedding) and is_zero != owner._pads_with_zeros:
                 owner._pads_with_zeros = is_zero  # type: ignore[assignment]
                 owner._calls.forget_upcoming()  # type: ignore[operator,union-attr]
+        self.followed_through = self.table._opened
 
     def _as_weight(self, values: Values) -> Tensor:
         owner, rows = self.owner(), torch.from_numpy(values)
         for it in self.owners:
-            is_zero = it._pads_with_zeros if isinstance(it, nn.Embedding) else it._has_unstored_padding
-            if is_zero and it.padding_idx is not None:
+            if it.padding_idx is not None and it._takes_padding_for_zeros():
                 rows[it.padding_idx] = 0
         return rows.to(owner.anchor.device, owner.anchor.dtype)
 
