@@ -24,7 +24,7 @@ from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._old_checkpoints import allow_old_anchors
 from embank.torch._pooling import Rows, prepare
-from embank.torch._sharded import is_sharded
+from embank.torch._sharded import is_managed, is_sharded
 from embank.torch._tracing import refuse_export
 from embank.torch._weight import cannot_write
 
@@ -265,7 +265,7 @@ class TableModule(nn.Module):
         size = membership.ranks.size
         if ddp := DistributedDataParallel._active_ddp_module:
             size = ddp.process_group.size()
-        elif _fsdp.is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
+        elif is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
             size = mesh.size()
         if size < membership.ranks.size:
             raise WeightError(
