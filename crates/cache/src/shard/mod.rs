@@ -289,7 +289,9 @@ impl ShardCache {
     pub fn check_invariants(&self) {
         let stream = &self.state.stream;
         let asked = stream.reads.pending().flat_map(|it| &it.sections).flat_map(|it| match &it.destination {
-            Destination::Copies(slots) | Destination::LaterCopies(slots) => &slots[..],
+            Destination::Copies(slots) | Destination::LaterCopies(slots) | Destination::Leases(slots) => {
+                &slots[..]
+            }
             Destination::Trainer { .. } => &[],
         });
         let pushed =
@@ -366,6 +368,9 @@ impl ShardCache {
             self.expected =
                 ExpectedPushes::announce(batches.chain(due), writing::room_in_round(&plan, state), state);
         }
+        if let Some(batches) = self.reader.batches_of(state.step) {
+            asking::ask_for_leases(batches, state);
+        }
         self.reader.batches.release(&plan.step.finished, state);
         plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));
         self.reader.batches.join_ahead(&plan.step.next, state);
@@ -379,7 +384,7 @@ impl ShardCache {
         let Stream { pushes, reads, .. } = &self.state.stream;
         match order {
             Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
-            Order::DateTraining(..) => true,
+            Order::DateTraining(..) | Order::DateArrival(..) => true,
             _ if self.plan.is_some() => false,
             // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
             // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
@@ -461,11 +466,14 @@ impl ShardCache {
                 }
             }
             Order::Rejoin(tables) => self.rejoin(tables),
-            Order::DateTraining(table, dates) => {
+            Order::DateTraining(table, dates) | Order::DateArrival(table, dates) => {
                 if let Some(known) = state.tables.get_mut(table)
                     && let Ok(at) = dates.binary_search_by_key(&state.shard, |it| it.0)
                 {
-                    known.training.note_date(dates[at].1);
+                    match order {
+                        Order::DateArrival(..) => known.training.note_arrival(dates[at].1),
+                        _ => known.training.note_date(dates[at].1),
+                    }
                 }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
