@@ -446,9 +446,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
-        _shutting_out.note_arrival(
-            it for it in self.tables if it.client is client and it.name in self._loadable
-        )
+        _shutting_out.note_arrival(it for it in self.tables if it.name in self._loadable)
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
