@@ -173,6 +173,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [One coordinator with a bad certificate shut out servers and trainers](bug-one-bad-coordinator-shut-out.md)
 - [Another job's roll-back failed this job's `save`](bug-other-jobs-roll-back-fails-a-save.md)
 - [An outage longer than `ttl` emptied shards](bug-outage-expires-rows.md)
+- [Some writes to `parameters()` missed the rows in silence](bug-writes-to-parameters-go-unseen.md)
+- [`torch.tensor(weight)` gave NaN](bug-constructors-find-nan-in-a-weight.md)
+- [The padding of a `meta` table turned random under `step_all_rows`](bug-meta-padding-turns-random.md)
+- [Under DDP's bucket views, `zero_grad` left the rows' first gradient](bug-bucket-view-keeps-a-zeroed-gradient.md)
+- [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
+- [Clipping in the dense optimizer's hook or step missed the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
+- [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
@@ -215,6 +223,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
 - [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
+- [A worker without news of its shard was not told that a row had expired under its update](bug-expiry-untold-to-a-worker-without-news.md)
+- [A young row expired under a synchronous step that was waiting to be sent](bug-expiry-untold-under-a-waiting-step.md)
+- [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)

@@ -169,7 +169,8 @@ class PendingGradients:
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
-        self._is_new = False  # No optimizer at all has stepped since the last backward pass.
+        self.is_new = False
+        """Whether no optimizer at all has stepped since the last backward pass."""
         self._steps_missed = 0
 
     def clear(self) -> None:
@@ -177,20 +178,34 @@ class PendingGradients:
         self._drop()
         self._steps_missed = 0
 
+    def discard(self) -> None:
+        """Forgets the gradients after a ``zero_grad()``."""
+        if self._anchor:
+            self._anchor.note_drop()
+        self.clear()
+
     def enter_pass(self, dtype: torch.dtype) -> None:
         """Hears that a backward pass is about to add to the anchor's gradient."""
         if self._anchor and self._anchor.was_cleared():
+            self._anchor.note_drop()
             self._drop()
         self.is_due, self._dtype = False, dtype
 
     def add(self, index: int, batch: Batch, gradient: Tensor) -> None:
         self.by_table[index].add(batch, gradient)
-        self._is_new = self.has_had_gradient = self.is_waiting = True
+        self.is_new = self.has_had_gradient = self.is_waiting = True
         self._anchor = None
 
     def leave_pass(self, anchor: _AsLeft | None) -> None:
         if self.is_waiting:  # If not, the pass's gradients have been pushed already.
             self._anchor = anchor
+
+    def follow_copy(self, old: AnchorGradient, new: Any) -> None:
+        """DDP has put a copy in place of the anchor's gradient."""
+        AnchorGradient.watch(new, self)
+        new.was_zeroed = old.was_zeroed
+        if self._anchor:
+            self._anchor.follow_copy(old, new)
 
     def values(self) -> list[Tensor]:
         """The gradients of the tables that have any."""
@@ -203,7 +218,7 @@ class PendingGradients:
         step and clear one optimizer before they come to the next.
         """
         if self._anchor and not self.is_due and self._anchor.was_cleared():
-            self.clear()
+            self.discard()
 
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]:
         """The gradients, for an ``action``. A norm or a clamp needs each table's ``whole`` gradient."""
@@ -257,8 +272,8 @@ class PendingGradients:
         """Hears that an optimizer which does not push these gradients is about to step."""
         self.before_use()
         self.is_due |= holds_anchor and self._anchor is not None
-        if self._is_new:
-            self._is_new = False
+        if self.is_new:
+            self.is_new = False
             self._steps_missed += 1
             limit = _UNRELATED_STEPS_BEFORE_WARNING if self.has_optimizer and not holds_anchor else 2
             if self._steps_missed == limit:
@@ -281,7 +296,7 @@ class PendingGradients:
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None
-        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = False
+        self.is_new = self.is_due = self._is_unscaled = self.is_waiting = False
         self.size = 0.0
 
 
@@ -297,11 +312,15 @@ class _AsLeft:
         self._parameter, self._tensor, self._version = parameter, gradient, gradient._version
         self._values, self._position = values, position
 
+    def follow_copy(self, old: Tensor, new: Tensor) -> None:
+        if old is self._tensor:
+            self._tensor, self._version = new, new._version
+
     def was_cleared(self) -> bool:
         now = self._parameter.grad
         if now is None:
             return True
-        if isinstance(now, AnchorGradient) and now.was_zeroed:
+        if any(getattr(it, "was_zeroed", False) for it in (now, self._tensor)):
             return True
         if self._values is None:  # Few ranks have a sharded value, and the ranks must not disagree.
             return False
@@ -314,6 +333,12 @@ class _AsLeft:
             return _is_plus_zero(now[0, 0].item()) and not _is_plus_zero(
                 self._values[self._position, 0].item()
             )
+
+    def note_drop(self) -> None:
+        """The user may have kept the tensor. DDP keeps its views too, and fills them anew."""
+        is_ddps = dist.is_initialized() and self._tensor._base is not None
+        if self._parameter.grad is not self._tensor and not is_ddps:
+            self._tensor.was_dropped = not getattr(self._tensor, "was_zeroed", False)  # type: ignore[attr-defined]
 
     def was_replaced(self) -> bool:
         return self._values is not None and self._parameter.grad is not self._tensor
@@ -328,6 +353,12 @@ def check_anchors(modules: Sequence[Any]) -> None:
             pending, anchor = module._gradients, module.anchor
             pending.before_use()
             gradient = None if pending.is_due else anchor.grad
+            if getattr(gradient, "was_dropped", False):
+                raise WeightError(
+                    "a gradient was put back on the parameter that stands in for the rows of "
+                    f"{pending.names}, but theirs was dropped when it was cleared. Call zero_grad() and "
+                    f"backward() again. For a pass in between, use autograd.grad. {LEAVE_IT_OUT}"
+                )
             if pending.is_waiting:
                 refuse_hooks(module)
             if not pending.is_due:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -15,10 +16,10 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Error, Job, Table
 from embank._client import TrackedUpdates
-from embank.torch import _fsdp, _handed_out, _shutting_out
+from embank.torch import _ddp, _fsdp, _handed_out, _shutting_out  # noqa: F401 (`_ddp` only sets hooks)
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
-from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
+from embank.torch._dense import DenseSteps, Settings, refuse_closures, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._finetuning import watch_finetuning
@@ -29,7 +30,7 @@ from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
-from embank.torch._sharded import is_sharded, refuse_unsupported
+from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import TableModule, identity, table_modules
 from embank.torch._vote import Vote
@@ -51,7 +52,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     tables ends this one's job. Without a process group, it steps the job that you have declared, if any.
 
     Args:
-        model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
+        model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not. Their
+            tables must be those of one client.
         dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
             and any that are added later after them. ``step``, ``zero_grad`` and ``state_dict`` cover
             both. Give schedulers the result. If it was made before :func:`convert`, it gets the converted
@@ -97,6 +99,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules = table_modules(model)
+        self._client = _client_of(self._table_modules)
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
@@ -123,7 +126,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 by_identity[identity(module.tables[0])].anchors.append(module.anchor)
         self._by_table = list(by_identity.values())
         self.tables = tuple(it.table for it in self._by_table)
-        self._clients = list(dict.fromkeys(table.client for table in self.tables))
         betas = dense.defaults.get("betas") if dense else None
         defaults = {"betas": betas} if betas else {"momentum": 0.0}
         self._groups = Groups()
@@ -131,6 +133,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._groups.complete(dense)
         Joinable.__init__(self)
         self.dense = dense
+        self._dense_steps = None if dense is None else DenseSteps(dense, self._table_modules)
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
             # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
@@ -201,6 +204,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         may raise, as on Ctrl-C, after they were accepted. They are then forgotten, so a second call does not
         push them again, but in a job it is another step: ``job.next_step`` tells.
 
+        A ``dense`` that is not one of PyTorch's may clip in its ``step``. So it steps once the gradients
+        have been checked, but before the push. If that times out, the next call does not step it again.
+
         Args:
             closure: Computes the loss and its gradients, as for any optimizer.
 
@@ -217,7 +223,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
-        timeout = self._clients[0]._options["timeout"]
+        timeout = self._client._options["timeout"]
         has_pushed = bool(self._early and self._early.end_step(found_inf is not None, timeout))
         if found_inf or self._has_overflowed():
             self.zero_grad()
@@ -225,26 +231,22 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._finish_step()
             _handed_out.guard()
             return result
-        check_anchors(self._owners)
-        for module in self._owners:
-            if isinstance(module, Converted) and module._gradients.is_waiting:
-                _handed_out.refuse_writes(module.weight)
-        self._refuse_for_any_rank(has_pushed)
-        self._check_settings(has_pushed)
-        if not has_pushed:
-            unscale_as_asked(self, self._owners)
-            self._push(self._divisor())
-        self._finish_step()
-        if self.dense is not None:
-            step_dense(self.dense, self._table_modules)
+        check, push = partial(self._check_step, has_pushed), partial(self._step_rows, has_pushed)
+        if self._dense_steps:
+            self._dense_steps.step(check, self._foresee_push, push)
+        else:
+            check()
+            push()
         _handed_out.guard()
         return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
-        for module in self._table_modules:
-            module._gradients.clear()
         super().zero_grad(set_to_none)
+        for module in self._table_modules:
+            module._gradients.discard()
+        if self._dense_steps:
+            self._dense_steps.is_ahead = False
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         if "table" in param_group:
@@ -267,12 +269,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        for client in self._clients:
-            if job := self._job_on(client):
-                job.drain()
-                _shutting_out.date_training(job.tables)
-            else:
-                client.flush([table for table in self.tables if table.client is client])
+        if job := self._open_job():
+            job.drain()
+            _shutting_out.date_training(job.tables)
+        else:
+            self.flush()
 
     def flush(self) -> None:
         """Sends at once all that this host holds back, and returns when that is acknowledged.
@@ -280,8 +281,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
-        for client in self._clients:
-            client.flush([table for table in self.tables if table.client is client])
+        self._client.flush(self.tables)
 
     def join_hook(self, **options: Any) -> JoinHook:
         """For PyTorch's ``Join``: a rank that has run out of data goes on taking empty steps."""
@@ -322,6 +322,26 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _divisor(self) -> float:
         return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
+
+    def _check_step(self, has_pushed: bool) -> None:
+        check_anchors(self._owners)
+        for module in self._owners:
+            if isinstance(module, Converted) and module._gradients.is_waiting:
+                _handed_out.refuse_writes(module.weight)
+        self._refuse_for_any_rank(has_pushed)
+        self._check_settings(has_pushed)
+
+    def _step_rows(self, has_pushed: bool) -> None:
+        if not has_pushed:
+            unscale_as_asked(self, self._owners)
+            self._push(self._divisor())
+        self._finish_step()
+
+    def _foresee_push(self) -> None:
+        """Raises for all that can be known of a push before it is made."""
+        sizes = [it.abs().amax().to(self.join_device) for it in self._updates()[2] if it.numel()]
+        if sizes and not torch.stack(sizes).amax() <= _LARGEST_GRADIENT * self._divisor():
+            raise ValueError(UNSOUND)
 
     def _refuse_for_any_rank(self, has_pushed: bool) -> None:
         """A rank whose gradient a table refuses would raise by itself, and the others would step."""
@@ -385,7 +405,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._early:
             self._early.has_agreed = False
         # While FSDP has an anchor gathered, a write to it would be lost.
-        owners = (it for it in self._owners if is_sharded(it.anchor) or not _fsdp.is_managed(it))
+        owners = (it for it in self._owners if is_sharded(it.anchor) or not is_managed(it))
         trained = [it for it in owners if it.anchor.requires_grad]
         try:
             for module in trained:
@@ -411,7 +431,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             torch._foreach_mul_(gradients, divisor)
             raise
 
-    def _push(self, divisor: float) -> None:
+    def _updates(self) -> tuple[list[Table], list[Batch], list[Tensor], list[float]]:
         if not self._membership and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
@@ -419,51 +439,58 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             )
         for module in self._table_modules:
             module._calls.forget()
-        for client in self._clients:
-            self._push_to(client, divisor)
-
-    def _job_on(self, client: Client) -> Job | None:
-        if self._membership:
-            return self._membership.open_job()
-        return next((table.job for table in self.tables if table.client is client and table.job), None)
-
-    def _push_to(self, client: Client, divisor: float) -> None:
         tables, batches, gradients, rates = list[Table](), list[Batch](), list[Tensor](), list[float]()
         for it, rate in zip(self._by_table, self._rates(), strict=True):
-            if it.table.client is client and (merged := it.update()):
+            if merged := it.update():
                 tables.append(it.table)
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
-        _shutting_out.note_arrival(
-            it for it in self.tables if it.client is client and it.name in self._loadable
-        )
+        _shutting_out.note_arrival(it for it in self.tables if it.name in self._loadable)
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
         before_push(tables)
+        return tables, batches, gradients, rates
+
+    def _push(self, divisor: float) -> None:
+        tables, batches, gradients, rates = self._updates()
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
-        job = self._job_on(client)
+        job = self._open_job()
         handovers = job._native.handovers() if job else 0
         try:
             if job:
                 job.step(updates, lr=rates)
             elif updates:
-                client.update_many(updates, lr=rates)
-            self._forget_gradients(client)
+                self._client.update_many(updates, lr=rates)
+            self._forget_gradients()
         except BaseException:
             # A signal handler may raise after they were taken.
             if updates.receipts or (job and job._native.handovers() != handovers):
-                self._forget_gradients(client)
+                self._forget_gradients()
             raise
         if job and handovers == 1:  # Its second step has waited for all of the job's trainers.
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
 
-    def _forget_gradients(self, client: Client) -> None:
+    def _open_job(self) -> Job | None:
+        if self._membership:
+            return self._membership.open_job()
+        return next((table.job for table in self.tables if table.job), None)
+
+    def _forget_gradients(self) -> None:
         for module in self._table_modules:
-            if module.tables[0].client is client:
-                module._gradients.clear()
+            module._gradients.clear()
+
+
+def _client_of(modules: list[TableModule]) -> Client:
+    client, *others = {table.client for module in modules for table in module.tables}
+    if others:
+        raise ValueError(
+            "the model's tables belong to several clients, so a step that failed could have reached some and "
+            "not the others. Open them all on one client, or make an Optimizer for each client's modules."
+        )
+    return client
 
 
 @dataclass
@@ -473,7 +500,7 @@ class _TableGradients:
     table: Table
     parts: list[RowGradient] = field(default_factory=list)
     anchors: list[Tensor] = field(default_factory=list)
-    all_rows: tuple[Batch, TableModule] | None = None
+    all_rows: tuple[Batch, Converted] | None = None
     """The rows that take a step whenever any does, under ``step_all_rows``, and their module."""
 
     def parameter_group(self, lr: float | None) -> dict[str, Any]:
@@ -491,11 +518,21 @@ class _TableGradients:
         """As in PyTorch, all rows also take a step on a gradient that ``zero_grad`` has left as zeros."""
         parts = self.given()
         if self.all_rows:
-            every_row, anchor = self.all_rows[0], self.all_rows[1].anchor
+            anchor = self.all_rows[1].anchor
             if parts or getattr(anchor.grad, "was_zeroed", False):
+                every_row = (
+                    self._without_padding if self.all_rows[1]._has_unstored_padding else self.all_rows[0]
+                )
                 shape, device = (len(every_row), self.table.dim), anchor.device
                 parts.append((every_row, torch.zeros(shape, dtype=torch.float32, device=device)))
         return merge(parts) if parts else None
+
+    @cached_property
+    def _without_padding(self) -> Batch:
+        """No rule moves a row of zeros that never has a gradient."""
+        assert self.all_rows
+        every_row, module = self.all_rows
+        return Batch(every_row.distinct[every_row.distinct != module.padding_idx])
 
     def given(self) -> list[tuple[Batch, Tensor]]:
         return [(it.batch, it.values) for it in self.parts if it.values is not None]

@@ -24,7 +24,7 @@ from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._old_checkpoints import allow_old_anchors
 from embank.torch._pooling import Rows, prepare
-from embank.torch._sharded import is_sharded
+from embank.torch._sharded import is_managed, is_sharded
 from embank.torch._tracing import refuse_export
 from embank.torch._weight import cannot_write
 
@@ -73,7 +73,8 @@ class TableModule(nn.Module):
         self.tables = tuple(tables)
         self.padding_idx = padding_idx
         self.register_parameter(_anchor.NAME, _anchor.new_anchor(device, dtype))
-        self._value = _anchor.AnchorValue()
+        self._value = _anchor.AnchorValue(self.tables)
+        _anchor.put_back([self])
         self._gradients = PendingGradients([table.name for table in tables])
         self._calls = _Calls(len(tables))
         self._pickled_with: list[_fingerprint.Fingerprint] = []
@@ -118,6 +119,8 @@ class TableModule(nn.Module):
 
     def get_extra_state(self) -> Tensor:
         _note(self)
+        if _fingerprint.current_check() and not _fingerprint.are_rows_saved_apart():
+            _anchor.refuse_changes(self)
         return _fingerprint.encode(self._fingerprints())
 
     def set_extra_state(self, state: Tensor) -> None:
@@ -174,7 +177,10 @@ class TableModule(nn.Module):
         super().__setstate__(state)  # type: ignore[no-untyped-call]
         if (anchor := self.anchor).shape == (1, 1):  # As it was at first.
             anchor.data = _anchor.new_anchor(anchor.device, anchor.dtype).data
-            self._value.expected = _anchor.AnchorValue().expected
+            self._value.expected = _anchor.AnchorValue(self.tables).expected
+            self._value.set_tag(0)
+        elif not hasattr(self._value, "tag"):  # Nor had it a tag until later.
+            self._value.set_tag(0)
         self._register()
 
     def __deepcopy__(self, memo: dict[int, Any]) -> TableModule:
@@ -259,7 +265,7 @@ class TableModule(nn.Module):
         size = membership.ranks.size
         if ddp := DistributedDataParallel._active_ddp_module:
             size = ddp.process_group.size()
-        elif _fsdp.is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
+        elif is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
             size = mesh.size()
         if size < membership.ranks.size:
             raise WeightError(
