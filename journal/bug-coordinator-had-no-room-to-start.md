@@ -6,9 +6,10 @@ Found by an independent tester of the change that keeps a server's held room whi
 
 **The cause.** The servers' room used to come free when they ended, and so served every process on the disk. Now it stays theirs, and the coordinator had none.
 
-**The fix.** A coordinator with `--data`, and `embank up`, keep a file `.spare` that is 64 KiB larger than the file that they last wrote. On a full disk they write the new contents into it, and rename it.
-The file that it replaces leaves the room for the next spare. So a running coordinator can store a drop on such a disk too.
+**The fix.** A coordinator with `--data`, and `embank up`, keep a file `.spare` that is 64 KiB larger than the file that they last wrote. On a full disk they write the new contents into it, and exchange the two names.
+The old file is then the spare. So a running coordinator can store a drop on such a disk too.
+The first version renamed, and allocated a new spare. A second independent tester showed that a program which keeps writing took that room within two drops.
 
-**What it cost.** That much disk, and two calls to allocate it for each change of the map. It does not help where room cannot be held, as on ZFS, or if a program that is still writing takes the room between two changes.
+**What it cost.** That much disk, and two calls to allocate it for each change of the map. It does not help where room cannot be held, as on ZFS, and beside a program that keeps writing the map cannot grow by a block.
 
 **The test.** `tests/cluster/test_full_shared_disk.py`.

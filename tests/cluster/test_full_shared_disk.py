@@ -2,14 +2,15 @@
 
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embank
-from harness import Node, free_port, wait_until
-from known_issues import in_own_process
+from harness import Cluster, Node, free_port, wait_until
+from known_issues import STEADY, in_own_process, running
 
 
 def fill(disk: Path) -> None:
@@ -38,3 +39,33 @@ def test_a_cluster_on_one_disk_starts_again_after_that_has_filled(tmp_path: Path
         assert client.table("kept").read([1])[0].sum() == 64
         client.drop_table("dropped")
     up.stop(signal.SIGINT)
+
+
+_KEEPS_WRITING = """
+import contextlib, sys
+with open(sys.argv[1], "ab", buffering=0) as clutter:
+    while True:
+        with contextlib.suppress(OSError):
+            clutter.write(bytes(4096))
+"""
+
+
+@in_own_process("unshare", "--map-root-user", "--mount")
+def test_a_program_that_keeps_writing_does_not_take_the_room_for_the_map(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", servers=1, shards=1, coordinator_flags=STEADY)
+    [coordinator] = cluster.coordinators
+    disk = coordinator.data
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "small", disk], check=True)
+    with cluster:
+        with embank.connect(cluster.address) as client:
+            names = [client.table(f"t{number}", dim=1).name for number in range(10)]
+            fill(disk)
+            with running(sys.executable, "-c", _KEEPS_WRITING, disk / "clutter"):
+                for name in names[1:]:
+                    client.drop_table(name)
+        coordinator.stop(signal.SIGINT)
+        fill(disk)
+        coordinator.start()
+        with embank.connect(cluster.address) as client:
+            assert [it.name for it in client.tables()] == names[:1]

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Resource, getrlimit};
 
 /// A process that was just killed holds its lock until the kernel has taken its memory back.
@@ -131,26 +132,37 @@ impl LockedDir {
     /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
         let draft = self.path.join(draft_of(name));
-        let write_through = |draft: &Path, file: io::Result<File>| {
-            let mut file = file?;
+        let (path, spare) = (self.path.join(name), self.path.join(SPARE));
+        let write = |mut file: File| {
             file.write_all(contents)?;
             file.set_len(contents.len() as u64)?;
-            file.sync_all()?;
-            std::fs::rename(draft, self.path.join(name))?;
-            File::open(&self.path)?.sync_all()
+            file.sync_all()
         };
-        let spare = self.path.join(SPARE);
-        let written = match write_through(&draft, File::create(&draft)) {
-            // Written in place, since whatever fills the disk would take any room that was freed.
+        let sync_names = || File::open(&self.path)?.sync_all();
+        let through_draft = || {
+            write(File::create(&draft)?)?;
+            std::fs::rename(&draft, &path)?;
+            sync_names()
+        };
+        // In place, and the old file becomes the spare, since whatever fills the disk would take any room that was freed.
+        let through_spare = || {
+            let _ = std::fs::remove_file(&draft);
+            write(File::options().write(true).open(&spare)?)?;
+            if renameat_with(CWD, &spare, CWD, &path, RenameFlags::EXCHANGE).is_err() {
+                std::fs::rename(&spare, &path)?;
+            }
+            // Until this is done a power cut may bring the old file back, so it must not be written over.
+            sync_names().inspect_err(|_| drop(std::fs::remove_file(&spare)))
+        };
+        let written = match through_draft() {
             Err(error) if self.has_spare && embank_store::is_full(&error) && spare.exists() => {
-                let _ = std::fs::remove_file(&draft);
-                write_through(&spare, File::options().write(true).open(&spare))
+                through_spare()
             }
             written => written,
         };
-        written.with_context(|| format!("cannot write {:?}", self.path.join(name)))?;
+        written.with_context(|| format!("cannot write {path:?}"))?;
         if self.has_spare {
-            // On a full disk the file that was replaced has just left its room.
+            // On a full disk the first may succeed where the second does not.
             for bytes in [contents.len() as u64, contents.len() as u64 + GROWTH_BYTES] {
                 let _ = allocate(&spare, bytes);
             }
