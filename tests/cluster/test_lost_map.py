@@ -171,7 +171,10 @@ def test_an_old_map_undoes_no_restore_and_brings_back_no_dropped_table(tmp_path:
         assert read(cluster.address, "ads", "dropped") == [1001, 0]
 
 
-def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path: Path) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_third_server_notices_two_disks_from_the_coordinators_outage(
+    tmp_path: Path, restarts: bool
+) -> None:
     first_mark_due = time.monotonic() + 10
     with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
         [coordinator], holders = cluster.coordinators, cluster.holders()
@@ -186,6 +189,9 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
 
             add_one()
             coordinator.kill()
+            if restarts:
+                witness.kill()
+                witness.start()
             for number, server in enumerate(holders):
                 server.pause()
                 shutil.copytree(server.data, tmp_path / f"old-{number}")

@@ -38,7 +38,7 @@ pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
-pub use marks::Mark;
+pub use marks::{Mark, Marks};
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;
 pub use slow_disks::SlowDisk;

@@ -36,7 +36,7 @@ pub struct Mark {
 
 /// The highest mark of each shard.
 #[derive(Debug, Default)]
-pub(crate) struct Marks(BTreeMap<ShardId, Mark>);
+pub struct Marks(BTreeMap<ShardId, Mark>);
 
 impl Marks {
     /// Returns whether any of them is news.

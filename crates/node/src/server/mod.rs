@@ -29,6 +29,7 @@ mod orphan;
 mod peers;
 mod replies;
 mod reports;
+mod witness;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -154,21 +155,21 @@ pub async fn run(
     ));
     let mut data_dir = DataDir::open(&settings.data, settings.machine)?;
     let (addresses, security) = (settings.addresses, settings.security.clone());
-    let listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
+    let mut listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
     let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
     let incarnation = Incarnation(embank_link::random());
-    let starting = Join {
+    let starting = watch::Sender::new(Join {
         identity: data_dir.identity(),
         incarnation,
         newest_map: None,
         opening: data_dir.shards()?,
         is_unused: false,
         marks: data_dir.saved_marks(),
-    };
-    reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, starting).await;
+    });
+    reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, &starting).await;
     ready(&listeners.address);
 
-    // The folder stays as it is until a coordinator has agreed that it is this cluster's.
+    // But for its marks, the folder stays as it is until a coordinator has agreed that it is this cluster's.
     let saved_map = data_dir.saved_map().map(Arc::new);
     let join = Join {
         identity: data_dir.identity(),
@@ -180,6 +181,7 @@ pub async fn run(
     };
     let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
+        never = witness::take_marks(&mut listeners.links, &data_dir, &starting) => match never {},
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
     let (open_files, held) = (listeners.open_files, data_dir.shards()?.len().max(first_copies as usize));
@@ -242,7 +244,9 @@ pub async fn run(
     runtime.spawn(accept(server.clone(), listeners.links));
 
     let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
-    reporter.handle_marks(&server.data_dir.saved_marks());
+    if join.identity == Some(identity) {
+        reporter.handle_marks(&starting.borrow().marks);
+    }
     let pinger = Pinger::start(server.member, listeners.pings)?;
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.

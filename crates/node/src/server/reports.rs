@@ -35,13 +35,18 @@ const DENIAL_GRACE: Duration = Duration::from_secs(3);
 /// Reading them can take minutes, in which nobody must give those shards up.
 ///
 /// That runs on other `threads`, since this one waits for the disk meanwhile.
-pub(super) async fn say_starting(threads: &Handle, coordinators: &[String], security: &Security, join: Join) {
-    if join.identity.is_none() || join.opening.is_empty() {
+pub(super) async fn say_starting(
+    threads: &Handle,
+    coordinators: &[String],
+    security: &Security,
+    join: &watch::Sender<Join>,
+) {
+    if join.borrow().identity.is_none() || join.borrow().opening.is_empty() {
         return;
     }
-    let (join, (untold, mut all_told)) = (Arc::new(join), mpsc::channel::<()>(1));
+    let (untold, mut all_told) = mpsc::channel::<()>(1);
     for address in coordinators {
-        let (address, security, join) = (address.clone(), security.clone(), join.clone());
+        let (address, security, join) = (address.clone(), security.clone(), join.subscribe());
         let mut untold = Some(untold.clone());
         threads.spawn(async move {
             while repeat_start(&address, &security, &join, &mut untold).await.is_err() {
@@ -57,12 +62,13 @@ pub(super) async fn say_starting(threads: &Handle, coordinators: &[String], secu
 async fn repeat_start(
     address: &str,
     security: &Security,
-    join: &Join,
+    join: &watch::Receiver<Join>,
     untold: &mut Option<mpsc::Sender<()>>,
 ) -> Result<()> {
     let mut link = dial(address, security).await?;
     loop {
-        link.sender.send(join).await?;
+        link.sender.queue(&*join.borrow())?;
+        link.sender.flush().await?;
         let goes_on: bool = timeout(Duration::from_secs(1), link.receiver.receive()).await??;
         *untold = None;
         if !goes_on {
