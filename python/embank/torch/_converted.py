@@ -25,6 +25,7 @@ from embank.torch._loading import (
     fingerprint_as_weight,
     is_being_gathered,
     is_called_by,
+    is_restored_to,
     load_rows,
 )
 from embank.torch._lookup import Call
@@ -48,6 +49,7 @@ class Converted(TableModule):
     """Whether a later ``convert`` has given this module's table to another model."""
     _has_warned_of_size = False
     _steps_all_rows: bool
+    _follows_padding = True
 
     @property
     def weight(self) -> Weight:
@@ -85,7 +87,7 @@ class Converted(TableModule):
         parameters = super().named_parameters(prefix, recurse, remove_duplicate)
         if recurse or not is_called_by("_load_model_state_dict"):
             return parameters
-        if self.weight.is_small:
+        if self.weight.is_small and not _fingerprint.are_rows_saved_apart():
             return iter([("weight", self.weight)])
         return iter([*parameters, ("_extra_state", nn.Parameter(torch.empty(0, device=self.anchor.device)))])
 
@@ -157,6 +159,11 @@ class Converted(TableModule):
     def _before_lookup(self, training: bool) -> None:
         refuse_writes(self._weight)
         self._before_read(training)
+        if self.padding_idx is not None and self._pads_with_zeros:
+            weight = self._weight
+            is_loadable_alone = weight.is_small and not self._gradients.has_optimizer
+            if is_loadable_alone or weight.followed_through is not weight.table._opened:
+                weight.follow_padding()
 
     def _before_read(self, training: bool) -> None:
         if training:
@@ -230,7 +237,9 @@ def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: s
         if isinstance(state, Tensor):
             check(weight.table, _fingerprint.decode(state, 1)[0])
         elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:
-            differing_ids(weight, as_it_is(rows))
+            rows = as_it_is(rows)
+            if not is_restored_to(weight, rows):
+                differing_ids(weight, rows)
 
 
 def _options_of(module: Any) -> tuple[object, ...]:
