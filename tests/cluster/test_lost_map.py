@@ -3,13 +3,14 @@
 import shutil
 import signal
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
+from harness import Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
 
 
@@ -171,15 +172,24 @@ def test_an_old_map_undoes_no_restore_and_brings_back_no_dropped_table(tmp_path:
         assert read(cluster.address, "ads", "dropped") == [1001, 0]
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_third_server_notices_two_disks_from_the_coordinators_outage(
-    tmp_path: Path, restarts: bool
-) -> None:
+def has_saved(server: Node, address: str) -> bool:
+    saved_map = server.data / "map"
+    return saved_map.exists() and address.encode() in saved_map.read_bytes()
+
+
+@pytest.mark.parametrize("restarts", ["never", "on a fixed port", "on any port"])
+def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path: Path, restarts: str) -> None:
     first_mark_due = time.monotonic() + 10
     with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
         [coordinator], holders = cluster.coordinators, cluster.holders()
         (witness,) = (server for server in cluster.servers if server not in holders)
         marks = witness.data / "marks"
+        if restarts == "on a fixed port":
+            witness.kill()
+            witness.args += ["--listen", f"127.0.0.1:{free_port()}"]
+            cluster.id_of(witness.start())
+        for server in cluster.servers:
+            wait_until(partial(has_saved, server, witness.address), "all know where the witness listens")
         with embank.connect(cluster.address) as client:
             table = open_table(client, "ads")
 
@@ -189,7 +199,7 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(
 
             add_one()
             coordinator.kill()
-            if restarts:
+            if restarts != "never":
                 witness.kill()
                 witness.start()
             for number, server in enumerate(holders):

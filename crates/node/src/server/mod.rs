@@ -154,7 +154,7 @@ pub async fn run(
             .build()?,
     ));
     let mut data_dir = DataDir::open(&settings.data, settings.machine)?;
-    let (addresses, security) = (settings.addresses, settings.security.clone());
+    let (addresses, security) = (settings.addresses.clone(), settings.security.clone());
     let mut listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
     let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
     let incarnation = Incarnation(embank_link::random());
@@ -179,9 +179,11 @@ pub async fn run(
         is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
         marks: Vec::new(),
     };
+    let (links, listen) = (&mut listeners.links, &settings.addresses.listen);
+    let witnessing = witness::take_marks(links, listen, &settings.security, &data_dir, &starting);
     let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
-        never = witness::take_marks(&mut listeners.links, &data_dir, &starting) => match never {},
+        never = witnessing => match never {},
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
     let (open_files, held) = (listeners.open_files, data_dir.shards()?.len().max(first_copies as usize));

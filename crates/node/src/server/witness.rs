@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use embank_link::Listener;
+use embank_link::{Listener, Security};
 use embank_placement::Marks;
 use embank_wire::Role;
 use tokio::sync::watch;
@@ -15,16 +15,22 @@ use crate::messages::{Join, PeerHello};
 /// An ordinary start is over by then, and its callers have waited to be served.
 const GRACE: Duration = Duration::from_secs(2);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(1);
+/// For handshakes on the former port.
+const FILES: usize = 40;
 
 /// Saves the marks that are sent to the folder's owner, and adds them to what the server says while it is `starting`.
 /// It hangs up on all other callers, who dial again.
 pub(super) async fn take_marks(
     listener: &mut Listener,
+    listen: &str,
+    security: &Security,
     data_dir: &DataDir,
     starting: &watch::Sender<Join>,
 ) -> Infallible {
     let Some(identity) = data_dir.identity() else { return std::future::pending().await };
     sleep(GRACE).await;
+    let mut former = listen_as_before(listen, security, data_dir).await;
+    let listener = former.as_mut().unwrap_or(listener);
     let mut known = Marks::default();
     known.add(&starting.borrow().marks);
     loop {
@@ -40,4 +46,11 @@ pub(super) async fn take_marks(
             }
         }
     }
+}
+
+/// A server that takes any free port has a new one now, and the others know only the one in the map.
+async fn listen_as_before(listen: &str, security: &Security, data_dir: &DataDir) -> Option<Listener> {
+    let (host, map) = (listen.strip_suffix(":0")?, data_dir.saved_map()?);
+    let (_, port) = map.servers.get(&data_dir.identity()?.server)?.contact.address.rsplit_once(':')?;
+    Listener::bind_within(&format!("{host}:{port}"), security, FILES).await.ok()
 }
