@@ -184,7 +184,8 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
         [coordinator], holders = cluster.coordinators, cluster.holders()
         (witness,) = (server for server in cluster.servers if server not in holders)
         marks = witness.data / "marks"
-        if restarts == "on a fixed port":
+        if restarts != "never":
+            # A port that the kernel gives out might go to another test.
             witness.kill()
             witness.args += ["--listen", f"127.0.0.1:{free_port()}"]
             cluster.id_of(witness.start())
@@ -201,6 +202,8 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
             coordinator.kill()
             if restarts != "never":
                 witness.kill()
+                if restarts == "on any port":
+                    witness.args[-1] = "127.0.0.1:0"
                 witness.start()
             for number, server in enumerate(holders):
                 server.pause()

@@ -15,6 +15,8 @@ use crate::messages::{Join, PeerHello};
 /// An ordinary start is over by then, and its callers have waited to be served.
 const GRACE: Duration = Duration::from_secs(2);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(1);
+/// Any connection of the host may have the former port for a while.
+const BIND_INTERVAL: Duration = Duration::from_secs(1);
 /// For handshakes on the former port.
 const FILES: usize = 40;
 
@@ -29,12 +31,19 @@ pub(super) async fn take_marks(
 ) -> Infallible {
     let Some(identity) = data_dir.identity() else { return std::future::pending().await };
     sleep(GRACE).await;
-    let mut former = listen_as_before(listen, security, data_dir).await;
-    let listener = former.as_mut().unwrap_or(listener);
+    let (address, mut former, mut has_warned) = (former_address(listen, data_dir), None, false);
     let mut known = Marks::default();
     known.add(&starting.borrow().marks);
     loop {
-        let mut link = listener.accept().await;
+        if let (Some(address), None) = (&address, &former) {
+            match Listener::bind_within(address, security, FILES).await {
+                Ok(bound) => former = Some(bound),
+                Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                Err(error) => tracing::warn!(%error, "other servers may not find this one for now"),
+            }
+        }
+        let caller = former.as_mut().unwrap_or(&mut *listener).accept();
+        let Ok(mut link) = timeout(BIND_INTERVAL, caller).await else { continue };
         if link.role == Role::Node
             && let Ok(Ok(PeerHello { to, marks, .. })) = timeout(HELLO_TIMEOUT, link.receiver.receive()).await
             && to == identity
@@ -49,8 +58,8 @@ pub(super) async fn take_marks(
 }
 
 /// A server that takes any free port has a new one now, and the others know only the one in the map.
-async fn listen_as_before(listen: &str, security: &Security, data_dir: &DataDir) -> Option<Listener> {
+fn former_address(listen: &str, data_dir: &DataDir) -> Option<String> {
     let (host, map) = (listen.strip_suffix(":0")?, data_dir.saved_map()?);
     let (_, port) = map.servers.get(&data_dir.identity()?.server)?.contact.address.rsplit_once(':')?;
-    Listener::bind_within(&format!("{host}:{port}"), security, FILES).await.ok()
+    Some(format!("{host}:{port}"))
 }
