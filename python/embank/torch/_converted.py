@@ -50,6 +50,8 @@ class Converted(TableModule):
     _has_warned_of_size = False
     _steps_all_rows: bool
     _follows_padding = True
+    _has_unstored_padding = False
+    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
 
     @property
     def weight(self) -> Weight:
@@ -159,11 +161,15 @@ class Converted(TableModule):
     def _before_lookup(self, training: bool) -> None:
         refuse_writes(self._weight)
         self._before_read(training)
-        if self.padding_idx is not None and self._pads_with_zeros:
+        if self.padding_idx is not None and self._takes_padding_for_zeros():
             weight = self._weight
             is_loadable_alone = weight.is_small and not self._gradients.has_optimizer
             if is_loadable_alone or weight.followed_through is not weight.table._opened:
                 weight.follow_padding()
+
+    def _takes_padding_for_zeros(self) -> bool:
+        """A bag never looks its padding up, but its weight shows that row."""
+        return self._pads_with_zeros if isinstance(self, nn.Embedding) else self._has_unstored_padding
 
     def _before_read(self, training: bool) -> None:
         if training:
@@ -202,6 +208,7 @@ def convert_in_place(
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
     first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
+    _anchor.put_back([first])
     shared = {"_gradients": first._gradients, "_value": first._value}
     weight = Weight.take_over(parameter, table, is_small)
     for plain in modules:

@@ -17,8 +17,9 @@ from torch import Tensor, nn
 
 from embank import Conflict, HistoryChanged, Job, Table, TableDropped
 from embank._batch import as_weights
-from embank.torch import _handed_out
+from embank.torch import _anchor, _handed_out
 from embank.torch._fingerprint import RowsMismatch
+from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import Membership
 from embank.torch._past import past_of
 from embank.torch._sharded import is_sharded
@@ -75,7 +76,7 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     ``call`` is the same object for all modules in one call of ``load_state_dict``.
     """
     table, gradients, rows = weight.table, weight.owner()._gradients, _handed_out.as_it_is(given)
-    is_repeated = _is_repeated(table, given, call)
+    is_repeated, changes = _is_repeated(table, given, call), past_of(table).changes
     for owner in weight.owners:
         owner._calls.ready.clear()  # Rows that were fetched ahead are about to be out of date.
     # No host may still hold a gradient, which would land on the new rows, nor keep a copy of the old ones.
@@ -95,6 +96,9 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     else:
         written = _prepare(weight, rows)()
     past_of(table).note_load(table, written)
+    # In a process group, another rank may have been first to write them.
+    if past_of(table).changes != changes or torch.distributed.is_initialized():
+        _anchor.note_load([weight.owner()], [stepped_anchor(weight.owner())])
     _handed_out.note_loaded(table, rows)
     weight.follow_padding()
     _handed_out.guard()

@@ -22,6 +22,7 @@ mod reports;
 pub(crate) mod room;
 mod state;
 mod training;
+mod watch;
 mod writing;
 
 use std::collections::VecDeque;
@@ -39,6 +40,7 @@ use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
 use self::reading::Reader;
 use self::state::{State, TableState};
+use self::watch::Watch;
 use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
@@ -78,6 +80,7 @@ pub(crate) struct ShardCache {
     spoiled: Vec<Handle>,
     /// The history of its tables, and the latest entry of that which the shard has named.
     seen: Landmark,
+    watch: Watch,
     requests: Vec<(RequestBody, bool)>,
     /// When there is next something to do.
     wakes_at: Option<Time>,
@@ -102,6 +105,7 @@ impl ShardCache {
             leaves_at: None,
             spoiled: Vec::new(),
             seen: Landmark::default(),
+            watch: Watch::default(),
             requests: Vec::new(),
             wakes_at: None,
         }
@@ -124,8 +128,8 @@ impl ShardCache {
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
-            Order::Step(_) => {
-                dating.note_given_step(now, stream.is_connected);
+            Order::Step(ref step) => {
+                dating.note_given_step(step.given_at);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -138,8 +142,11 @@ impl ShardCache {
         let is_ours = at.history == self.seen.history;
         let is_disowned = is_ours && matches!(reply, ReplyBody::Refused { refusal: Refusal::GoneBack, .. });
         // Whatever it refuses, a shard may not have compared its log with ours yet.
-        if is_ours && at.position > self.seen.position && !matches!(reply, ReplyBody::Refused { .. }) {
-            self.seen = at;
+        if is_ours && !matches!(reply, ReplyBody::Refused { .. }) {
+            self.watch.note_reply(now, &reply, at.position);
+            if at.position > self.seen.position {
+                self.seen = at;
+            }
         }
         let state = &mut self.state;
         (state.now, state.position) = (now, self.seen.position);
@@ -207,7 +214,6 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
-        self.state.dating.was_cut_off = true;
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -259,6 +265,10 @@ impl ShardCache {
             .min();
         let due = self.wakes_at.or(self.plan.as_ref().map(|_| now));
         self.state.stream.pushes.heard.note_timer(now, due);
+        if self.state.stream.is_connected && !self.state.tables.is_empty() {
+            self.requests.extend(self.watch.poll(now, self.seen).map(|request| (request, false)));
+            self.wakes_at = self.wakes_at.into_iter().chain(self.watch.deadline(self.seen)).min();
+        }
         planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
@@ -289,7 +299,9 @@ impl ShardCache {
     pub fn check_invariants(&self) {
         let stream = &self.state.stream;
         let asked = stream.reads.pending().flat_map(|it| &it.sections).flat_map(|it| match &it.destination {
-            Destination::Copies(slots) | Destination::LaterCopies(slots) => &slots[..],
+            Destination::Copies(slots) | Destination::LaterCopies(slots) | Destination::Leases(slots) => {
+                &slots[..]
+            }
             Destination::Trainer { .. } => &[],
         });
         let pushed =
@@ -318,7 +330,7 @@ impl ShardCache {
         }
         let state = &mut self.state;
         writing::stop_merging_rowless(state);
-        state.dating.begin_half(state.now, state.mode);
+        state.dating.begin_half();
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
@@ -353,7 +365,7 @@ impl ShardCache {
     /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
-        state.dating.begin_half(state.now, state.mode);
+        state.dating.begin_half();
         plan.add_cold_rows(state);
         execute::hold(&mut plan, state);
         if state.mode != Mode::FreeRunning {
@@ -365,6 +377,9 @@ impl ShardCache {
             let due = self.calendar.get(&state.step).map(Vec::as_slice);
             self.expected =
                 ExpectedPushes::announce(batches.chain(due), writing::room_in_round(&plan, state), state);
+        }
+        if let Some(batches) = self.reader.batches_of(state.step) {
+            asking::ask_for_leases(batches, state);
         }
         self.reader.batches.release(&plan.step.finished, state);
         plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));
@@ -400,7 +415,7 @@ impl ShardCache {
             Order::Open(table) => {
                 if self.seen.history != table.history {
                     self.seen = Landmark { history: table.history, ..Landmark::default() };
-                    state.dating = Dating::default();
+                    (state.dating, self.watch) = (Dating::default(), Watch::default());
                 }
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
@@ -419,7 +434,7 @@ impl ShardCache {
                 self.give_up(&Error::HistoryChanged);
                 self.state.stream.pushes.end_history();
                 self.state.stream.reads.end_history();
-                self.state.dating = Dating::default();
+                (self.state.dating, self.watch) = (Dating::default(), Watch::default());
                 self.seen = Landmark { history: self.seen.history, ..Landmark::default() };
             }
             Order::Prefetch(batches) => {
