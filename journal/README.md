@@ -225,6 +225,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
 - [A worker without news of its shard was not told that a row had expired under its update](bug-expiry-untold-to-a-worker-without-news.md)
 - [A young row expired under a synchronous step that was waiting to be sent](bug-expiry-untold-under-a-waiting-step.md)
+- [A worker that was paused as its step returned was not told that its row had expired](bug-expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)

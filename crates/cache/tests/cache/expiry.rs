@@ -130,6 +130,23 @@ fn it_is_told_under_a_ttl_of_under_64_s_too() {
     );
 }
 
+/// The call has returned, and the cache's thread has yet to take the step.
+#[test]
+fn a_worker_that_is_paused_as_its_step_returns_is_told_of_an_expiry_in_the_pause_and_of_no_other() {
+    let job =
+        || Rig::in_job_of(1, false, fixed(1000, 64), CacheConfig::default()).with_ttl(200.0).warmed_up();
+    for expired in [ROW.0, neighbour()] {
+        for mut rig in [lone_worker(200.0), job()] {
+            rig.lookup(0, &batch([ROW.0]));
+            let mut step = PendingCall::new(rig.now, Rank(0), rig.tally_step(0, &batch([ROW.0])));
+            assert!(matches!(rig.workers[0].group.poll(rig.now, &mut step), Poll::Ready(Ok(_))));
+            rig.pause(20);
+            rig.remove([expired], RemovalCause::Expired);
+            assert_eq!(rig.is_told(), expired == ROW.0);
+        }
+    }
+}
+
 /// It steps before its timer runs, as a process may that wakes from a pause.
 #[test]
 fn a_later_step_does_not_make_held_updates_pass_for_new_nor_they_its_own_for_old() {
