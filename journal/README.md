@@ -216,6 +216,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
 - [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
+- [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
@@ -309,6 +310,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
+- [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
+- [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
 - [Lookups ended with the container of the trainer that had started the agent](bug-lookups-end-with-the-agents-container.md)
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)

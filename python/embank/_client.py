@@ -271,6 +271,8 @@ class Client:
             first_step=first_step,
         )
         by_table = {table.name: job for table in job.tables}
+        for training in filter(None, map(self._trainings.get, by_table)):
+            training.told = None  # The job's cache knows no dates, and the client's own forgets them.
         try:
             job._declare(first_step)
             job._connection.open_steps += [job._step]

@@ -390,3 +390,59 @@ def test_a_first_step_asks_no_shard_but_those_of_its_rows_and_later_steps_ask_no
             (-model(row).sum()).backward()
             optimizer.step()
     assert asked == [1]
+
+
+def test_one_that_looked_up_just_before_a_load_trains_all_shards_after_a_first_step_on_one(client):
+    loader = counter(client)
+    with embank.connect(client.address, cache=EXACT) as own:
+        optimizer = Optimizer(model := counter(own))
+        model(IDS)
+        load(loader, 10)
+        (-model(IDS[:1]).sum()).backward()
+        optimizer.step()
+        add_one(model, optimizer)
+    assert client.table("0").read(IDS)[0][:, 0].tolist() == [12] + [11] * 63
+
+
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("then", ["drain", "close and step"])
+def test_a_job_of_one_step_is_not_dated_anew_after_a_load(client, tmp_path, shares_cache, then):
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        return model, Optimizer(model)
+
+    def step(model, optimizer):
+        (-model(IDS).sum()).backward()
+        optimizer.step()
+        optimizer.flush()
+
+    def go_on(number, model, optimizer):
+        if then == "drain":
+            optimizer.drain()
+        else:
+            model[0].table.job.close()
+            with shut_out():
+                add_one(model, optimizer)
+        with shut_out():
+            save(tmp_path / str(number), {"model": model})
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        trainers = [start(0), start(1)]
+        list(pool.map(step, *zip(*trainers, strict=True)))
+        load(counter(client), 10)
+        list(pool.map(go_on, range(2), *zip(*trainers, strict=True)))
+    assert values(client) == {10}
+
+
+@pytest.mark.parametrize("steps_in_job", [True, False], ids=["of the same name", "without a step"])
+def test_a_job_does_not_let_it_in_again(client, earlier, steps_in_job):
+    model, table = earlier[0], earlier[0][0].table
+    declare = partial(table.client.job, "run", [table], host=0, hosts=1)
+    with declare():
+        if steps_in_job:
+            add_one(*earlier)
+    load(counter(client), 10)
+    with shut_out(), declare() if steps_in_job else ExitStack():
+        add_one(model, earlier[1])
+    assert values(client) == {10}

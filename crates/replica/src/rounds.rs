@@ -37,6 +37,8 @@ pub(crate) struct Rounds {
     staged: BTreeMap<WriterId, (JobId, u32)>,
     /// When each open round's hosts were last told that it waits, if they have been.
     noticed_at: BTreeMap<JobId, Time>,
+    /// How much of the log was applied when notices were last considered.
+    noticed_through: LogIndex,
     /// The open writers that have sent free-running parts.
     free_hosts: BTreeMap<WriterId, FreeHost>,
     /// How often each writer has been asked again for the parts of its present step.
@@ -271,11 +273,14 @@ impl Rounds {
         gone.into_iter().for_each(|writer| self.unstage(writer));
     }
 
-    /// Tells the hosts of each round that has been open for a while whom it waits for.
-    pub fn send_notices(&mut self, core: &mut Core) {
+    /// Tells the hosts of each round that has been open for a while whom it waits for. They also hear at once of
+    /// each entry up to the `last_sweep`, since a new primary may not know that it has spared their rows.
+    pub fn send_notices(&mut self, last_sweep: LogIndex, core: &mut Core) {
+        let applied = core.state.shard().map_or(LogIndex(0), Shard::applied);
+        let has_swept = std::mem::replace(&mut self.noticed_through, applied) < last_sweep.min(applied);
         for (&job, round) in &mut self.open {
             let due = self.noticed_at.get(&job).copied().unwrap_or(round.opened_at) + NOTICE_INTERVAL;
-            if core.now < due {
+            if core.now < due && !(has_swept && self.noticed_at.contains_key(&job)) {
                 core.wake_by(due);
                 continue;
             }
@@ -372,5 +377,6 @@ impl Rounds {
 
 fn notify(round: &OpenRound, member: &Member, hosts: Vec<u32>, out: &mut Outbox) {
     let Member { writer, staged, .. } = *member;
-    round.caller(member, staged).answer(ReplyBody::Waiting { writer, staged, hosts }, out);
+    let notice = ReplyBody::Waiting { writer, staged, hosts, is_set_aside: round.is_set_aside() };
+    round.caller(member, staged).answer(notice, out);
 }

@@ -215,7 +215,7 @@ impl Writes {
         }
         // A primary that may have been deposed must not ask hosts to go on waiting for it.
         if primary.has_lease(core) {
-            self.rounds.send_notices(core);
+            self.rounds.send_notices(self.last_sweep, core);
         }
     }
 

@@ -118,6 +118,7 @@ impl Shard {
             spells.iter().any(|it| (it.first..=it.last).contains(&entry) && self.was_before(date, it, entry))
         };
         let ids = BTreeSet::from_iter(block.rows.ids());
+        let is_since = |entry| Some(entry) > block.rows.spared_through && is_since(entry);
         let mut expired = table.removed.expired().filter(|(entry, _)| is_since(*entry));
         let known_after = table.removed.complete_after();
         let forgotten =

@@ -110,6 +110,8 @@ pub struct PushedRows {
     /// The oldest of the updates was made at most so many milliseconds after the shard's log had last ended at this
     /// entry. If they come late and a row of theirs has expired since, they are refused with [`crate::Refusal::Outlived`].
     pub made_by: Option<(LogIndex, u32)>,
+    /// A primary has said that these rows were in an open round at this entry. So no expiry up to it has harmed them.
+    pub spared_through: Option<LogIndex>,
 }
 
 impl PushedRows {
@@ -427,6 +429,7 @@ impl PushedRowsBuilder {
             trains_since: LogIndex(0),
             held_by: None,
             made_by: None,
+            spared_through: None,
         }
     }
 }

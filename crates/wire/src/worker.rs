@@ -233,8 +233,8 @@ pub enum ReplyBody {
     /// up to so many `ids`.
     Remembers { ids: u32 },
     /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
-    /// for these `hosts`.
-    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32> },
+    /// for these `hosts`. Unless it `is_set_aside`, their rows are [spared](crate::PushedRows::spared_through).
+    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32>, is_set_aside: bool },
     /// For the connection itself, with a [`Refusal::NotPrimary`]: the routes as the server knows them. No coordinator
     /// may be left to tell the worker.
     Routes(Box<Routes>),

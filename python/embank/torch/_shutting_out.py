@@ -45,6 +45,8 @@ def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
             if job._native.handovers() >= 2:  # Its second step has waited for all of them.
                 date_training([table])
             continue
+        if not job and not training.told:  # It may come from such a job.
+            training.dates |= _earlier_dates_of_job(table, training)
         if len(training.dates) < table._open().shards():
             _date_on(table._open().shards_of(batch._native), table, training)
         if (told := (job and job.name, len(training.dates))) != training.told:
@@ -64,10 +66,16 @@ def refuse_if_shut_out(tables: Iterable[Table]) -> None:
     for table in tables:
         past_of(table).may_have_missed_load = True
         if training := _training(table):
-            # Of a job that has only just begun, only its cache knows when all of its trainers had come.
-            dates = training.dates or table._open().job_trains_since()
-            _refuse_if_loaded(table, dates, [min(dates)] if training.dates else dates)
+            earlier = _earlier_dates_of_job(table, training)
+            dates = training.dates | earlier
+            _refuse_if_loaded(table, dates, {*sorted(training.dates)[:1], *earlier})
             training.dates = dates
+
+
+def _earlier_dates_of_job(table: Table, training: Training) -> dict[int, int]:
+    """Only a job's cache knows when all of its trainers had come. They ask later, perhaps after a load."""
+    dates = table._open().job_trains_since()
+    return {shard: at for shard, at in dates.items() if at < training.dates.get(shard, at + 1)}
 
 
 def _date_on(shards: Sequence[int], table: Table, training: Training) -> None:

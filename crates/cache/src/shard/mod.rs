@@ -143,6 +143,9 @@ impl ShardCache {
         }
         let state = &mut self.state;
         (state.now, state.position) = (now, self.seen.position);
+        if is_ours && let ReplyBody::Waiting { writer, staged, is_set_aside: false, .. } = reply {
+            state.stream.pushes.note_spared(writer, staged, at.position);
+        }
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
         if std::mem::take(&mut state.stream.pushes.has_closed_round) {
@@ -462,10 +465,11 @@ impl ShardCache {
             }
             Order::Rejoin(tables) => self.rejoin(tables),
             Order::DateTraining(table, dates) => {
-                if let Some(known) = state.tables.get_mut(table)
-                    && let Ok(at) = dates.binary_search_by_key(&state.shard, |it| it.0)
-                {
-                    known.training.note_date(dates[at].1);
+                if let Some(known) = state.tables.get_mut(table) {
+                    match dates.binary_search_by_key(&state.shard, |it| it.0) {
+                        Ok(at) => known.training.note_date(dates[at].1),
+                        Err(_) => known.training.forget_news(state.stream.reads.last_number()),
+                    }
                 }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),

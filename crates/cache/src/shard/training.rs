@@ -45,6 +45,14 @@ impl Training {
         self.since = Some(self.since.map_or(position, |since| since.min(position)));
     }
 
+    /// Notes that a trainer has asked only other shards. What this one has said so far may be from before a load that
+    /// their dates follow, and would shut the host out of a part of the table.
+    pub fn forget_news(&mut self, earlier_reads: ReadNumber) {
+        if !self.has_begun {
+            (self.news, self.earlier_reads) = (None, earlier_reads);
+        }
+    }
+
     /// 0 if that is not known yet.
     pub fn since(&self) -> LogIndex {
         self.since.unwrap_or_default()

@@ -65,7 +65,7 @@ impl Stream {
                 self.pushes.heard.note(rows.position);
                 return Some(News::Answer(question, rows, as_of));
             }
-            ReplyBody::Waiting { writer, staged, hosts }
+            ReplyBody::Waiting { writer, staged, hosts, .. }
                 if self.pushes.handle_staged(now, writer, staged) =>
             {
                 // A round that waits for this very host may be waiting for a peek that was lost.

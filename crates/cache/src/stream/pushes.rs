@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::{
-    Error, Forecast, JobId, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject,
-    TablePush, Time, WriterId,
+    Error, Forecast, JobId, LogIndex, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence,
+    Subject, TablePush, Time, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -346,6 +346,15 @@ impl Pushes {
             self.made_progress(now);
         }
         is_current
+    }
+
+    /// Notes that an open round had the parts up to `staged` when the log ended at this `position`. They keep their
+    /// dates, since a row that was spared may go as soon as the round is lost.
+    pub fn note_spared(&mut self, id: WriterId, staged: Sequence, position: LogIndex) {
+        let count = if self.id() == Some(id) { staged.0.saturating_sub(self.acknowledged.0) } else { 0 };
+        for Block { push, .. } in self.queue.iter_mut().take(count as usize).flat_map(|it| &mut it.blocks) {
+            push.rows.spared_through = push.rows.spared_through.max(Some(position));
+        }
     }
 
     pub(super) fn handle_closed(&mut self, now: Time, id: WriterId, applied: Sequence) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_cache::{CacheConfig, Call, PendingCall, Rank};
 use embank_rows::{RowId, ShardId};
 use embank_shard::{GivenUpJob, LogEntry};
-use embank_wire::{Catalog, Error, RemovalCause, Retention};
+use embank_wire::{Catalog, Error, RemovalCause, Reply, ReplyBody, RequestBody, Retention};
 
 use crate::outages::{flush_after_cut, workers_that_go_by_the_clock};
 use crate::rig::{Message, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
@@ -334,5 +334,40 @@ fn a_synchronous_job_that_pauses_for_longer_than_the_ttl_is_not_ended_for_what_i
         assert_eq!(rig.workers[0].stats().dirty_rows, 1);
         rig.remove([ROW.0], RemovalCause::Expired);
         assert!(!rig.is_told_by(call));
+    }
+}
+
+/// Its step has a new id. It waits for 20 s, in which the shard forgets which rows have expired.
+fn after_wait_in_round(is_set_aside: bool) -> Rig {
+    let (mut rig, shard) = (Rig::in_job(fixed(1000, 1)).with_ttl(200.0), shard_of(ROW));
+    let ids = batch([ROW.0, (100_000..).find(|&id| shard_of(RowId(id)) == shard).unwrap()]);
+    rig.step(0, &batch([ROW.0]));
+    rig.wait(MOMENT);
+    rig.lookup(0, &ids);
+    rig.stalled.insert(shard);
+    rig.update(0, &ids);
+    rig.pass(20);
+    rig.remove([neighbour()], RemovalCause::Expired);
+    rig.flood();
+    for packet in std::mem::take(&mut rig.network) {
+        if let Message::Request(RequestBody::Push(push)) = packet.message {
+            let (writer, staged) = (push.writer, push.sequence);
+            let body = ReplyBody::Waiting { writer, staged, hosts: vec![1], is_set_aside };
+            let at = rig.shards[shard.0 as usize].landmark();
+            rig.workers[0].partition.handle_reply(rig.now, Reply { shard, body, at });
+        }
+    }
+    rig
+}
+
+#[test]
+fn a_step_that_is_sent_again_answers_only_for_expiries_since_a_round_last_spared_its_rows() {
+    for (is_set_aside, expires_later) in [(false, false), (false, true), (true, false)] {
+        let mut rig = after_wait_in_round(is_set_aside);
+        if expires_later {
+            rig.remove([ROW.0], RemovalCause::Expired);
+        }
+        rig.workers[0].partition.handle_link(shard_of(ROW), true);
+        assert_eq!(rig.is_told(), is_set_aside || expires_later);
     }
 }

@@ -35,7 +35,12 @@ fn a_new_primary_is_asked_again_who_is_missing() {
         if let RequestBody::Push(push) = request
             && rig.sent[..i].contains(request)
         {
-            let body = ReplyBody::Waiting { writer: push.writer, staged: push.sequence, hosts: vec![1] };
+            let body = ReplyBody::Waiting {
+                writer: push.writer,
+                staged: push.sequence,
+                hosts: vec![1],
+                is_set_aside: false,
+            };
             rig.workers[0].partition.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
         }
     }

@@ -295,7 +295,12 @@ impl Host {
     }
 
     fn waiting(self, staged: u64, hosts: &[u32]) -> ReplyBody {
-        ReplyBody::Waiting { writer: self.writer, staged: Sequence(staged), hosts: hosts.into() }
+        ReplyBody::Waiting {
+            writer: self.writer,
+            staged: Sequence(staged),
+            hosts: hosts.into(),
+            is_set_aside: false,
+        }
     }
 }
 

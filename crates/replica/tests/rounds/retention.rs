@@ -392,6 +392,24 @@ fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
     assert_eq!((cluster.rows(), cluster.row()), (1, (2, -5.0)));
 }
 
+/// The primary may fail before the next notice is due, and the next one may not know which rows went.
+#[test]
+fn a_host_that_waits_in_a_round_hears_at_once_that_a_removal_has_spared_its_rows() {
+    for phase in 0..3 {
+        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
+        cluster.set_retention(Some(200.0), None);
+        cluster.update(7..9, 1);
+        cluster.wait(190 * SECOND + phase * SECOND / 3);
+        let host = cluster.open(JobId(1), 0, 2);
+        cluster.push(host, host.part(1, 0, Part::First, 1.0));
+        while cluster.rows() == 2 {
+            cluster.told(host);
+            cluster.wait(SECOND / 20);
+        }
+        assert!(cluster.told(host).contains(&host.waiting(1, &[1])), "phase {phase}");
+    }
+}
+
 #[test]
 fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
     for is_drained in [true, false] {

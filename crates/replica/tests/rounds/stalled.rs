@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use embank_replica::ReplicaConfig;
 use embank_rows::Format;
-use embank_wire::{Part, Push, ReadKind, Refusal, ReplyBody, RequestBody, RequestId, Staleness, Step};
+use embank_wire::{
+    Part, Push, ReadKind, Refusal, ReplyBody, RequestBody, RequestId, Sequence, Staleness, Step,
+};
 
 use crate::sizes::{WIDE, with_little_room, with_rows};
 use crate::{Cluster, EXPIRY, Host, refusals};
@@ -65,7 +67,15 @@ fn a_stalled_round_gives_up_its_room_and_is_applied_once_when_its_host_comes() {
         cluster.wait(EXPIRY / 2);
         step_alone(&mut cluster, healthy, step);
         let told = cluster.told(early);
-        assert!(!told.is_empty() && told.iter().all(|it| *it == early.waiting(2, &[1])), "{told:?}");
+        let has_room = step == 0;
+        let set_aside = ReplyBody::Waiting {
+            writer: early.writer,
+            staged: Sequence(2),
+            hosts: vec![1],
+            is_set_aside: true,
+        };
+        let is_right = |it: &ReplyBody| *it == set_aside || (has_room && *it == early.waiting(2, &[1]));
+        assert!(!told.is_empty() && told.iter().all(is_right), "{told:?}");
     }
     assert!(cluster.replica().stats().held_bytes < 1000);
     cluster.wait(SECOND);
