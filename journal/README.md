@@ -324,3 +324,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [On PyTorch 2.6 a state dict could crash the trainer, or give wrong rows](bug-state-dicts-on-older-pytorch.md)
 - [On PyTorch 2.6 the rows did not follow FSDP's divide factor](bug-fsdps-factor-missed-on-older-pytorch.md)
 - [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](bug-backward-for-a-weight-on-older-pytorch.md)
+- [`resume` paired the dense weights with rows that were not theirs](bug-resume-beside-other-rows.md)
+- [After a restore, a small table refused the state dict of that very moment](bug-small-table-refuses-its-restored-state.md)
+- [An optimizer's state dict of an earlier build resumed without the rows' state](bug-earlier-optimizer-state-is-not-checked.md)
+- [Under DDP with a smaller group, the rows' gradients were divided by all ranks](bug-ddps-smaller-group-is-ignored.md)
+- [A padding row that another process had loaded still gave zeros](bug-padding-loaded-elsewhere-stays-zero.md)
+- [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)

@@ -51,6 +51,13 @@ class Fingerprint:
     sample: list[int] = field(default_factory=list)
     sample_updates: int = 0
     sample_hash: str = ""
+    overwrites: int | None = None
+    """How many of the updates have set a row, since any restore. Earlier versions left this out."""
+
+    @property
+    def is_blank(self) -> bool:
+        """Whether it stands for the rows of an optimizer's state that an earlier version saved."""
+        return self.dim == 0
 
     @property
     def moment(self) -> str:
@@ -58,6 +65,8 @@ class Fingerprint:
         return hashlib.sha256(str([self.origin, self.counts and self.counts[1]]).encode()).hexdigest()[:12]
 
     def __str__(self) -> str:
+        if self.is_blank:
+            return f"table {self.name!r} as it was when that was saved"
         if self.origin is None:
             return f"table {self.name!r}, which could not be read at the time"
         cluster, table, history = self.origin
@@ -70,10 +79,13 @@ def take(table: Table, sample: Sequence[int]) -> Fingerprint:
     flush_before_read([table])
     values, versions = table.read(list(sample))
     versions[~is_stored(versions)] = 0  # The version of an id that has no row does not survive a restore.
-    counts = list(table.client.table_stats(table.name))
+    stats = json.loads(table.client._connect().table_stats(table.name))
+    counts, overwrites = [stats["rows"], stats["updates"]], stats.get("overwrites")
     digest = hashlib.sha256(values.tobytes() + versions.tobytes()).hexdigest()[:32]
     origin = origins(table.client)[table.name]
-    return Fingerprint(table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest)
+    return Fingerprint(
+        table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest, overwrites
+    )
 
 
 def is_stored(versions: Versions) -> NDArray[np.bool_]:
@@ -106,6 +118,14 @@ def is_same(saved: Fingerprint, now: Fingerprint) -> bool:
         return False
     # Unwritten rows look alike in any table, so a sample of those alone proves little.
     return saved.sample_updates > 0 or saved.origin == now.origin or saved.counts == now.counts == [0, 0]
+
+
+def was_loaded_by_this_version(table: Table, now: Fingerprint) -> bool:
+    """Whether a load has set rows of the table ``now``, and so after anything that an earlier version saved.
+
+    That version's own loads may count as ``overwrites``, but they shut nobody out.
+    """
+    return bool(now.overwrites and now.origin and table.client._connect().last_load(now.origin[1], 0)[0])
 
 
 def require_same(table: Table, saved: Fingerprint) -> None:
