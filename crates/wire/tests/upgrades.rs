@@ -173,3 +173,13 @@ proptest! {
         prop_assert!(frame::deserialize::<(i32, Shape)>(&body[..1 + cut.index(body.len() - 1)]).is_err());
     }
 }
+
+#[test]
+fn what_a_round_says_of_sparing_rows_keeps_its_bytes() {
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let mut rows = embank_wire::PushedRows::default();
+    rows.spared_through = Some(embank_wire::LogIndex(7));
+    let (writer, staged) = (embank_wire::WriterId(1), Sequence(2));
+    let notice = embank_wire::ReplyBody::Waiting { writer, staged, hosts: Vec::new(), is_set_aside: true };
+    assert_eq!([hex(&encoded(&rows)), hex(&encoded(&notice))], ["0b8801070c", "0b3b0801100220013c0c"]);
+}
