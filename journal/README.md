@@ -314,6 +314,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
 - [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
+- [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
+- [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)
 - [Lookups ended with the container of the trainer that had started the agent](bug-lookups-end-with-the-agents-container.md)
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)

@@ -7,6 +7,6 @@ If they closed the job and stepped, their updates landed on those rows.
 
 **The fix.** A save, and the first step after the job, take the earlier of the two for each shard.
 
-**What it cost.** A job's first save may ask each shard once for each small table, where it asked one.
+**What it cost.** A save asks a shard once more for each date that this moves.
 
 **The test.** `test_a_job_of_one_step_is_not_dated_anew_after_a_load` in `tests/pytorch/test_shutting_out.py`.

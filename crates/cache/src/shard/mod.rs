@@ -382,7 +382,7 @@ impl ShardCache {
         let Stream { pushes, reads, .. } = &self.state.stream;
         match order {
             Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
-            Order::DateTraining(..) => true,
+            Order::DateTraining(..) | Order::DateArrival(..) => true,
             _ if self.plan.is_some() => false,
             // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
             // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
@@ -464,11 +464,12 @@ impl ShardCache {
                 }
             }
             Order::Rejoin(tables) => self.rejoin(tables),
-            Order::DateTraining(table, dates) => {
+            Order::DateTraining(table, dates) | Order::DateArrival(table, dates) => {
                 if let Some(known) = state.tables.get_mut(table) {
-                    match dates.binary_search_by_key(&state.shard, |it| it.0) {
-                        Ok(at) => known.training.note_date(dates[at].1),
-                        Err(_) => known.training.forget_news(state.stream.reads.last_number()),
+                    match (dates.binary_search_by_key(&state.shard, |it| it.0), order) {
+                        (Ok(at), Order::DateArrival(..)) => known.training.note_arrival(dates[at].1),
+                        (Ok(at), _) => known.training.note_date(dates[at].1),
+                        (Err(_), _) => known.training.forget_news(state.stream.reads.last_number()),
                     }
                 }
             }
