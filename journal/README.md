@@ -173,6 +173,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [One coordinator with a bad certificate shut out servers and trainers](bug-one-bad-coordinator-shut-out.md)
 - [Another job's roll-back failed this job's `save`](bug-other-jobs-roll-back-fails-a-save.md)
 - [An outage longer than `ttl` emptied shards](bug-outage-expires-rows.md)
+- [Some writes to `parameters()` missed the rows in silence](bug-writes-to-parameters-go-unseen.md)
+- [`torch.tensor(weight)` gave NaN](bug-constructors-find-nan-in-a-weight.md)
+- [The padding of a `meta` table turned random under `step_all_rows`](bug-meta-padding-turns-random.md)
+- [Under DDP's bucket views, `zero_grad` left the rows' first gradient](bug-bucket-view-keeps-a-zeroed-gradient.md)
+- [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
+- [Clipping in the dense optimizer's hook or step missed the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
+- [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
@@ -293,6 +301,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
+- [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
 - [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
