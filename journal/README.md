@@ -228,6 +228,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A worker that was paused as its step returned was not told that its row had expired](bug-expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
+- [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
@@ -301,6 +302,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
+- [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
 - [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
@@ -321,6 +323,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
+- [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
+- [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
 - [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
 - [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)

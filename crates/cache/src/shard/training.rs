@@ -45,6 +45,14 @@ impl Training {
         self.since = Some(self.since.map_or(position, |since| since.min(position)));
     }
 
+    /// Notes that a trainer has asked only other shards. What this one has said so far may be from before a load that
+    /// their dates follow, and would shut the host out of a part of the table.
+    pub fn forget_news(&mut self, earlier_reads: ReadNumber) {
+        if !self.has_begun {
+            (self.news, self.earlier_reads) = (None, earlier_reads);
+        }
+    }
+
     /// The same from one of several trainers, of which a later one may have loaded the same rows.
     pub fn note_arrival(&mut self, position: LogIndex) {
         if !self.has_begun {
