@@ -1,0 +1,65 @@
+//! A server that starts while no coordinator answers cannot serve, but it is still a witness for the others' shards.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use embank_link::{Listener, Security};
+use embank_placement::Marks;
+use embank_wire::Role;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::data_dir::DataDir;
+use crate::messages::{Join, PeerHello};
+
+/// An ordinary start is over by then, and its callers have waited to be served.
+const GRACE: Duration = Duration::from_secs(2);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(1);
+/// Any connection of the host may have the former port for a while.
+const BIND_INTERVAL: Duration = Duration::from_secs(1);
+/// For handshakes on the former port.
+const FILES: usize = 40;
+
+/// Saves the marks that are sent to the folder's owner, and adds them to what the server says while it is `starting`.
+/// It hangs up on all other callers, who dial again.
+pub(super) async fn take_marks(
+    listener: &mut Listener,
+    listen: &str,
+    security: &Security,
+    data_dir: &DataDir,
+    starting: &watch::Sender<Join>,
+) -> Infallible {
+    let Some(identity) = data_dir.identity() else { return std::future::pending().await };
+    sleep(GRACE).await;
+    let (address, mut former, mut has_warned) = (former_address(listen, data_dir), None, false);
+    let mut known = Marks::default();
+    known.add(&starting.borrow().marks);
+    loop {
+        if let (Some(address), None) = (&address, &former) {
+            match Listener::bind_within(address, security, FILES).await {
+                Ok(bound) => former = Some(bound),
+                Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                Err(error) => tracing::warn!(%error, "other servers may not find this one for now"),
+            }
+        }
+        let caller = former.as_mut().unwrap_or(&mut *listener).accept();
+        let Ok(mut link) = timeout(BIND_INTERVAL, caller).await else { continue };
+        if link.role == Role::Node
+            && let Ok(Ok(PeerHello { to, marks, .. })) = timeout(HELLO_TIMEOUT, link.receiver.receive()).await
+            && to == identity
+            && known.add(&marks)
+        {
+            starting.send_modify(|join| join.marks = known.beyond(None));
+            if let Err(error) = data_dir.save_marks(identity, known.beyond(None)) {
+                tracing::debug!("cannot save the marks of other servers' shards: {error:#}");
+            }
+        }
+    }
+}
+
+/// A server that takes any free port has a new one now, and the others know only the one in the map.
+fn former_address(listen: &str, data_dir: &DataDir) -> Option<String> {
+    let (host, map) = (listen.strip_suffix(":0")?, data_dir.saved_map()?);
+    let (_, port) = map.servers.get(&data_dir.identity()?.server)?.contact.address.rsplit_once(':')?;
+    Some(format!("{host}:{port}"))
+}
