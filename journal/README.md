@@ -173,6 +173,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [One coordinator with a bad certificate shut out servers and trainers](bug-one-bad-coordinator-shut-out.md)
 - [Another job's roll-back failed this job's `save`](bug-other-jobs-roll-back-fails-a-save.md)
 - [An outage longer than `ttl` emptied shards](bug-outage-expires-rows.md)
+- [Some writes to `parameters()` missed the rows in silence](bug-writes-to-parameters-go-unseen.md)
+- [`torch.tensor(weight)` gave NaN](bug-constructors-find-nan-in-a-weight.md)
+- [The padding of a `meta` table turned random under `step_all_rows`](bug-meta-padding-turns-random.md)
+- [Under DDP's bucket views, `zero_grad` left the rows' first gradient](bug-bucket-view-keeps-a-zeroed-gradient.md)
+- [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
+- [Clipping in the dense optimizer's hook or step missed the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
+- [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
@@ -217,8 +225,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A row expired while its update was cut off, and the worker was not told](bug-expiry-in-a-cut-went-untold.md)
 - [A worker without news of its shard was not told that a row had expired under its update](bug-expiry-untold-to-a-worker-without-news.md)
 - [A young row expired under a synchronous step that was waiting to be sent](bug-expiry-untold-under-a-waiting-step.md)
+- [A worker that was paused as its step returned was not told that its row had expired](bug-expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
+- [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
@@ -294,6 +304,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
+- [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
 - [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
@@ -314,6 +325,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
+- [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
+- [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
 - [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
 - [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)
@@ -321,6 +335,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
+- [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)

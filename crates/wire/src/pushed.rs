@@ -113,6 +113,8 @@ pub struct PushedRows {
     pub made_by: Option<(LogIndex, u32)>,
     /// None of them was made before this time of the shard. It is given after a [`crate::Refusal::Undated`].
     pub made_since_ms: Option<u64>,
+    /// A primary has said that these rows were in an open round at this entry. So no expiry up to it has harmed them.
+    pub spared_through: Option<LogIndex>,
 }
 
 impl PushedRows {
@@ -431,6 +433,7 @@ impl PushedRowsBuilder {
             held_by: None,
             made_by: None,
             made_since_ms: None,
+            spared_through: None,
         }
     }
 }
