@@ -178,7 +178,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [The padding of a `meta` table turned random under `step_all_rows`](bug-meta-padding-turns-random.md)
 - [Under DDP's bucket views, `zero_grad` left the rows' first gradient](bug-bucket-view-keeps-a-zeroed-gradient.md)
 - [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
-- [Clipping in the dense optimizer's hook or step missed the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [A kept gradient stands for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
+- [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
+- [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
 - [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)

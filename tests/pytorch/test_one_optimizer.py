@@ -119,17 +119,17 @@ def clip(parameters):
 
 
 class Clipping(torch.optim.SGD):
-    """Clips all gradients together and then one by one, as ``BertAdam`` does, from step ``first`` on."""
-
-    first, steps = 0, 0
+    """Clips in its step, as ``BertAdam`` does."""
 
     def step(self, closure=None):
-        if self.steps >= self.first:
-            clip(parameters := self.param_groups[0]["params"])
-            for parameter in parameters:
-                nn.utils.clip_grad_value_(parameter, 0.001)
-        self.steps += 1
+        clip(self.param_groups[0]["params"])
         return super().step(closure)
+
+
+class ByHand(torch.optim.Optimizer):
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data.sub_(parameter.grad)
 
 
 def hooked(parameters, lr):
@@ -138,66 +138,64 @@ def hooked(parameters, lr):
     return dense
 
 
+def patched(parameters, lr):
+    dense = torch.optim.SGD(parameters, lr)
+    step = dense.step
+    dense.step = lambda: (clip(dense.param_groups[0]["params"]), step())[1]
+    return dense
+
+
 def small_twins(client):
     plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
     return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0)), plain
 
 
-def take_step(model, *optimizers, factor=1.0):
+def take_step(model, *optimizers):
     model.zero_grad()
-    (loss_of(model(torch.arange(ROWS))) * factor).backward()
+    loss_of(model(torch.arange(ROWS))).backward()
     for optimizer in optimizers:
         optimizer.step()
 
 
-@pytest.mark.parametrize("is_wrapped", [True, False])
-@pytest.mark.parametrize("kind", [hooked, Clipping])
-def test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows(client, kind, is_wrapped):
-    model, plain = small_twins(client)
-    dense, theirs = kind(model.parameters(), 1.0), kind(plain.parameters(), 1.0)
-    optimizers = [Optimizer(model, dense=dense)] if is_wrapped else [dense, Optimizer(model)]
-    for _ in range(3):
-        take_step(model, *optimizers)
-        take_step(plain, theirs)
-    assert_same_weights(model, plain)
+def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_alone(client, monkeypatch):
+    def time_out(*_args, **_options):
+        raise embank.Unavailable("no answer")
 
-
-@pytest.mark.parametrize("kind", [hooked, Clipping])
-def test_a_step_that_clips_and_fails_counts_once(client, kind, monkeypatch):
     model, plain = small_twins(client)
-    optimizer = Optimizer(model, dense=kind(model.parameters(), 1.0))
-    with pytest.raises(ValueError, match="finite"):
-        take_step(model, optimizer, factor=torch.nan)
-    assert_same_weights(model, plain)
-    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr(client, "update_many", lambda *_, **__: 1 / 0)
+    optimizer = Optimizer(model, dense=ByHand(model.parameters(), {"lr": 1.0}))
+    with monkeypatch.context() as patch, pytest.raises(embank.Unavailable):
+        patch.setattr(client, "update_many", time_out)
         take_step(model, optimizer)
-    optimizer.step()
-    take_step(plain, kind(plain.parameters(), 1.0))
+    assert_same_weights(model, plain)
+    optimizer.zero_grad()
+    take_step(model, optimizer)
+    take_step(plain, ByHand(plain.parameters(), {"lr": 1.0}))
     assert_same_weights(model, plain)
 
 
-def test_a_step_may_begin_to_clip_later_and_a_hook_after_it_sees_the_new_rows(client):
-    seen = []
-    for model in small_twins(client):
-        dense = Clipping(model.parameters(), 1.0)
-        dense.first = 1
-        dense.register_step_post_hook(lambda *_, it=model: seen.append(copy.deepcopy(it.state_dict())))
-        optimizer = dense if seen else Optimizer(model, dense=dense)
-        for _ in range(2):
-            take_step(model, optimizer)
-    torch.testing.assert_close(seen[len(seen) // 2 - 1], seen[-1])
+@known_issue("Clipping in a hook or in the `step()` of the dense optimizer misses the rows")
+@pytest.mark.parametrize("order", ["wrapped", "dense first", "rows first"])
+@pytest.mark.parametrize("kind", [hooked, Clipping, patched])
+def test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows_or_raises(client, kind, order):
+    model, plain = small_twins(client)
+    dense = kind(model.parameters(), 1.0)
+    optimizers = [Optimizer(model, dense=dense)] if order == "wrapped" else [dense, Optimizer(model)]
+    take_step(plain, kind(plain.parameters(), 1.0))
+    with suppress(embank.torch.WeightError):
+        take_step(model, *(reversed(optimizers) if order == "rows first" else optimizers))
+        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
 
 
-def test_a_hook_after_the_dense_step_may_read_the_model_but_not_constrain_the_rows(client):
+@known_issue("A hook after the dense optimizer's step runs before embank has put its stand-ins back")
+def test_a_constraint_in_a_hook_after_the_dense_step_reaches_the_rows_or_raises(client):
     model, _ = small_twins(client)
     dense = torch.optim.Adam(model.parameters())
-    dense.register_step_post_hook(lambda *_: model.state_dict())
-    take_step(model, optimizer := Optimizer(model, dense=dense))
-    dense.register_step_post_hook(lambda *_: [it.clamp_(-1, 1) for it in model.parameters()])
-    take_step(model, optimizer)
-    with pytest.raises(embank.torch.WeightError, match="constraint"):
-        take_step(model, optimizer)
+    dense.register_step_post_hook(lambda *_: [it.data.clamp_(-0.1, 0.1) for it in model.parameters()])
+    optimizer = Optimizer(model, dense=dense)
+    with suppress(embank.torch.WeightError):
+        for _ in range(2):
+            take_step(model, optimizer)
+        expect(model[0].weight.abs().max() <= 0.1, "the rows are not constrained")
 
 
 @known_issue("Gradients that are scaled before `backward()` has returned miss the rows")
@@ -215,3 +213,55 @@ def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows_or_raises(c
     with suppress(embank.torch.WeightError):
         halve_in_a_step(model, Optimizer(model))
         expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
+
+
+@known_issue("A `.grad` that is kept past `zero_grad()` stands for the next pass's rows")
+def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client):
+    model, plain = small_twins(client)
+
+    def halve_the_kept_ones(it, optimizer):
+        take_step(it)
+        kept = [weight.grad for weight in it.parameters()]
+        optimizer.zero_grad()
+        take_step(it)
+        for gradient in kept:
+            gradient.mul_(0.5)
+        optimizer.step()
+
+    halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
+    with suppress(embank.torch.WeightError):
+        halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
+        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took half a step")
+
+
+def zero_a_bucket_view_of_replicate(table, _rank):
+    from torch.distributed._composable.replicate import replicate
+
+    model, plain = small_twins(table.client)
+    for it in model, plain:
+        replicate(it, gradient_as_bucket_view=True)
+        dense = torch.optim.SGD(it.parameters(), 1.0)
+        optimizer = Optimizer(it, dense=dense) if it is model else dense
+        take_step(it)
+        loss = loss_of(it(torch.arange(ROWS)))
+        it.zero_grad(set_to_none=False)
+        loss.backward()
+        optimizer.step()
+    return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
+
+
+@known_issue("Under `replicate` with bucket views, one `zero_grad` misses the rows")
+def test_zero_grad_drops_the_rows_first_gradient_under_replicate(client, tmp_path):
+    (is_same,) = on_ranks(1, zero_a_bucket_view_of_replicate, client.table("unused", 1), tmp_path)
+    expect(is_same, "the rows took the first batch's step too")
+
+
+@known_issue("`Optimizer` refuses a model whose frozen table is on a second client")
+def test_a_frozen_table_may_be_on_another_client(client):
+    with embank.connect(client.address) as other:
+        frozen = embank.torch.Embedding(other.table("frozen", 4)).requires_grad_(False)
+        try:
+            Optimizer(nn.ModuleList([small_twins(client)[0], frozen]))
+        except ValueError as error:
+            assert "several clients" in str(error)
+            expect(False, error)

@@ -383,7 +383,7 @@ def zero_a_bucket_view_that_ddp_replaces(client):
 
 
 class ByHand(torch.optim.Optimizer):
-    """Is not one of PyTorch's, and so steps before the rows."""
+    """Is not one of PyTorch's."""
 
     def step(self):
         for parameter in self.param_groups[0]["params"]:

@@ -13,12 +13,10 @@ the rows, or raise. A parameter can be handled in four ways, and each is watched
 from __future__ import annotations
 
 import math
-import sys
 import threading
 import zlib
 from collections.abc import Callable, Sequence
 from functools import cache
-from types import FrameType
 from typing import Any, Protocol
 from weakref import ref
 
@@ -335,18 +333,17 @@ class AnchorGradient(Tensor):
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
-        plain = gradient._plain_class if isinstance(gradient, AnchorGradient) else type(gradient)
-        gradient.__class__ = _watched_class(AnchorGradient, plain)
+        if not isinstance(gradient, AnchorGradient):
+            gradient.__class__ = _watched_class(type(gradient))
         gradient._rows = ref(rows)  # type: ignore[attr-defined]
 
     @staticmethod
-    def unwatch(anchor: Tensor, *, but_for_clipping: bool = False) -> Tensor | None:
+    def unwatch(anchor: Tensor) -> Tensor | None:
         """Makes the anchor's gradient a plain tensor, and returns it, if it was watched."""
         if not isinstance(gradient := anchor.grad, AnchorGradient):
             return None
-        was_watched, plain = not isinstance(gradient, _InStep), gradient._plain_class
-        gradient.__class__ = _watched_class(_InStep, plain) if but_for_clipping else plain  # type: ignore[assignment]
-        return gradient if was_watched else None
+        gradient.__class__ = gradient._plain_class  # type: ignore[assignment]
+        return gradient
 
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -377,32 +374,12 @@ class AnchorGradient(Tensor):
         )
 
 
-class _InStep(AnchorGradient):
-    """In a step of an optimizer that is not PyTorch's. Its rule is not the rows', but its clipping is."""
-
-    @classmethod
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if _is_clipping() or name_of(function) in ("zero_", "_foreach_zero_"):
-            return super().__torch_function__(function, types, args, kwargs)
-        with torch._C.DisableTorchFunctionSubclass():
-            return function(*args, **kwargs or {})
-
-
-def _is_clipping() -> bool:
-    """Whether one of PyTorch's functions for that is among the callers."""
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals.get("__name__") != "torch.nn.utils.clip_grad":
-        frame = frame.f_back
-    return frame is not None
-
-
 @cache
-def _watched_class(kind: type[AnchorGradient], plain: type[Tensor]) -> type[AnchorGradient]:
+def _watched_class(plain: type[Tensor]) -> type[AnchorGradient]:
     """Under FSDP the gradient is a ``DTensor``, and has to stay one."""
     if plain is Tensor:
-        return kind
-    return type("AnchorGradient", (kind, plain), {"_plain_class": plain})
+        return AnchorGradient
+    return type("AnchorGradient", (AnchorGradient, plain), {"_plain_class": plain})
 
 
 # The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.

@@ -163,90 +163,21 @@ _STEPPING: WeakKeyDictionary[torch.optim.Optimizer, dict[TableModule, Tensor | N
 
 
 _CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
-_HOOK, _ROWS_HOOK = -1, -2  # PyTorch numbers its hooks from 0.
 
 
-class DenseSteps:
-    """Steps ``dense`` and the rows, in such an order that its clipping reaches them.
-
-    The rows go first where they can, so that a push which raises leaves all as it was. They follow the
-    optimizer's hooks, though, and any ``step`` that is not PyTorch's, since that may clip.
-    """
-
-    def __init__(self, dense: torch.optim.Optimizer, modules: Sequence[TableModule]) -> None:
-        self._dense, self._modules = dense, frozenset(modules)
-        self.is_ahead = False
-        """Whether ``dense`` has taken a step whose push then raised."""
-
-    def step(self, check: Callable[[], None], foresee: Callable[[], None], push: Callable[[], None]) -> None:
-        """``check`` comes before both steps, and ``foresee`` raises for a push that would be refused."""
-
-        def check_and_push() -> None:
-            check()
-            push()
-
-        def push_behind() -> None:
-            self.is_ahead = True
-            push()
-
-        if self.is_ahead and not any(it._gradients.is_new for it in self._modules):
-            check_and_push()
-        elif _is_pytorchs(self._dense):
-            self._step_dense(check_and_push, is_after=False)
-        else:
-            self.is_ahead = False
-            check()
-            foresee()
-            self._step_dense(push_behind, is_after=True)
-        self.is_ahead = False
-
-    def _step_dense(self, step_rows: Callable[[], None], *, is_after: bool) -> None:
-        """The rows step before or after it, but inside of the user's hooks."""
-        hooks: Any = getattr(self._dense, f"_optimizer_step_{'post' if is_after else 'pre'}_hooks", {})
-        to_do = [step_rows]
-
-        def once(*_args: Any) -> None:
-            if to_do:  # A subclass's step runs the hooks again when it calls its parent's.
-                to_do.pop()()
-
-        if hooks:
-            hooks[_ROWS_HOOK] = once
-            hooks.move_to_end(_ROWS_HOOK, last=not is_after)
-        elif not is_after:
-            once()
-        # The anchors need no second look, unless a hook runs after the check.
-        has_late_hooks = is_after and getattr(self._dense, "_optimizer_step_pre_hooks", None)
-        token = _CHECKED.set(frozenset() if has_late_hooks else self._modules)
-        try:
-            self._dense.step()
-        finally:
-            _CHECKED.reset(token)
-            hooks.pop(_ROWS_HOOK, None)
-        once()
-
-
-def _is_pytorchs(optimizer: torch.optim.Optimizer) -> bool:
-    """None of those clips."""
-    return getattr(type(optimizer).step, "__module__", "").startswith("torch.")
+def step_dense(dense: torch.optim.Optimizer, checked: Sequence[TableModule]) -> None:
+    """Steps ``dense``, without a second look at anchors that have just been ``checked``."""
+    token = _CHECKED.set(frozenset(checked))
+    try:
+        dense.step()
+    finally:
+        _CHECKED.reset(token)
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _before_any_step(optimizer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
-    """The optimizer's own hooks are the user's code, so they run while the anchors are watched."""
+def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
     if not MODULES:
         return None
-    if hooks := optimizer._optimizer_step_post_hooks:
-        hooks[_HOOK] = _take_back
-        hooks.move_to_end(_HOOK, last=False)
-    if hooks := optimizer._optimizer_step_pre_hooks:
-        hooks[_HOOK] = _after_own_hooks
-        hooks.move_to_end(_HOOK)
-        return None
-    return _after_own_hooks(optimizer, args, kwargs)  # type: ignore[no-any-return]
-
-
-@torch.compiler.disable  # type: ignore[untyped-decorator]
-def _after_own_hooks(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
     closure: Callable[..., Any] | None = args[1] if len(args) > 1 else kwargs.get("closure")
     if not callable(closure) or hasattr(optimizer, "_table_modules"):
         _hand_over(optimizer)
@@ -285,7 +216,7 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
         anchor, module._gradients.dense = stepped_anchor(module), holder
         module._value.before_step()
         _refit_state(optimizer, anchor)
-        stepping[module] = AnchorGradient.unwatch(anchor, but_for_clipping=not _is_pytorchs(optimizer))
+        stepping[module] = AnchorGradient.unwatch(anchor)
         if refuses_dense_gradients:
             anchor.grad = None
 

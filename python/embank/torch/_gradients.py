@@ -169,8 +169,7 @@ class PendingGradients:
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
-        self.is_new = False
-        """Whether no optimizer at all has stepped since the last backward pass."""
+        self._is_new = False  # No optimizer at all has stepped since the last backward pass.
         self._steps_missed = 0
 
     def clear(self) -> None:
@@ -193,7 +192,7 @@ class PendingGradients:
 
     def add(self, index: int, batch: Batch, gradient: Tensor) -> None:
         self.by_table[index].add(batch, gradient)
-        self.is_new = self.has_had_gradient = self.is_waiting = True
+        self._is_new = self.has_had_gradient = self.is_waiting = True
         self._anchor = None
 
     def leave_pass(self, anchor: _AsLeft | None) -> None:
@@ -272,8 +271,8 @@ class PendingGradients:
         """Hears that an optimizer which does not push these gradients is about to step."""
         self.before_use()
         self.is_due |= holds_anchor and self._anchor is not None
-        if self.is_new:
-            self.is_new = False
+        if self._is_new:
+            self._is_new = False
             self._steps_missed += 1
             limit = _UNRELATED_STEPS_BEFORE_WARNING if self.has_optimizer and not holds_anchor else 2
             if self._steps_missed == limit:
@@ -296,7 +295,7 @@ class PendingGradients:
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None
-        self.is_new = self.is_due = self._is_unscaled = self.is_waiting = False
+        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = False
         self.size = 0.0
 
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -19,7 +19,7 @@ from embank._client import TrackedUpdates
 from embank.torch import _ddp, _fsdp, _handed_out, _shutting_out  # noqa: F401 (`_ddp` only sets hooks)
 from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
-from embank.torch._dense import DenseSteps, Settings, refuse_closures, unscale_as_asked
+from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._finetuning import watch_finetuning
@@ -133,7 +133,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._groups.complete(dense)
         Joinable.__init__(self)
         self.dense = dense
-        self._dense_steps = None if dense is None else DenseSteps(dense, self._table_modules)
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
             # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
@@ -204,9 +203,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         may raise, as on Ctrl-C, after they were accepted. They are then forgotten, so a second call does not
         push them again, but in a job it is another step: ``job.next_step`` tells.
 
-        A ``dense`` that is not one of PyTorch's may clip in its ``step``. So it steps once the gradients
-        have been checked, but before the push. If that times out, the next call does not step it again.
-
         Args:
             closure: Computes the loss and its gradients, as for any optimizer.
 
@@ -231,12 +227,18 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._finish_step()
             _handed_out.guard()
             return result
-        check, push = partial(self._check_step, has_pushed), partial(self._step_rows, has_pushed)
-        if self._dense_steps:
-            self._dense_steps.step(check, self._foresee_push, push)
-        else:
-            check()
-            push()
+        check_anchors(self._owners)
+        for module in self._owners:
+            if isinstance(module, Converted) and module._gradients.is_waiting:
+                _handed_out.refuse_writes(module.weight)
+        self._refuse_for_any_rank(has_pushed)
+        self._check_settings(has_pushed)
+        if not has_pushed:
+            unscale_as_asked(self, self._owners)
+            self._push(self._divisor())
+        self._finish_step()
+        if self.dense is not None:
+            step_dense(self.dense, self._table_modules)
         _handed_out.guard()
         return result
 
@@ -245,8 +247,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         super().zero_grad(set_to_none)
         for module in self._table_modules:
             module._gradients.discard()
-        if self._dense_steps:
-            self._dense_steps.is_ahead = False
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         if "table" in param_group:
@@ -322,26 +322,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _divisor(self) -> float:
         return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
-
-    def _check_step(self, has_pushed: bool) -> None:
-        check_anchors(self._owners)
-        for module in self._owners:
-            if isinstance(module, Converted) and module._gradients.is_waiting:
-                _handed_out.refuse_writes(module.weight)
-        self._refuse_for_any_rank(has_pushed)
-        self._check_settings(has_pushed)
-
-    def _step_rows(self, has_pushed: bool) -> None:
-        if not has_pushed:
-            unscale_as_asked(self, self._owners)
-            self._push(self._divisor())
-        self._finish_step()
-
-    def _foresee_push(self) -> None:
-        """Raises for all that can be known of a push before it is made."""
-        sizes = [it.abs().amax().to(self.join_device) for it in self._updates()[2] if it.numel()]
-        if sizes and not torch.stack(sizes).amax() <= _LARGEST_GRADIENT * self._divisor():
-            raise ValueError(UNSOUND)
 
     def _refuse_for_any_rank(self, has_pushed: bool) -> None:
         """A rank whose gradient a table refuses would raise by itself, and the others would step."""
@@ -431,7 +411,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             torch._foreach_mul_(gradients, divisor)
             raise
 
-    def _updates(self) -> tuple[list[Table], list[Batch], list[Tensor], list[float]]:
+    def _push(self, divisor: float) -> None:
         if not self._membership and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
@@ -451,10 +431,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
         before_push(tables)
-        return tables, batches, gradients, rates
-
-    def _push(self, divisor: float) -> None:
-        tables, batches, gradients, rates = self._updates()
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._open_job()
         handovers = job._native.handovers() if job else 0
