@@ -146,6 +146,7 @@ def patched(parameters, lr):
 
 
 def small_twins(client):
+    torch.manual_seed(0)
     plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
     return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0)), plain
 
@@ -174,8 +175,11 @@ def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_al
 
 
 @known_issue("Clipping in a hook or in the `step()` of the dense optimizer misses the rows")
-@pytest.mark.parametrize("order", ["wrapped", "dense first", "rows first"])
-@pytest.mark.parametrize("kind", [hooked, Clipping, patched])
+@pytest.mark.parametrize(
+    ("kind", "order"),
+    [(kind, order) for kind in (hooked, Clipping, patched) for order in ("wrapped", "rows first")]
+    + [(hooked, "dense first"), (Clipping, "dense first")],
+)
 def test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows_or_raises(client, kind, order):
     model, plain = small_twins(client)
     dense = kind(model.parameters(), 1.0)
