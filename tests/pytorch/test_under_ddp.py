@@ -345,6 +345,40 @@ def load_on_one_rank_and_broadcast(client):
     return results
 
 
+def load_on_one_rank_and_never_broadcast_the_anchors(client):
+    results = []
+    for loader, is_sharded in itertools.product((0, 1), (True, False)):
+        model, rank = Model(), dist.get_rank()
+        loaded = {key: it + 0.1 for key, it in model.state_dict().items()}
+        if client:
+            settings = {"optimizer": embank.Sgd(LR), "staleness": embank.Staleness(slack=0)}
+            embank.torch.convert(model, client, prefix=f"{next(PREFIXES)}.", **settings)
+        dist.barrier()
+        if rank == loader or not client:
+            model.load_state_dict(loaded)
+        for parameter in model.top.parameters():
+            dist.broadcast(parameter.data, loader)
+        dist.barrier()
+        parallel = sharded(model) if is_sharded else DistributedDataParallel(model, init_sync=False)
+        ids = torch.arange(6).view(3, 2).roll(rank)
+        if is_sharded:  # It gathers the anchors before there is an optimizer.
+            parallel(ids).sum().backward()
+        optimizer = torch.optim.SGD(model.parameters(), LR)
+        if client:
+            optimizer = embank.torch.Optimizer(model, dense=optimizer)
+        for _ in range(2):
+            optimizer.zero_grad()
+            parallel(ids).square().mean().backward()
+            optimizer.step()
+            for parameter in () if is_sharded else model.parameters():  # As local SGD does.
+                dist.all_reduce(parameter.data)
+                parameter.data /= RANKS
+        if client:
+            optimizer.drain()
+        results.append(parallel(ids).detach())
+    return results
+
+
 def wrap_ranks_that_have_tables_of_their_own(client):
     results = []
     for wrap in DistributedDataParallel, sharded:
@@ -422,6 +456,7 @@ SCRIPTS = [
     divide_by_the_ranks_that_are_left,
     copy_earlier_parameters_back,
     load_on_one_rank_and_broadcast,
+    load_on_one_rank_and_never_broadcast_the_anchors,
     wrap_ranks_that_have_tables_of_their_own,
     save_earlier_parameters_under_fsdp,
     zero_a_bucket_view_that_ddp_replaces,

@@ -113,9 +113,12 @@ class AnchorValue:
         is_broadcast, self.is_broadcast = self.is_broadcast, False
         if found[0][1:] == self.others or (tag := _tag_in(found[0])) is None:
             return
-        later = ((self.tag + it * _TAG_STRIDE) % _TAGS for it in range(_LOADS_AHEAD))
-        if is_broadcast or (torch.distributed.is_initialized() and tag in later):
+        if is_broadcast or (torch.distributed.is_initialized() and self.is_behind(tag)):
             self.set_tag(tag)
+
+    def is_behind(self, tag: int) -> bool:
+        """Whether a few loads would lead to that tag."""
+        return tag in ((self.tag + it * _TAG_STRIDE) % _TAGS for it in range(1, _LOADS_AHEAD))
 
     def before_step(self) -> None:
         self.stepping_thread = threading.get_ident()
@@ -159,6 +162,27 @@ def note_load(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> N
     put_back(modules, anchors)
 
 
+def agree_on_tags(modules: Sequence[Any], anchors: Sequence[Any], gather: Callable[[Any], list[Any]]) -> None:
+    """One rank alone may have loaded a table. The others take its tag, so that their anchors are equal."""
+    untouched = []
+    for module, anchor in zip(modules, anchors, strict=True):
+        if (
+            rows := []
+            if anchor.is_meta
+            else (anchor._local_tensor if is_sharded(anchor) else anchor).tolist()
+        ):
+            module._value.follow_other_ranks(rows)
+        # A write must stay, for the next check to find.
+        if not (rows and module._value.is_changed(rows, anchor.dtype, is_gathered=False)):
+            untouched.append((module, anchor))
+    by_rank = gather({tuple(it._gradients.names): it._value.tag for it in modules})
+    for module, anchor in untouched:
+        for tags in by_rank:
+            if module._value.is_behind(tag := tags.get(tuple(module._gradients.names), -1)):
+                module._value.set_tag(tag)
+                put_back([module], [anchor])
+
+
 def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
     """Raises, once, if the anchor was written to. Unless its values were ``found``, this waits for a GPU."""
     anchor, is_part = module.anchor, is_sharded(module.anchor)
@@ -166,8 +190,9 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
         return
     if not (rows := found or (anchor._local_tensor if is_part else anchor).tolist()):
         return
-    module._value.follow_other_ranks(rows)
-    if module._value.is_changed(rows, anchor.dtype, is_gathered=is_managed(module) and not is_part):
+    if not (is_gathered := is_managed(module) and not is_part):  # Its first row is another rank's.
+        module._value.follow_other_ranks(rows)
+    if module._value.is_changed(rows, anchor.dtype, is_gathered):
         if found is None and module._value.may_be_in_a_step():
             return
         put_back([module])

@@ -17,7 +17,7 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 from embank import Batch, Client, Error, Job, Table
 from embank._client import TrackedUpdates
 from embank.torch import _ddp, _fsdp, _handed_out, _shutting_out  # noqa: F401 (`_ddp` only sets hooks)
-from embank.torch._anchor import WeightError, put_back
+from embank.torch._anchor import WeightError, agree_on_tags, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
@@ -159,6 +159,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
             self._membership.assumes_all_ranks = average and group is None
+            agree_on_tags(self._owners, [_fsdp.stepped_anchor(it) for it in self._owners], self._ranks.gather)
             stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
             self._membership.check_all_rows(
                 {table: len(rows) for table, (rows, _) in stepped.items()},
