@@ -348,3 +348,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under DDP with a smaller group, the rows' gradients were divided by all ranks](bug-ddps-smaller-group-is-ignored.md)
 - [A padding row that another process had loaded still gave zeros](bug-padding-loaded-elsewhere-stays-zero.md)
 - [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)
+- [Lightning's unfreezing stepped dense weights twice](bug-lightning-unfreezes-twice.md)
+- [`resume` changed what other objects in `state` do](bug-resume-disturbs-other-objects.md)
+- [A compiled model under a smaller group averaged its rows over all ranks](bug-compiled-model-in-a-smaller-group.md)
+- [Under `BackboneFinetuning` a table keeps its first rate](bug-backbone-table-keeps-its-rate.md)

@@ -17,6 +17,7 @@ from twins import ROWS, assert_close, assert_same_weights
 
 import embank
 import embank.torch
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:::lightning.*")
 
@@ -197,3 +198,38 @@ def test_lightning_unfreezes_a_table_only_at_the_rate_that_it_asks_for(client, r
         (model(ids) - labels).square().mean().backward()
         optimizer.step()
     assert_same_weights(converted, plain)
+
+
+@pytest.mark.parametrize(
+    "make", [partial(nn.MultiheadAttention, 4, 1), lambda: nn.ParameterList([torch.ones(4)])]
+)
+def test_lightning_unfreezes_each_dense_weight_once(client, make):
+    finetuning = lightning.pytorch.callbacks.BaseFinetuning
+    model = embank.torch.convert(Towers(), client, optimizer=SGD)
+    optimizer = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.5))
+    backbone = nn.Module()
+    backbone.part = make().requires_grad_(False)
+    finetuning.unfreeze_and_add_param_group(iter([iter([backbone])]), optimizer, lr=0.1)
+    added = [id(it) for group in optimizer.param_groups if group["lr"] == 0.1 for it in group["params"]]
+    assert added == [id(it) for it in backbone.parameters()]
+
+
+@known_issue("Under Lightning's `BackboneFinetuning` a table keeps its first rate")
+def test_a_table_follows_the_rate_of_the_backbone_that_it_was_unfrozen_with(client):
+    model, (ids, labels) = embank.torch.convert(Towers(), client, optimizer=SGD), data(16)
+    model.backbone = nn.ModuleList([model.users, nn.Linear(6, 6)])
+    callback = lightning.pytorch.callbacks.BackboneFinetuning(0, lambda _: 2, backbone_initial_lr=0.5)
+    callback.freeze_before_training(model)
+    optimizer = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.top.parameters(), 2.0))
+    try:
+        for epoch in range(2):
+            callback.finetune_function(model, epoch, optimizer)
+            optimizer.zero_grad()
+            (model(ids) - labels).square().mean().backward()
+            optimizer.step()
+    except embank.torch.WeightError:
+        assert epoch == 1
+        return
+    rates = {it.get("table"): it["lr"] for it in optimizer.param_groups}
+    assert rates[None] == 1.0
+    expect(rates[model.users.table.name] == 1.0, rates)

@@ -2,6 +2,7 @@
 
 import copy
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -13,6 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 import embank
 from embank.torch import Optimizer, RowsMismatch, _fingerprint, accept_current_rows, convert, resume, save
 from embank.torch._ranks import Ranks
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
 
@@ -280,3 +282,71 @@ def test_a_reopened_table_trains_on_with_the_padding_that_was_loaded(client, is_
     (found := forward(IDS)).sum().backward()
     optimizer.step()
     assert torch.equal(found, rows) and outputs(model)[:2] == [[0] * 4, [1] * 4]
+
+
+def test_a_resume_that_finds_no_save_asks_no_object_for_its_state(client, tmp_path):
+    untouched = SimpleNamespace(state_dict=pytest.fail, load_state_dict=pytest.fail)
+    assert resume(tmp_path, {"model": start(client)[0], "other": untouched}, tables="roll back") is None
+
+
+def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(client, tmp_path):
+    (model, optimizer), best = start(client), {}
+    stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
+    expected = train(model, optimizer)
+    save(tmp_path, state := {"model": AppState(model), "stopper": stopper})
+    resume(tmp_path, state, tables="keep going")
+    train(model, optimizer)
+    model.load_state_dict(best)
+    assert outputs(model) == expected
+
+
+def test_resume_leaves_the_rows_of_an_object_that_it_cannot_load(client, tmp_path):
+    first, (second, optimizer) = start(client)[0], start(client, prefix="second.")
+    save(tmp_path, state := {"first": first, "second": SimpleNamespace(state_dict=second.state_dict)})
+    later = train(second, optimizer)
+    resume(tmp_path, state, tables="roll back")
+    assert outputs(second) == later
+
+
+def refusal(error, call):
+    try:
+        call()
+    except error as raised:
+        return raised
+    return None
+
+
+@known_issue("A state dict that an object takes while it is rolled back has no rows")
+def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(client, tmp_path):
+    (model, optimizer), best = start(client), {}
+    stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
+    expected = train(model, optimizer)
+    save(tmp_path, state := {"model": model, "stopper": stopper})
+    train(model, optimizer)
+    resume(tmp_path, state, tables="roll back")
+    train(model, optimizer)
+    error = refusal(RowsMismatch, lambda: model.load_state_dict(best))
+    expect(not error, error)
+    assert outputs(model) == expected
+
+
+@known_issue("An optimizer's state that is loaded only after `resume` has returned can be refused")
+def test_an_object_may_load_its_optimizer_after_keeping_going(client, tmp_path):
+    (model, optimizer), later = start(client), {}
+    model.load_state_dict(plain(seed=1).state_dict())
+    trainer = SimpleNamespace(state_dict=optimizer.state_dict, load_state_dict=later.update)
+    train(model, optimizer)
+    save(tmp_path, state := {"model": model, "trainer": trainer})
+    train(model, optimizer)
+    resume(tmp_path, state, tables="keep going")
+    optimizer.load_state_dict(later)
+    error = refusal(RowsMismatch, lambda: train(model, optimizer))
+    expect(not error, error)
+
+
+@known_issue("`save` refuses an object that holds a model of another cluster")
+def test_an_object_may_hold_a_teacher_of_another_cluster(client, tmp_path):
+    with embank.local() as other:
+        state = {"model": start(client)[0], "teacher": Learner(start(other, prefix="teacher.")[0])}
+        error = refusal(ValueError, lambda: save(tmp_path, state))
+        expect(not error, error)

@@ -1,6 +1,7 @@
 """The rows' gradients are averaged over the same ranks as the dense ones, unless the user says otherwise."""
 
 import copy
+from functools import partial
 
 import pytest
 import torch
@@ -14,6 +15,7 @@ from twins import ROWS, assert_close
 
 import embank
 from embank.torch import Optimizer, WeightError, convert
+from known_issues import expect, known_issue
 
 IDS = torch.arange(ROWS)
 
@@ -48,3 +50,34 @@ def train_in_groups_of_one(table, rank):
 
 def test_a_wrappers_smaller_group_must_be_given_to_the_optimizer(client, tmp_path):
     on_ranks(2, train_in_groups_of_one, client.table("unused", 1), tmp_path)
+
+
+def is_refused_when_compiled(training, table, rank):
+    group = [dist.new_group([it]) for it in range(2)][rank]
+    model = convert(
+        nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1)),
+        table.client,
+        prefix=f"{rank}.",
+        optimizer=embank.Sgd(0.5),
+    )
+    compiled = torch.compile(model.train(training), backend="aot_eager")
+    wrapped, optimizer = DistributedDataParallel(compiled, process_group=group), Optimizer(model)
+    try:
+        step(wrapped, optimizer)
+    except WeightError as error:
+        return "1 of the 2 ranks" in str(error)
+    finally:
+        optimizer.drain()
+    return False
+
+
+def test_a_compiled_model_must_be_given_its_smaller_group_too(client, tmp_path):
+    assert all(on_ranks(2, partial(is_refused_when_compiled, True), client.table("unused", 1), tmp_path))
+
+
+@known_issue(
+    "A compiled model that trains in eval mode under a smaller group averages its rows over all ranks"
+)
+def test_so_must_one_that_trains_in_eval_mode(client, tmp_path):
+    refused = on_ranks(2, partial(is_refused_when_compiled, False), client.table("unused", 1), tmp_path)
+    expect(all(refused), "no error")

@@ -13,7 +13,7 @@ import json
 import os
 import uuid
 from collections.abc import Mapping
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
@@ -149,11 +149,13 @@ def resume(
 def _resume(
     folder: str | os.PathLike[str], state: Mapping[str, Any], tables: str, ranks: Ranks
 ) -> dict[str, Any] | None:
-    models, group = _models_of(state, ranks), ranks.group
-    path = Path(folder) / _DENSE_FILE
+    path, group = Path(folder) / _DENSE_FILE, ranks.group
+    targets = {key: target for key, target in state.items() if hasattr(target, "load_state_dict")}
+    _sharded.refuse_unsupported(nn.ModuleList(it for it in targets.values() if isinstance(it, nn.Module)))
     contents = ranks.on_first(lambda: _save_folder.read_checked(path))
     if contents is None:
         return None
+    models = _models_of(targets, ranks)  # Only now, since a `state_dict()` may change its object, or fail.
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
     if tables == "roll back":
@@ -161,7 +163,6 @@ def _resume(
     restored = _Restored(path.with_name(_RESTORED_FILE), saved["id"])
     check = _require_in_save if tables == "roll back" else partial(_require_same_or_trained_on, restored)
     is_checked = ranks.is_first and _fingerprint.current_check() is not None
-    targets = {key: target for key, target in state.items() if hasattr(target, "load_state_dict")}
     for key in targets:
         if key not in saved["stateful"]:
             raise ValueError(f"{path} holds no {key!r}, only {list(saved['stateful'])}")
@@ -172,7 +173,9 @@ def _resume(
         # An object may make its model only now.
         with (
             adding_modules_to(models),
-            _fingerprint.skipping_fingerprints(False),
+            _fingerprint.resuming(),
+            # Rows that are about to be rolled back must not get into a state dict that an object takes.
+            _fingerprint.skipping_fingerprints(False) if tables == "roll back" else nullcontext(),
             _fingerprint.checking_with(check if is_checked else None),
         ):
             for key, target in targets.items():

@@ -89,7 +89,7 @@ class Converted(TableModule):
         parameters = super().named_parameters(prefix, recurse, remove_duplicate)
         if recurse or not is_called_by("_load_model_state_dict"):
             return parameters
-        if self.weight.is_small and not _fingerprint.are_rows_saved_apart():
+        if self.weight.is_small and not _fingerprint.are_rows_loaded_apart():
             return iter([("weight", self.weight)])
         return iter([*parameters, ("_extra_state", nn.Parameter(torch.empty(0, device=self.anchor.device)))])
 

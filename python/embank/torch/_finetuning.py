@@ -9,8 +9,11 @@ from __future__ import annotations
 import inspect
 import math
 import sys
+from collections.abc import Iterable
 from functools import wraps
 from typing import Any
+
+from torch import nn
 
 from embank.torch._anchor import WeightError
 from embank.torch._table_module import TableModule
@@ -32,16 +35,23 @@ def _checked(base: Any) -> Any:
         call = inspect.signature(unfreeze).bind(*args, **kwargs)
         call.apply_defaults()
         given = call.arguments
-        given["modules"] = base.flatten_modules(given["modules"])  # It may be an iterator.
+        given["modules"] = _repeatable(given["modules"])  # Flattening them twice would repeat some.
         groups, lr = given["optimizer"].param_groups, given["lr"]
         rate = groups[0]["lr"] / given["initial_denom_lr"] if lr is None else lr
-        for module in given["modules"]:
+        for module in base.flatten_modules(given["modules"]):
             if isinstance(module, TableModule) and not module.anchor.requires_grad:
                 _require_rate(module, groups, float(rate))
         return unfreeze(*call.args, **call.kwargs)
 
     check_and_unfreeze.is_embanks = True  # type: ignore[attr-defined]
     return check_and_unfreeze
+
+
+def _repeatable(modules: Any) -> Any:
+    """The same, with lists for any iterators."""
+    if isinstance(modules, Iterable) and not isinstance(modules, nn.Module):
+        return [_repeatable(it) for it in modules]
+    return modules
 
 
 def _require_rate(module: TableModule, groups: list[dict[str, Any]], rate: float) -> None:

@@ -149,6 +149,7 @@ Check = Callable[[Table, Fingerprint], None]
 
 _CHECK: ContextVar[Check | None] = ContextVar("check", default=require_same)
 _SKIPPING: ContextVar[bool | None] = ContextVar("skipping", default=None)
+_RESUMING: ContextVar[bool] = ContextVar("resuming", default=False)
 
 
 @contextmanager
@@ -187,6 +188,20 @@ def skipping_fingerprints(skip: bool = True) -> Iterator[None]:
 
 def are_rows_saved_apart() -> bool:
     return _SKIPPING.get() is not None
+
+
+@contextmanager
+def resuming() -> Iterator[None]:
+    """For loading what was saved with its rows apart. It leaves alone the state dicts that are taken."""
+    token = _RESUMING.set(True)
+    try:
+        yield
+    finally:
+        _RESUMING.reset(token)
+
+
+def are_rows_loaded_apart() -> bool:
+    return _RESUMING.get() or are_rows_saved_apart()
 
 
 def current_check() -> Check | None:

@@ -112,7 +112,7 @@ def _labels(optimizer: Optimizer) -> list[str]:
 
 
 def _is_labelled(table: Table) -> bool:
-    return not (isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_saved_apart())
+    return not (isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_loaded_apart())
 
 
 def _has_not_stepped(state: dict[str, Any], dense_groups: list[dict[str, Any]]) -> bool:

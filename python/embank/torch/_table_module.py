@@ -219,7 +219,7 @@ class TableModule(nn.Module):
     def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
-        if has_graph:
+        if has_graph or (training and self.anchor.requires_grad):  # A compiled lookup has no graph here.
             self._refuse_smaller_group()
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may

@@ -1,0 +1,20 @@
+# `resume` changed what other objects in `state` do
+
+**How it showed.** Found by an independent tester of the PyTorch layer. All but the fifth came with [the search for models inside objects](bug-resume-beside-other-rows.md).
+
+1. A `resume` that found no save called each `state_dict()`. PyTorch's `get_state_dict` takes an optimizer step there, which changed the first run.
+2. A state dict that an object took in its `load_state_dict` had no rows, and was refused later.
+3. An object with no `load_state_dict` had its rows rolled back, but not its dense weights.
+4. An object with a model of another cluster makes `save` raise `ValueError`.
+5. An optimizer's state that an object loads after `resume(tables="keep going")` makes `step()` raise, if the rows were ever loaded.
+
+**The causes.** The search ran first, and over all objects. One flag said both that rows are saved apart and that they are loaded apart.
+A save covers one cluster. And it names an optimizer's tables as the earlier build did, so the fifth is checked as that build's state.
+
+**The fix.** `resume` searches once it has a save, and only what it can load. Loading has a flag of its own.
+The cost: a `state` with no table is refused by the first `save`, and no longer by a `resume` that finds none.
+
+**Still open.** The second under `"roll back"`: the rows are restored after the objects are loaded, so the state dict would hold the wrong ones. An error is better than that.
+The fourth and fifth raise errors too, and no fix was tried, for lack of time.
+
+**The tests.** The last six in `tests/pytorch/test_resuming.py`, of which three are expected to fail.
