@@ -165,6 +165,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A NaN raised on one rank only, and ruined the others](bug-nan-on-one-rank.md)
 - [A new job's first step of each mature row took the old job's rate](bug-new-job-stepped-at-the-old-jobs-rate.md)
 - [A new `min_count` was not in force for lookups and solo caches when the change had returned](bug-new-min-count-ignored-by-solo-caches.md)
+- [A new `min_count` holds up drops and changes of retention of other tables](bug-new-min-count-holds-up-other-tables.md)
 - [`dense=LBFGS`, compiled autograd and a copied optimizer failed obscurely](bug-obscure-errors-around-the-optimizer.md)
 - [A coordinator carried out old commands when it reached etcd](bug-old-calls-were-replayed.md)
 - [An earlier version's distributed checkpoint was refused](bug-old-distributed-checkpoint-refused.md)
@@ -191,6 +192,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](bug-read-ahead-decays-twice.md)
+- [A row under a lease can decay twice for one step if hosts prefetch differently](bug-uneven-prefetch-decays-twice.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
 - [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
@@ -229,6 +231,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
 - [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
+- [A late host ended a synchronous job that had lost nothing](bug-late-host-ended-a-healthy-job.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)

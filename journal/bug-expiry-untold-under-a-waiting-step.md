@@ -5,10 +5,14 @@ The developer of [the check](bug-expiry-in-a-cut-went-untold.md) found it by rea
 
 **The cause.** A shard keeps only mature rows for a job, and those that it has been sent. Unless the connection had been lost, a part was dated by when it was built, so it never looked late.
 
-**The fix.** Every part has the date at which the trainers handed their step over, as all other pushes have (`crates/cache/src/shard/dating.rs`). The job gets `UpdatesLost`.
+**It is open. What was tried:** every part got the date at which the trainers handed their step over, as all other pushes have (`85e39023`, `crates/cache/src/shard/dating.rs`). The job then got `UpdatesLost`.
+But that [ended healthy jobs](bug-late-host-ended-a-healthy-job.md), as an independent tester of the cache found, and it was undone.
 
-The row is not kept. A forecast names only urgent rows, and those go in the first part anyway. To stop all expiry while a round waits would keep every row of a stuck job's table beyond its `ttl`. Neither was built.
+**Left to try,** together with that date:
 
-**The cost.** A wait or a pause of over a sixteenth of `ttl` within a step ends the job, if a row of that step expires in it. Under a `ttl` of less than 64 s it takes a minute too. A pause between steps does not.
+- A host knows that its read found no row for an id (`Found::Unwritten`). It could say so, and a shard that has forgotten which ids expired would not blame that id.
+- A shard could remember the expired ids while a round is open, or pause a table's expiry before it would forget any that went since the round opened.
 
-**The test.** `a_synchronous_host_is_told_of_a_row_that_expired_before_it_could_send_...` in `crates/cache/tests/cache/expiry.rs`.
+To stop all expiry while a round waits would keep every row of a stuck job's table beyond its `ttl`. A forecast names only urgent rows, and those go in the first part anyway.
+
+**The tests.** The two `a_synchronous_host_is_told_of_a_row_that_expired_while_...` for a wait and a pause, in `crates/cache/tests/cache/expiry.rs`, are expected to fail.

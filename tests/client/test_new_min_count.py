@@ -1,10 +1,15 @@
 """A new `min_count` is in force for every worker's cache once the change has returned."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
 import embank
 from harness import Cluster
+from harness.process import PATIENCE_S
+from known_issues import expect, known_issue, within
 
 IDS = np.arange(16)
 
@@ -62,3 +67,26 @@ def test_it_allows_for_the_answers_of_a_primary_that_has_died(tmp_path):
             train(table, IDS, looks_up=False)
         cluster.servers[0].start()
         assert saved(table) == [-1] * len(IDS)
+
+
+@known_issue("A new `min_count` holds up drops and changes of retention of other tables")
+def test_it_holds_up_no_change_of_another_table(connect, name):
+    """The bug holds every attempt until 3 s after its lookup. Without it, one quick attempt will do."""
+    rival, client = connect(), connect()
+
+    def has_min_count(table):
+        return any(it.name == table.name and it.retention.min_count == 2 for it in client.tables())
+
+    def seconds_from_lookup(attempt):
+        theirs, mine = rival.table(f"{name}-theirs-{attempt}", 2), client.table(f"{name}-{attempt}", 2)
+        began = time.monotonic()
+        theirs.lookup(IDS)
+        with ThreadPoolExecutor(1) as pool:
+            change = pool.submit(rival.table, theirs.name, retention=embank.Retention(min_count=2))
+            assert within(PATIENCE_S, lambda: has_min_count(theirs))
+            client.table(mine.name, retention=embank.Retention(ttl=3600))
+            took = time.monotonic() - began
+            change.result()
+        return took
+
+    expect(any(seconds_from_lookup(attempt) < 2 for attempt in range(3)), "it waited for the other table")

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import embank
+from known_issues import expect, known_issue
 
 HOSTS, STEPS, ROWS, LR, DECAY = 3, 200, 100, 0.01, 0.001
 USED = np.random.default_rng(0).random((HOSTS, STEPS + 2, ROWS)) < np.linspace(0.01, 1, ROWS)
@@ -36,3 +37,30 @@ def test_a_row_decays_once_in_a_step_that_several_hosts_use_it_in(connect, name,
     decays = np.log(first / saved.read(range(ROWS))[0])[:, 0] / (LR * DECAY)
     excess = np.rint(decays) - USED[:, :STEPS].any(axis=0).sum(axis=0)
     assert not excess.any()
+
+
+@known_issue("A row under a lease can decay twice for one step if hosts prefetch differently")
+def test_it_does_so_if_one_host_does_not_prefetch(connect, name):
+    steps, rows = 300, 400
+    used = np.random.default_rng(0).random((HOSTS, steps + 2, rows)) < np.linspace(0.01, 1, rows) ** 2
+    rule, staleness = embank.Sgd(LR, DECAY), embank.Staleness(slack=0.05)
+    saved = connect().table(name, 1, optimizer=rule, init=embank.Uniform(1, 1.001), staleness=staleness)
+    first = saved.read(range(rows))[0]
+
+    def train(host, client):
+        table = client.table(name)
+        with client.job(name, [table], host=host, hosts=HOSTS) as job:
+            for step in range(steps):
+                ids = np.flatnonzero(used[host, step])
+                table.lookup(ids)
+                if host > 0:
+                    table.prefetch(np.flatnonzero(used[host, step + 2]), 2)
+                job.step([(table, ids, np.zeros((len(ids), 1), np.float32))])
+            job.drain()
+            return table.stats().pushed_early
+
+    with ThreadPoolExecutor(HOSTS) as pool:
+        assert not any(pool.map(train, range(HOSTS), [connect() for _ in range(HOSTS)]))
+    decays = np.log(first / saved.read(range(rows))[0])[:, 0] / (LR * DECAY)
+    excess = np.rint(decays) - used[:, :steps].any(axis=0).sum(axis=0)
+    expect(not excess.any(), excess[excess != 0])

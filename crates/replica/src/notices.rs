@@ -1,7 +1,8 @@
 //! Until when solo hosts may act on an answer which said that a table has no `min_count`. See [`Retention::NOTICE`].
 //!
 //! Such a host merges its steps on an id that has no row, and nobody could part them again. So a new `min_count` is not
-//! reported as in force before then. Nothing else waits: the shard itself applies it at once.
+//! reported as in force before then. The shard itself applies it at once, and training does not wait. But a shard reports
+//! one revision for all tables, so their drops and changes of retention wait too, until the latest notice is over.
 
 use std::collections::BTreeMap;
 

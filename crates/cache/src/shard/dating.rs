@@ -6,6 +6,7 @@
 use embank_wire::{LogIndex, ReadKind, Time};
 
 use super::state::State;
+use crate::config::Mode;
 use crate::stream::{Question, ReadNumber};
 
 /// See [`embank_wire::PushedRows::made_by`]. It also has the host's own time. The default is none.
@@ -37,8 +38,9 @@ impl Date {
 pub(super) struct Dating {
     /// Where the shard's log ended in its latest answer, and as of when.
     answered: Option<(LogIndex, Time)>,
-    /// When the trainers gave their latest step.
+    /// When the trainers gave their latest step, and whether the connection has been lost or replaced since.
     given: Date,
+    pub was_cut_off: bool,
     /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
     /// keeps the rows whose updates it holds, or gives its job up as a whole.
     pub step: Date,
@@ -51,13 +53,13 @@ impl Dating {
         self.answered = Some((position.max(known), as_of.max(known_as_of)));
     }
 
-    pub fn note_given_step(&mut self, at: Time) {
-        self.given = self.date(at);
+    pub fn note_given_step(&mut self, at: Time, is_connected: bool) {
+        (self.given, self.was_cut_off) = (self.date(at), !is_connected);
     }
 
-    /// Dates a half of a step by when it was given, however long it has waited for other hosts.
-    pub fn begin_half(&mut self) {
-        self.step = self.given;
+    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job.
+    pub fn begin_half(&mut self, now: Time, mode: Mode) {
+        self.step = if mode == Mode::Synchronous && !self.was_cut_off { self.date(now) } else { self.given };
     }
 
     fn date(&self, now: Time) -> Date {

@@ -129,7 +129,7 @@ impl ShardCache {
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
             Order::Step(ref step) => {
-                dating.note_given_step(step.given_at);
+                dating.note_given_step(step.given_at, stream.is_connected);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -217,6 +217,7 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
+        self.state.dating.was_cut_off = true;
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -333,7 +334,7 @@ impl ShardCache {
         }
         let state = &mut self.state;
         writing::stop_merging_rowless(state);
-        state.dating.begin_half();
+        state.dating.begin_half(state.now, state.mode);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
@@ -368,7 +369,7 @@ impl ShardCache {
     /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
-        state.dating.begin_half();
+        state.dating.begin_half(state.now, state.mode);
         plan.add_cold_rows(state);
         execute::hold(&mut plan, state);
         if state.mode != Mode::FreeRunning {
