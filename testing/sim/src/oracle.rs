@@ -200,6 +200,10 @@ impl Oracle {
         // Nor is it whether the host has been cut off.
         push.tag.iter_mut().for_each(|tag| tag.was_cut_off = false);
         push.tables.iter_mut().for_each(|block| (block.rows.held_by, block.rows.made_by) = (None, None));
+        // Nor what the shard has since said about its age, which like that date decides only whether it is refused.
+        for block in &mut push.tables {
+            (block.rows.made_since_ms, block.rows.spared_through) = (None, None);
+        }
         let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
                 table: block.table,
