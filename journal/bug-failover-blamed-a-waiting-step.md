@@ -14,5 +14,7 @@ A step that has not reached the shard is judged as before.
 
 **What it cost.** Two appended fields. A host that has waited for over a second gets one more small reply for each batch of removals.
 
+**The simulator** demanded that a retried push be the same but for its dates and the like, and eight of its tests failed on the new field. It now leaves out `spared_through` and `made_since_ms` too, which decide only whether a push is refused. Someone else found the rule as strict about all that is applied.
+
 **The tests.** `a_step_that_is_sent_again_answers_only_for_expiries_since_a_round_last_spared_its_rows` in `crates/cache/tests/cache/expiry.rs`, and
 `a_host_that_waits_in_a_round_hears_at_once_that_a_removal_has_spared_its_rows` in `crates/replica/tests/rounds/retention.rs`.

@@ -6,8 +6,9 @@ Found by an independent tester of [the fix before it](bug-timer-pruned-between-t
 
 **The cause.** Any import, or any new id, counted as the restore. And a job's save held no checkpoint of another cluster.
 
-**The fix.** The last checkpoint of another cluster, or before a loss, is held by whoever follows it, unless the present history began with a restore and all its tables have been loaded.
+**The fix.** The last checkpoint of another cluster, or before a loss, is held by whoever follows it.
+A first version left out the hold after a restore, and a second tester fooled it with the restore of another URL.
 
-**What it cost.** After a move to a new cluster with `restore --table` alone, one more checkpoint stays for a day, with a warning.
+**What it cost.** After any move to a new cluster, and any loss, one more checkpoint stays for a day, with a warning. That goes for the folder of `embank.torch.save` too.
 
 **The test.** More cases of `test_a_prune_spares_a_checkpoint_with_tables_that_are_yet_...`, and `test_and_if_the_table_was_dropped_...` in `tests/checkpoints/test_accepted_loss.py`.

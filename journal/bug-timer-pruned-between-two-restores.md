@@ -6,7 +6,7 @@ Found by an independent tester of [the fix before it](bug-timer-pruned-what-was-
 
 **The cause.** A restore ended its hold once it had succeeded, and a checkpoint cared about a lacking table only while that was loading.
 
-**The fix.** A restore that leaves out a table which the cluster lacks holds its checkpoint for a day. So does a checkpoint that follows another cluster's, unless all of that one's tables have been loaded here.
+**The fix.** A restore that leaves out a table which the cluster lacks holds its checkpoint for a day. So does a checkpoint that follows another cluster's.
 That also covers trainers who make empty tables on the new cluster before the restore begins.
 
 **What it cost.** One more checkpoint stays for a day.

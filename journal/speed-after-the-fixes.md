@@ -34,3 +34,16 @@ The likely cause is [the ranks' vote](bug-nan-on-one-rank.md) before they push, 
 The synchronous job still has one digest. The DDP job repeats on each build, and its held-out loss went from 0.5361213 to 0.5361357,
 which is 0.006% and 0.008% over synchronous training. A smaller job changes at `690a0ac`, with [the corrected `int8` rows](bug-int8-errs-on-a-dominant-column.md),
 and gives the same loss without `in_backward`.
+
+## After the testers' finds
+
+`5dff9c7` and `587aa82` in turn, three times each, with the same commands:
+
+| Job | Before | After |
+|---|--:|--:|
+| Synchronous | 298 (224 to 300) | 301 (296 to 316) |
+| One host | 396 (385 to 423) | 416 (413 to 423) |
+| Free-running | 266 (237 to 285) | 287 (273 to 314) |
+| DDP, with `in_backward` | 169 (164 to 183) | **156 (125 to 173)** |
+
+The DDP job is about 8% slower at the median, with ranges that overlap. Its loss is as above, and the synchronous job has the same digest on both builds.

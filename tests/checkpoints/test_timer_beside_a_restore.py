@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -84,8 +84,7 @@ def test_a_new_clusters_empty_checkpoint_does_not_follow_the_lost_ones(
             new.checkpoint(url)
         new.restore(url)
         assert contents(new) == expected
-        new.checkpoint(url)
-    assert embank.prune_checkpoints(url, keep=1) == [1]
+        assert new.checkpoint(url).tables == {"ads": 100}
 
 
 def test_a_prune_spares_the_checkpoint_that_is_being_restored(s3: FaultyS3, client: embank.Client) -> None:
@@ -161,3 +160,24 @@ def test_a_prune_spares_a_checkpoint_with_tables_that_are_yet_to_be_restored(
         assert embank.prune_checkpoints(url, keep=1) == [2]
         target.restore(url, checkpoint=1, tables=["ads"], overwrite=True)
         assert contents(target) == expected
+
+
+@pytest.mark.parametrize("first", ["another URL is restored", "S3 refuses a read", "the latest is damaged"])
+def test_and_whatever_else_has_happened_on_the_new_cluster(
+    s3: FaultyS3, client: embank.Client, first: str
+) -> None:
+    client.checkpoint(URL)
+    with embank.local(cache=NO_CACHE) as new:
+        new.import_table("ads", [[1.0]], optimizer=embank.Sgd(lr=1.0))
+        if first == "another URL is restored":
+            new.checkpoint("s3://models/elsewhere")
+            new.restore("s3://models/elsewhere", overwrite=True)
+        elif first == "the latest is damaged":
+            s3.objects["saved/checkpoint-000002.json"] = b"{"
+        else:
+            s3.fault = lambda method, key, _: 403 if method != "PUT" and key.endswith("01.json") else None
+            with suppress(embank.Error):
+                new.checkpoint(URL)
+            s3.fault = lambda *_: None
+        new.checkpoint(URL)
+    assert 1 not in embank.prune_checkpoints(URL, keep=1)

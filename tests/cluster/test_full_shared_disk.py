@@ -1,5 +1,6 @@
 """A coordinator that shares a disk with its servers starts, and stores a drop, when no byte is free."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -9,8 +10,8 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, Node, free_port, wait_until
-from known_issues import STEADY, in_own_process, running
+from harness import Cluster, Node, free_port, run_embank, wait_until
+from known_issues import STEADY, expect, in_own_process, known_issue, many_tables, running
 
 
 def fill(disk: Path) -> None:
@@ -69,3 +70,27 @@ def test_a_program_that_keeps_writing_does_not_take_the_room_for_the_map(tmp_pat
         coordinator.start()
         with embank.connect(cluster.address) as client:
             assert [it.name for it in client.tables()] == names[:1]
+
+
+@known_issue("A coordinator that is killed during a drop on a full disk may not start again")
+@in_own_process("unshare", "--map-root-user", "--mount")
+def test_a_coordinator_starts_with_a_spare_that_was_cut_short(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", servers=1, shards=1, coordinator_flags=STEADY)
+    [coordinator] = cluster.coordinators
+    disk = coordinator.data
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "small", disk], check=True)
+    cluster.start_all()
+    with embank.connect(cluster.address) as client:
+        many_tables(client, 200)
+    coordinator.stop(signal.SIGINT)
+    os.truncate(disk / ".spare", (disk / "cluster-map").stat().st_size - 4096)
+    fill(disk)
+    coordinator.spawn()
+    wait_until(
+        lambda: (
+            not coordinator.running or run_embank("status", cluster.address, "--timeout", 1).returncode == 0
+        ),
+        "it serves or exits",
+    )
+    expect(coordinator.running, "it has exited")

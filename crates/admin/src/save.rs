@@ -11,7 +11,7 @@ use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
-use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo};
+use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo};
 
 use crate::staging::name_to_be;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
@@ -125,22 +125,25 @@ impl Transfers {
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let earlier = latest.and_then(|id| Checkpoint::read(location, id).ok());
+        let earlier = latest_readable(location)?;
         // A job saves for the sake of its own tables, which are there.
         let superseded = earlier.as_ref().filter(|_| needed.is_none());
         let check_supersedes = |names: Vec<&str>| {
             superseded.map_or(Ok(()), |earlier| self.check_supersedes(location, earlier, &names))
         };
         check_supersedes(at_first.tables.iter().map(|table| &*table.name).collect())?;
-        let of_loss = earlier.as_ref().filter(|it| self.has_lost_rows_of(it, at_first));
-        let of_other = earlier.as_ref().filter(|it| self.is_yet_to_restore(it, at_first));
-        if let Some(Checkpoint { id, .. }) = of_loss.or(of_other) {
+        // Whether it has been restored since cannot be told from the tables, which a trainer may have made or imported.
+        let is_apart = |it: &&Checkpoint| it.cluster != self.id || it.history < at_first.last_loss;
+        if let Some(Checkpoint { id, cluster, .. }) = earlier.as_ref().filter(is_apart) {
             location.hold(*id)?;
-            let why =
-                if of_loss.is_some() { "a loss has been accepted since" } else { "another cluster took it" };
+            let why = if *cluster == self.id {
+                "a loss has been accepted since"
+            } else {
+                "another cluster took it"
+            };
             tracing::warn!(
-                "checkpoint {id} may have rows that this one lacks, as {why}. No prune removes it for a day: to go \
-                 back to it, restore with `--checkpoint {id}`"
+                "no prune removes checkpoint {id} for a day, as {why}. If it has not been restored and you want its \
+                 rows, restore with `--checkpoint {id}`"
             );
         }
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
@@ -203,19 +206,6 @@ impl Transfers {
         Err(Cause::Other(format!("no checkpoint was taken, because {why}")).into())
     }
 
-    /// Whether a loss has been accepted since the `earlier` checkpoint, and no restore has made up for it.
-    fn has_lost_rows_of(&self, earlier: &Checkpoint, catalog: &Catalog) -> bool {
-        earlier.cluster == self.id
-            && earlier.history < catalog.last_loss
-            && (!is_restored(earlier, catalog)
-                || earlier.tables.iter().any(|table| catalog.table(table.id).is_some()))
-    }
-
-    /// Whether the `earlier` checkpoint is another cluster's, and no restore has brought its tables here.
-    fn is_yet_to_restore(&self, earlier: &Checkpoint, catalog: &Catalog) -> bool {
-        earlier.cluster != self.id && !is_restored(earlier, catalog)
-    }
-
     /// Whether a new history has followed `before`, and no loss has been accepted.
     fn was_restored(&self, before: &Catalog) -> Result<bool> {
         let now = self.live_catalog()?;
@@ -276,13 +266,15 @@ impl Transfers {
     }
 }
 
-/// Whether the present history began with a restore, and each of the `earlier` tables has been loaded since.
-///
-/// A table that is merely new, or imported, may be a restarted trainer's first rows.
-fn is_restored(earlier: &Checkpoint, catalog: &Catalog) -> bool {
-    let loaded = catalog.tables.iter().filter(|table| table.is_imported).map(|table| &table.name);
-    let loaded = BTreeSet::from_iter(loaded);
-    catalog.history > catalog.last_loss && earlier.tables.iter().all(|table| loaded.contains(&table.name))
+/// The latest manifest that is not damaged. One that cannot be read just now is an error, since it may need a hold.
+fn latest_readable(location: &Location) -> Result<Option<Checkpoint>> {
+    for id in manifest::ids(location)?.into_iter().rev() {
+        match Checkpoint::read(location, id) {
+            Err(Error::Refused(Cause::File { fault: FileFault::Damaged | FileFault::Missing, .. })) => {}
+            read => return read.map(Some),
+        }
+    }
+    Ok(None)
 }
 
 fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
