@@ -165,6 +165,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A NaN raised on one rank only, and ruined the others](bug-nan-on-one-rank.md)
 - [A new job's first step of each mature row took the old job's rate](bug-new-job-stepped-at-the-old-jobs-rate.md)
 - [A new `min_count` was not in force for lookups and solo caches when the change had returned](bug-new-min-count-ignored-by-solo-caches.md)
+- [A new `min_count` holds up drops and changes of retention of other tables](bug-new-min-count-holds-up-other-tables.md)
 - [`dense=LBFGS`, compiled autograd and a copied optimizer failed obscurely](bug-obscure-errors-around-the-optimizer.md)
 - [A coordinator carried out old commands when it reached etcd](bug-old-calls-were-replayed.md)
 - [An earlier version's distributed checkpoint was refused](bug-old-distributed-checkpoint-refused.md)
@@ -195,6 +196,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](bug-read-ahead-decays-twice.md)
+- [A row under a lease can decay twice for one step if hosts prefetch differently](bug-uneven-prefetch-decays-twice.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
 - [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
@@ -233,6 +235,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
 - [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
+- [A late host ended a synchronous job that had lost nothing](bug-late-host-ended-a-healthy-job.md)
 - [With a short failure timeout, rows on a slow disk never expired](bug-short-failure-timeout-stops-expiry.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](bug-writer-of-another-log-passed-for-expired.md)
 - [After two old disks, a running trainer was served an older version](bug-two-old-disks-fooled-a-running-trainer.md)
@@ -309,6 +312,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
+- [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
+- [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
 - [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)
@@ -352,3 +357,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under DDP with a smaller group, the rows' gradients were divided by all ranks](bug-ddps-smaller-group-is-ignored.md)
 - [A padding row that another process had loaded still gave zeros](bug-padding-loaded-elsewhere-stays-zero.md)
 - [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)
+- [Lightning's unfreezing stepped dense weights twice](bug-lightning-unfreezes-twice.md)
+- [`resume` changed what other objects in `state` do](bug-resume-disturbs-other-objects.md)
+- [A compiled model under a smaller group averaged its rows over all ranks](bug-compiled-model-in-a-smaller-group.md)
+- [Under `BackboneFinetuning` a table keeps its first rate](bug-backbone-table-keeps-its-rate.md)
