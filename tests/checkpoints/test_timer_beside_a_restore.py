@@ -181,3 +181,26 @@ def test_and_whatever_else_has_happened_on_the_new_cluster(
             s3.fault = lambda *_: None
         new.checkpoint(URL)
     assert 1 not in embank.prune_checkpoints(URL, keep=1)
+
+
+def test_an_import_after_a_drop_keeps_no_other_table_from_being_saved(
+    s3: FaultyS3, client: embank.Client
+) -> None:
+    train(client, 1, IDS[:100], name="other")
+    client.export("ads", "s3://models/served")
+    client.checkpoint(URL)
+    client.drop_table("ads")
+    saved, lock = [], threading.Lock()
+
+    def save_once_it_is_loading(method: str, key: str, stage: str) -> None:
+        if key.endswith(".safetensors"):
+            with lock, embank.connect(client.address) as timer:
+                if not saved and any(it["loading"] for it in timer.status()["tables"]):
+                    saved.append(None)
+                    with suppress(embank.Error):
+                        saved.append(list(timer.checkpoint(URL).tables))
+
+    s3.fault = save_once_it_is_loading
+    client.import_table("ads", "s3://models/served")
+    assert saved == [None, ["other"]]
+    assert embank.prune_checkpoints(URL, keep=1) == []

@@ -115,9 +115,14 @@ impl Transfers {
         if left_out.iter().any(|table| catalog.named(&table.name).is_none()) {
             let _ = location.hold(checkpoint.id);
         }
-        let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
+        let key = self.hold_key(&options.tables);
         location.with_hold(checkpoint.id, key, || self.load_tables(&tables, swap, fill))?;
         Ok(checkpoint)
+    }
+
+    /// What the holds of this cluster's restore of these `tables`, or of all, are known by.
+    pub(crate) fn hold_key(&self, tables: &Option<Vec<String>>) -> u32 {
+        frame::checksum(format!("{:?} {tables:?}", self.id).as_bytes())
     }
 
     /// The proof from end to end that no row went missing between the old shards and the new.

@@ -188,11 +188,17 @@ impl Transfers {
             return Ok(());
         }
         let (id, catalog) = (latest.id, self.catalog()?);
-        let is_awaited = |table: &&TableInfo| name_to_be(table).is_some_and(|name| lacking.contains(name));
-        let why = if let Some(table) = catalog.tables.iter().find(is_awaited) {
+        let awaited = catalog.tables.iter().filter_map(|table| Some((table, name_to_be(table)?)));
+        let awaited = Vec::from_iter(awaited.filter(|(_, name)| lacking.contains(name)));
+        // An import looks the same in the catalog, and must not keep the other tables from being saved.
+        let keys = if awaited.is_empty() { BTreeSet::new() } else { location.hold_keys()? };
+        let is_restored = |name: &str| {
+            [None, Some(vec![name.to_owned()])].iter().any(|tables| keys.contains(&self.hold_key(tables)))
+        };
+        let why = if let Some((table, _)) = awaited.iter().find(|(_, name)| is_restored(name)) {
             format!(
-                "it would lack a table of checkpoint {id} that is being loaded. Wait for that restore or import. \
-                 If it was killed, repeat it, or drop the table {:?}",
+                "it would lack a table of checkpoint {id} that is being loaded. Wait for that restore. If it was \
+                 killed, repeat it, or drop the table {:?}",
                 table.name
             )
         } else if names.is_empty() {
@@ -200,6 +206,11 @@ impl Transfers {
                 "it would have no table, and take the place of checkpoint {id}. Restore that, or use another \
                  URL than {location}"
             )
+        } else if let Some((_, name)) = awaited.first() {
+            tracing::warn!(
+                "{name:?} is being loaded, and is left out. No prune removes checkpoint {id} for a day"
+            );
+            return location.hold(id);
         } else {
             return Ok(());
         };

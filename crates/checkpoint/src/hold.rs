@@ -61,6 +61,15 @@ impl Location {
         Ok(held)
     }
 
+    /// The keys of the restores that are running, or have failed.
+    pub fn hold_keys(&self) -> Result<BTreeSet<u32>> {
+        let key_of = |file: &FileInfo| {
+            let (key, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?.1.split_once('.')?;
+            u32::from_str_radix(key, 16).ok()
+        };
+        Ok(self.list("")?.iter().filter_map(key_of).collect())
+    }
+
     fn add_hold(&self, stem: &str) -> Result<()> {
         self.publish(&format!("{stem}{:08x}", embank_link::random::<u32>()), Bytes::new()).map(drop)
     }
