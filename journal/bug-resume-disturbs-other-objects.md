@@ -15,6 +15,7 @@ A save covers one cluster. And it names an optimizer's tables as the earlier bui
 The cost: a `state` with no table is refused by the first `save`, and no longer by a `resume` that finds none.
 
 **Still open.** The second under `"roll back"`: the rows are restored after the objects are loaded, so the state dict would hold the wrong ones. An error is better than that.
+Under `"keep going"` it was fixed, and the fix [was undone](bug-filtered-load-kept-going-on-other-rows.md).
 The fourth and fifth raise errors too, and no fix was tried, for lack of time.
 
-**The tests.** The last six in `tests/pytorch/test_resuming.py`, of which three are expected to fail.
+**The tests.** The last seven in `tests/pytorch/test_resuming.py`, of which four are expected to fail.

@@ -8,6 +8,6 @@ Found by an independent tester of [the holds on checkpoints](bug-new-tables-pass
 
 **The fix.** A checkpoint passes over damaged manifests to the latest sound one, and fails if one cannot be read just then.
 
-**What it cost.** Such a checkpoint has to be repeated, where it used to start afresh.
+**What it cost.** Such a checkpoint has to be repeated, where it used to start afresh. A second tester showed that a manifest which stays unreadable stops all checkpoints, so the error now says to move it away.
 
 **The test.** `test_and_whatever_else_has_happened_on_the_new_cluster` in `tests/checkpoints/test_timer_beside_a_restore.py`.

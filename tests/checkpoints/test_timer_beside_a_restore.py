@@ -85,6 +85,10 @@ def test_a_new_clusters_empty_checkpoint_does_not_follow_the_lost_ones(
         new.restore(url)
         assert contents(new) == expected
         assert new.checkpoint(url).tables == {"ads": 100}
+    assert embank.prune_checkpoints(url, keep=1) == []
+    for hold in url.glob("restoring-*"):
+        os.utime(hold, (time.time() - 25 * 3600,) * 2)
+    assert embank.prune_checkpoints(url, keep=1) == [1]
 
 
 def test_a_prune_spares_the_checkpoint_that_is_being_restored(s3: FaultyS3, client: embank.Client) -> None:
@@ -176,7 +180,7 @@ def test_and_whatever_else_has_happened_on_the_new_cluster(
             s3.objects["saved/checkpoint-000002.json"] = b"{"
         else:
             s3.fault = lambda method, key, _: 403 if method != "PUT" and key.endswith("01.json") else None
-            with suppress(embank.Error):
+            with pytest.raises(embank.Error, match="move it away"):
                 new.checkpoint(URL)
             s3.fault = lambda *_: None
         new.checkpoint(URL)

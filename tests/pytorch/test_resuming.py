@@ -289,6 +289,22 @@ def test_a_resume_that_finds_no_save_asks_no_object_for_its_state(client, tmp_pa
     assert resume(tmp_path, {"model": start(client)[0], "other": untouched}, tables="roll back") is None
 
 
+def test_an_object_that_loads_only_the_keys_it_has_cannot_keep_going_on_other_rows(client, tmp_path):
+    def trainer_of(model):
+        def load(saved):
+            own = model.state_dict()
+            model.load_state_dict(own | {key: it for key, it in saved.items() if key in own})
+
+        return SimpleNamespace(state_dict=model.state_dict, load_state_dict=load)
+
+    model, optimizer = start(client)
+    train(model, optimizer)
+    save(tmp_path, {"trainer": trainer_of(model)})
+    with embank.local() as other, pytest.raises(RowsMismatch):
+        resume(tmp_path, {"trainer": trainer_of(start(other)[0])}, tables="keep going")
+
+
+@known_issue("A state dict that an object takes during `resume` has no rows")
 def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(client, tmp_path):
     (model, optimizer), best = start(client), {}
     stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
@@ -296,7 +312,8 @@ def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(cli
     save(tmp_path, state := {"model": AppState(model), "stopper": stopper})
     resume(tmp_path, state, tables="keep going")
     train(model, optimizer)
-    model.load_state_dict(best)
+    error = refusal(RowsMismatch, lambda: model.load_state_dict(best))
+    expect(not error, error)
     assert outputs(model) == expected
 
 
@@ -316,7 +333,7 @@ def refusal(error, call):
     return None
 
 
-@known_issue("A state dict that an object takes while it is rolled back has no rows")
+@known_issue("A state dict that an object takes during `resume` has no rows")
 def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(client, tmp_path):
     (model, optimizer), best = start(client), {}
     stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))

@@ -282,7 +282,12 @@ fn latest_readable(location: &Location) -> Result<Option<Checkpoint>> {
     for id in manifest::ids(location)?.into_iter().rev() {
         match Checkpoint::read(location, id) {
             Err(Error::Refused(Cause::File { fault: FileFault::Damaged | FileFault::Missing, .. })) => {}
-            read => return read.map(Some),
+            read => {
+                let advice = "Try again, or if only that manifest stays unreadable, move it away";
+                return read
+                    .map(Some)
+                    .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")));
+            }
         }
     }
     Ok(None)

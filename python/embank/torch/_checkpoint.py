@@ -13,7 +13,7 @@ import json
 import os
 import uuid
 from collections.abc import Mapping
-from contextlib import ExitStack, nullcontext, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
@@ -174,8 +174,8 @@ def _resume(
         with (
             adding_modules_to(models),
             _fingerprint.resuming(),
-            # Rows that are about to be rolled back must not get into a state dict that an object takes.
-            _fingerprint.skipping_fingerprints(False) if tables == "roll back" else nullcontext(),
+            # A state dict that an object takes must have the save's keys, and no rows that are about to go.
+            _fingerprint.skipping_fingerprints(False),
             _fingerprint.checking_with(check if is_checked else None),
         ):
             for key, target in targets.items():

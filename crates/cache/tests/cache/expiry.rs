@@ -474,6 +474,23 @@ fn a_late_host_does_not_end_a_job_whose_step_has_a_new_id_while_very_many_other_
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: A failover while one host waits for another can end a job that has lost nothing"
+)]
+fn nor_does_it_if_the_primary_changes_in_that_wait() {
+    let new_id = (100_000..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
+    let (mut rig, other) = after_wait_to_send(new_id, false);
+    rig.remove([other], RemovalCause::Expired);
+    rig.remove(1000..70_000, RemovalCause::Expired);
+    rig.holds_pushes = false;
+    rig.workers[0].partition.handle_link(shard_of(ROW), true);
+    assert!(
+        !rig.is_told(),
+        "known issue: A failover while one host waits for another can end a job that has lost nothing"
+    );
+}
+
+#[test]
 fn a_synchronous_job_that_pauses_for_longer_than_the_ttl_is_not_ended_for_what_it_holds() {
     for call in [Call::Flush(None), Call::Leave] {
         let mut rig = Rig::in_job(fixed(1000, 64)).with_ttl(200.0);
