@@ -4,8 +4,7 @@
 
 **The cause.** [The check](bug-ddps-smaller-group-is-ignored.md) ran only for a lookup with a graph, and the compiled operator has none of its own.
 
-**The fix.** It also runs for any training lookup of a table that is not frozen. Compiled lookups now pay for it as eager ones do.
+**The fix.** It runs for any lookup with gradients on, in a table that is not frozen. Compiled lookups now pay for it as eager ones do.
+A first fix went by training mode, and missed a model that trains in eval mode. So the operator is now told whether gradients are on.
 
-**Still open.** Gradients in eval mode, since the operator is not told whether they are on. No fix was tried, for lack of time.
-
-**The tests.** The last two in `tests/pytorch/test_smaller_groups.py`. The one of eval mode is expected to fail.
+**The tests.** The last two in `tests/pytorch/test_smaller_groups.py`.

@@ -15,7 +15,6 @@ from twins import ROWS, assert_close
 
 import embank
 from embank.torch import Optimizer, WeightError, convert
-from known_issues import expect, known_issue
 
 IDS = torch.arange(ROWS)
 
@@ -62,6 +61,8 @@ def is_refused_when_compiled(training, table, rank):
     )
     compiled = torch.compile(model.train(training), backend="aot_eager")
     wrapped, optimizer = DistributedDataParallel(compiled, process_group=group), Optimizer(model)
+    with torch.no_grad():
+        wrapped(IDS)  # Nothing is averaged.
     try:
         step(wrapped, optimizer)
     except WeightError as error:
@@ -75,9 +76,5 @@ def test_a_compiled_model_must_be_given_its_smaller_group_too(client, tmp_path):
     assert all(on_ranks(2, partial(is_refused_when_compiled, True), client.table("unused", 1), tmp_path))
 
 
-@known_issue(
-    "A compiled model that trains in eval mode under a smaller group averages its rows over all ranks"
-)
 def test_so_must_one_that_trains_in_eval_mode(client, tmp_path):
-    refused = on_ranks(2, partial(is_refused_when_compiled, False), client.table("unused", 1), tmp_path)
-    expect(all(refused), "no error")
+    assert all(on_ranks(2, partial(is_refused_when_compiled, False), client.table("unused", 1), tmp_path))

@@ -37,9 +37,9 @@ def traceable_lookup(
     """
     refuse_export(*module._gradients.names)
     offsets, include_last_offset = bags or (None, None)
-    training, dim = module._is_training_call(), module.tables[0].dim
+    training, dim, with_grad = module._is_training_call(), module.tables[0].dim, torch.is_grad_enabled()
     rows, is_padding, _ = _lookup(
-        module.anchor, ids, offsets, include_last_offset, module._key, dim, training
+        module.anchor, ids, offsets, include_last_offset, module._key, dim, training, with_grad
     )
     return rows, is_padding
 
@@ -53,11 +53,12 @@ def _lookup(
     key: int,
     dim: int,
     training: bool,
+    with_grad: bool,
 ) -> tuple[Tensor, Tensor, Tensor]:
     if include_last_offset is not None:
         bag_lengths(ids, offsets, include_last_offset)
     flat = host_ids(ids)
-    call = MODULES[key]._call_for(key_of([flat]), training, has_graph=False)
+    call = MODULES[key]._call_for(key_of([flat]), training, with_grad, has_graph=False)
     [lookup] = call.lookups
     rows, indices = on_device(call, lookup, anchor)
     # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
@@ -65,7 +66,7 @@ def _lookup(
 
 
 @_lookup.register_fake
-def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, _training: bool) -> Any:
+def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, *_modes: bool) -> Any:
     size = ids.numel()
     rows, is_padding = (
         anchor.new_empty(size, dim, dtype=torch.float32),
@@ -109,7 +110,7 @@ def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, 
 
 def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:
     ids, number = ctx.saved_tensors[0], next(_BACKWARD_CALLS)
-    return _lookup_backward(gradient, ids, ctx.key, ctx.dtype, ctx.height, number), *[None] * 6
+    return _lookup_backward(gradient, ids, ctx.key, ctx.dtype, ctx.height, number), *[None] * 7
 
 
 _lookup.register_autograd(_backward, setup_context=_save_for_backward)

@@ -213,13 +213,14 @@ class TableModule(nn.Module):
         """The rows of these ids, for each table."""
         refuse_export(*self._gradients.names)
         anchor, with_grad = self.anchor, torch.is_grad_enabled()
-        call = self._call_for(key_of(ids), self.training and with_grad, with_grad and anchor.requires_grad)
+        has_graph = with_grad and anchor.requires_grad
+        call = self._call_for(key_of(ids), self.training and with_grad, with_grad, has_graph)
         return [Rows(self, anchor, call, number) for number in range(len(ids))]
 
-    def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
+    def _call_for(self, key: Key, training: bool, with_grad: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
-        if has_graph or (training and self.anchor.requires_grad):  # A compiled lookup has no graph here.
+        if with_grad and self.anchor.requires_grad:  # A compiled lookup has no graph here, but gets one.
             self._refuse_smaller_group()
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
