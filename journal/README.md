@@ -363,4 +363,4 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Lightning's unfreezing stepped dense weights twice](bug-lightning-unfreezes-twice.md)
 - [`resume` changed what other objects in `state` do](bug-resume-disturbs-other-objects.md)
 - [A compiled model under a smaller group averaged its rows over all ranks](bug-compiled-model-in-a-smaller-group.md)
-- [Under `BackboneFinetuning` a table keeps its first rate](bug-backbone-table-keeps-its-rate.md)
+- [Under `BackboneFinetuning` a table kept its first rate](bug-backbone-table-keeps-its-rate.md)

@@ -17,7 +17,6 @@ from twins import ROWS, assert_close, assert_same_weights
 
 import embank
 import embank.torch
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:::lightning.*")
 
@@ -214,22 +213,60 @@ def test_lightning_unfreezes_each_dense_weight_once(client, make):
     assert added == [id(it) for it in backbone.parameters()]
 
 
-@known_issue("Under Lightning's `BackboneFinetuning` a table keeps its first rate")
-def test_a_table_follows_the_rate_of_the_backbone_that_it_was_unfrozen_with(client):
-    model, (ids, labels) = embank.torch.convert(Towers(), client, optimizer=SGD), data(16)
-    model.backbone = nn.ModuleList([model.users, nn.Linear(6, 6)])
-    callback = lightning.pytorch.callbacks.BackboneFinetuning(0, lambda _: 2, backbone_initial_lr=0.5)
+def finetuned(model, backbone, **options):
+    """Returns its optimizer, and a function that trains it for an epoch under `BackboneFinetuning`."""
+    model.backbone, (ids, labels) = nn.ModuleList(getattr(model, it) for it in backbone), data(16)
+    callback = lightning.pytorch.callbacks.BackboneFinetuning(0, lambda _: 2, backbone_initial_lr=0.05)
     callback.freeze_before_training(model)
-    optimizer = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.top.parameters(), 2.0))
-    try:
-        for epoch in range(2):
-            callback.finetune_function(model, epoch, optimizer)
-            optimizer.zero_grad()
-            (model(ids) - labels).square().mean().backward()
-            optimizer.step()
-    except embank.torch.WeightError:
-        assert epoch == 1
-        return
-    rates = {it.get("table"): it["lr"] for it in optimizer.param_groups}
-    assert rates[None] == 1.0
-    expect(rates[model.users.table.name] == 1.0, rates)
+    optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
+    if hasattr(model.users, "table"):
+        optimizer = embank.torch.Optimizer(model, dense=optimizer, **options)
+        optimizer.param_groups[1]["lr"] = 0.05
+
+    def train(epoch):
+        callback.finetune_function(model, epoch, optimizer)
+        optimizer.zero_grad()
+        (model(ids) - labels).square().mean().backward()
+        optimizer.step()
+
+    return optimizer, train
+
+
+@pytest.mark.parametrize("in_backward", [False, True])
+@pytest.mark.parametrize("backbone", [["users", "top"], ["users"]], ids=["mixed", "only a table"])
+def test_a_table_follows_the_rate_of_the_backbone_that_it_was_unfrozen_with(client, backbone, in_backward):
+    plain, converted = Towers(), embank.torch.convert(Towers(), client, optimizer=SGD)
+    for model in plain, converted:
+        optimizer, train = finetuned(model, backbone, in_backward=in_backward)
+        for epoch in range(4):
+            train(epoch)
+            optimizer.load_state_dict(optimizer.state_dict())
+    assert_same_weights(converted, plain)
+
+
+def test_an_unfrozen_table_keeps_a_rate_that_it_is_given_unless_the_backbones_changes_with_it(client):
+    model = embank.torch.convert(Towers(), client, optimizer=SGD)
+    optimizer, train = finetuned(model, ["users", "top"])
+    users = optimizer.param_groups[1]
+    train(0)
+    optimizer.drain()
+    users["lr"] = 0.01
+    before = [model.users.table.read(torch.arange(ROWS))[0], model.top.weight.detach().clone()]
+    with pytest.raises(embank.torch.WeightError, match="Give it the same rate"):
+        train(1)
+    optimizer.drain()
+    assert (model.users.table.read(torch.arange(ROWS))[0] == before[0]).all()
+    assert torch.equal(model.top.weight, before[1])
+    optimizer.param_groups[-1]["lr"] = 0.05
+    optimizer.step()
+    train(2)
+    assert (users["lr"], optimizer.param_groups[-1]["lr"]) == (0.01, 0.2)
+
+
+def test_a_backbone_of_tables_is_refused_if_its_rate_would_go_to_another_table(client):
+    model = embank.torch.convert(Towers(), client, optimizer=SGD)
+    model.backbone = model.users.requires_grad_(False)
+    callback = lightning.pytorch.callbacks.BackboneFinetuning(0, backbone_initial_lr=0.5)
+    with pytest.raises(embank.torch.WeightError, match="last group"):
+        callback.finetune_function(model, 0, embank.torch.Optimizer(model))
+    assert not model.users.weight.requires_grad

@@ -22,7 +22,7 @@ from embank.torch._converted import Converted, refuse_dead_copies, replace_old_w
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
-from embank.torch._finetuning import watch_finetuning
+from embank.torch._finetuning import follow_rates, watch_finetuning
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
@@ -360,6 +360,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _check_settings(self, has_pushed: bool) -> None:
         """Raises if the user has set a rate for the rows that they would not get."""
+        follow_rates(self.dense.param_groups if self.dense else [], self._table_groups())
         groups, rates = self._table_groups(), self._rates()
         if has_pushed and rates != self._pushed_rates:
             raise WeightError(
@@ -399,8 +400,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     @torch.no_grad()
     def _push_early(self) -> None:
         BackwardPass.hand_over_early()
-        self._pushed_rates, divisor = self._rates(), self._divisor()
-        self._check_settings(has_pushed=False)
+        try:
+            self._check_settings(has_pushed=False)
+        finally:
+            self._pushed_rates = self._rates()
+        divisor = self._divisor()
         # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
         gradients = [it for module in self._owners for it in module._gradients.values()]
         if not gradients or divisor == 1:
