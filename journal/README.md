@@ -182,7 +182,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
 - [A kept gradient stands for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
 - [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
-- [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
+- [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
 - [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)

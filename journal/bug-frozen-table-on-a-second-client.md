@@ -1,6 +1,4 @@
-# A frozen table on a second client is refused
-
-This is open.
+# A frozen table on a second client was refused
 
 ## How it showed
 
@@ -9,12 +7,13 @@ Found by an independent tester of the fixes to weights and gradients.
 
 ## The cause
 
-[The refusal of several clients](bug-step-on-two-clients-is-half-taken.md) counts every table, though nothing is pushed to a frozen one.
+[The refusal of several clients](bug-step-on-two-clients-is-half-taken.md) counted every table, though nothing is pushed to a frozen one.
 
-## What may fix it
+## The fix
 
-No fix was tried. It could count only trained tables, if `step()` raises for one that is unfrozen later, and flushes and jobs leave the others out.
+Only trained tables count. `step()` asks again, before it pushes anything, so one that is unfrozen later is refused then. `drain` and `flush` cover every client, since the trained one may have changed.
+In a process group all tables must still be of one client, as they always had to.
 
 ## The test
 
-`test_a_frozen_table_may_be_on_another_client` in `tests/pytorch/test_one_optimizer.py` is expected to fail.
+`test_a_frozen_table_may_be_on_another_client` in `tests/pytorch/test_one_optimizer.py`.

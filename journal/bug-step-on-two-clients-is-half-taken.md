@@ -11,7 +11,7 @@ Found by an independent tester of the clients.
 
 ## The fix
 
-`Optimizer` takes the tables of one client only, as it already did in a process group, and says to make one for each. No guide had offered more.
+`Optimizer` trains the tables of one client only, as it already did in a process group, and says to make one for each. No guide had offered more.
 Checking all values first would have covered the NaN, but not the outage: two clients cannot agree to accept.
 
 ## What it cost

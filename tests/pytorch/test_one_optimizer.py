@@ -260,12 +260,27 @@ def test_zero_grad_drops_the_rows_first_gradient_under_replicate(client, tmp_pat
     expect(is_same, "the rows took the first batch's step too")
 
 
-@known_issue("`Optimizer` refuses a model whose frozen table is on a second client")
-def test_a_frozen_table_may_be_on_another_client(client):
-    with embank.connect(client.address) as other:
-        frozen = embank.torch.Embedding(other.table("frozen", 4)).requires_grad_(False)
-        try:
-            Optimizer(nn.ModuleList([small_twins(client)[0], frozen]))
-        except ValueError as error:
-            assert "several clients" in str(error)
-            expect(False, error)
+def test_a_frozen_table_may_be_on_another_client(make_table):
+    tables = make_table(), make_table(cache=embank.CacheConfig(bytes=0))
+    model = nn.ModuleList(embank.torch.Embedding(it) for it in tables)
+
+    def train(*trained):
+        for module in model:
+            module.requires_grad_(module in trained)
+        optimizer.zero_grad()
+        sum(it(torch.arange(2)).sum() for it in model).backward()
+        optimizer.step()
+
+    def updates():
+        optimizer.drain()
+        return [it.client.table_stats(it.name)[1] for it in tables]
+
+    model[0].requires_grad_(False)
+    optimizer = embank.torch.Optimizer(model)
+    train(model[1])
+    with pytest.raises(ValueError, match="several clients"):
+        train(*model)
+    assert updates() == [0, 2]
+    train(model[1])
+    train(model[0])
+    assert updates() == [2, 4]

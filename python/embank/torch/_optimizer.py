@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -32,7 +32,7 @@ from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
-from embank.torch._table_module import TableModule, identity, table_modules
+from embank.torch._table_module import identity, table_modules
 from embank.torch._vote import Vote
 
 # A little less than a table accepts, since DDP may reduce in half precision.
@@ -52,8 +52,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     tables ends this one's job. Without a process group, it steps the job that you have declared, if any.
 
     Args:
-        model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not. Their
-            tables must be those of one client.
+        model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not. The
+            tables that are trained must be those of one client. In a process group frozen ones must too.
         dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
             and any that are added later after them. ``step``, ``zero_grad`` and ``state_dict`` cover
             both. Give schedulers the result. If it was made before :func:`convert`, it gets the converted
@@ -99,7 +99,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules = table_modules(model)
-        self._client = _client_of(self._table_modules)
+        self._clients = list(dict.fromkeys(it.tables[0].client for it in self._table_modules))
+        is_alone = len(self._clients) == 1 or Ranks(group).size == 1
+        counted = (it for it in self._table_modules if it.anchor.requires_grad or not is_alone)
+        self._client = _only_client(it.tables[0] for it in counted) or self._clients[0]
+        """That of the tables that are trained."""
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
@@ -270,11 +274,12 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        if job := self._open_job():
-            job.drain()
-            _shutting_out.date_training(job.tables)
-        else:
-            self.flush()
+        for client in self._clients:
+            if job := self._job_on(client):
+                job.drain()
+                _shutting_out.date_training(job.tables)
+            else:
+                client.flush([it for it in self.tables if it.client is client])
 
     def flush(self) -> None:
         """Sends at once all that this host holds back, and returns when that is acknowledged.
@@ -282,7 +287,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
-        self._client.flush(self.tables)
+        for client in self._clients:
+            client.flush([it for it in self.tables if it.client is client])
 
     def join_hook(self, **options: Any) -> JoinHook:
         """For PyTorch's ``Join``: a rank that has run out of data goes on taking empty steps."""
@@ -431,13 +437,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 batches.append(merged[0])
                 gradients.append(merged[1])
                 rates.append(rate)
+        self._client = _only_client(tables) or self._client
         _shutting_out.note_arrival(it for it in self.tables if it.name in self._loadable)
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
-        job = self._open_job()
+        job = self._job_on(self._client)
         handovers = job._native.handovers() if job else 0
         try:
             if job:
@@ -454,24 +461,24 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
 
-    def _open_job(self) -> Job | None:
+    def _job_on(self, client: Client) -> Job | None:
         if self._membership:
             return self._membership.open_job()
-        return next((table.job for table in self.tables if table.job), None)
+        return next((table.job for table in self.tables if table.client is client and table.job), None)
 
     def _forget_gradients(self) -> None:
         for module in self._table_modules:
             module._gradients.clear()
 
 
-def _client_of(modules: list[TableModule]) -> Client:
-    client, *others = {table.client for module in modules for table in module.tables}
-    if others:
+def _only_client(tables: Iterable[Table]) -> Client | None:
+    clients = {table.client for table in tables}
+    if len(clients) > 1:
         raise ValueError(
             "the model's tables belong to several clients, so a step that failed could have reached some and "
             "not the others. Open them all on one client, or make an Optimizer for each client's modules."
         )
-    return client
+    return next(iter(clients), None)
 
 
 @dataclass
