@@ -28,6 +28,8 @@ pub(crate) struct ServiceTime {
     seen: Option<Time>,
     /// The time in service that no [`LogEntry::Tick`] has yet.
     unlogged: Duration,
+    /// If only the lease is wanting: since when, and what was taken off `unlogged` in case that is an outage.
+    lapse: Option<(Time, Duration)>,
     last_tick: LogIndex,
     /// The time that has been logged since the last entry of any other kind.
     idle: Duration,
@@ -47,7 +49,8 @@ impl ServiceTime {
         }
         // After so long a shard that commits nothing refuses its writes. If that is under a hitch, it may only be slow.
         let (stalled, patience) = (now - self.progress.1, (timeout * HOLD_TIMEOUTS).max(LONGEST_HITCH));
-        let is_serving = primary.is_open(core) && primary.has_lease(core) && stalled < patience;
+        let is_open = primary.is_open(core) && stalled < patience;
+        let is_serving = is_open && primary.has_lease(core);
         planted!(Bug::OutageAgesRows, let is_serving = true);
         core.wake_by(now + LONGEST_HITCH / 2);
         match std::mem::replace(&mut self.seen, is_serving.then_some(now)) {
@@ -56,8 +59,19 @@ impl ServiceTime {
             Some(_) if is_serving && stalled > LONGEST_HITCH => {}
             Some(then) if is_serving => self.unlogged += (now - then).min(LONGEST_HITCH),
             // An outage begins a while before it shows.
-            Some(_) => self.unlogged = self.unlogged.saturating_sub(stalled.max(timeout)),
+            Some(_) => {
+                let taken = self.unlogged.min(stalled.max(timeout));
+                (self.unlogged, self.lapse) = (self.unlogged - taken, Some((now, taken)));
+            }
             None => {}
+        }
+        // A heartbeat that waits behind a burst of the log is no outage. The lease has hidden the wait's first part.
+        let longest_lapse = timeout.min(LONGEST_HITCH) * 3 / 4;
+        self.lapse =
+            self.lapse.filter(|it| is_open && stalled <= LONGEST_HITCH && now - it.0 <= longest_lapse);
+        if let Some((since, taken)) = self.lapse.take_if(|_| is_serving) {
+            // Rows that were updated meanwhile get this time too, so it must be short.
+            self.unlogged += taken.min(BUSY_TICK) + (now - since);
         }
         if core.state.shard().is_some_and(|shard| shard.rows_bytes() == 0 && !shard.awaits_late_updates()) {
             self.unlogged = Duration::ZERO;

@@ -560,6 +560,38 @@ fn no_kind_of_outage_ages_rows() {
 }
 
 #[test]
+fn short_lapses_of_the_lease_do_not_stop_rows_from_ageing() {
+    for (cut_ms, between_ms) in [(250, 650), (500, 200)] {
+        let mut cluster = Cluster::new();
+        cluster.set_retention(Some(10.0), None);
+        cluster.update(0..100, 1);
+        let start = cluster.now;
+        while cluster.rows() > 0 {
+            assert!(cluster.now - start < 14 * SECOND, "cuts of {cut_ms} ms");
+            cluster.is_cut = true;
+            cluster.wait(Duration::from_millis(cut_ms));
+            cluster.is_cut = false;
+            cluster.wait(Duration::from_millis(between_ms));
+        }
+        assert!(cluster.now - start >= 10 * SECOND, "cuts of {cut_ms} ms");
+    }
+}
+
+#[test]
+fn cuts_that_outlast_the_failure_timeout_do_not_age_rows_however_often_they_come() {
+    let mut cluster = Cluster::new();
+    cluster.set_retention(Some(10.0), None);
+    cluster.update(0..100, 1);
+    for _ in 0..20 {
+        cluster.is_cut = true;
+        cluster.wait(cluster.map.settings.failure_timeout + SECOND / 10);
+        cluster.is_cut = false;
+        cluster.wait(SECOND / 4);
+    }
+    assert_eq!(cluster.rows(), 100);
+}
+
+#[test]
 fn an_outage_that_is_shorter_than_the_failure_timeout_does_not_age_rows() {
     let outages: [fn(&mut Cluster); 2] = [
         |cluster| {
