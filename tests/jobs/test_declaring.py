@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -64,6 +65,27 @@ def test_a_declaration_whose_agent_pauses_in_the_middle_can_be_made_again(tmp_pa
         step(firsts[0], seconds[0])
         firsts[0].flush()
         assert (firsts[0].read(IDS)[0] == 2).all()
+
+
+def test_a_trainer_of_a_copied_cluster_does_not_join_the_originals_agent(tmp_path, name):
+    with embank.local(tmp_path / "original") as client:
+        open_table(client, name)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy", ignore=shutil.ignore_patterns("room"))
+    with (
+        embank.local(tmp_path / "original") as original,
+        embank.local(tmp_path / "copy") as copy,
+        embank.connect(original.address.replace("127.0.0.1", "localhost")) as respelt,
+    ):
+        assert respelt.address != original.address
+        first, stranger, second = (open_table(it, name) for it in (original, copy, respelt))
+        original.job(name, [first], trainer=0, trainers=2)
+        with pytest.raises(ValueError, match="a copy"):
+            copy.job(name, [stranger], trainer=1, trainers=2)
+        respelt.job(name, [second], trainer=1, trainers=2)
+        step(first, second)
+        first.flush()
+        assert (first.read(IDS)[0] == 2).all()
+        assert (stranger.read(IDS)[0] == 0).all()
 
 
 def test_a_trainer_that_dies_right_after_declaring_ends_the_job(join, start):

@@ -12,7 +12,7 @@ use std::sync::atomic::{
     AtomicBool, AtomicU64, AtomicUsize,
     Ordering::{Relaxed, SeqCst},
 };
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use embank_cache::Rank;
@@ -61,6 +61,8 @@ struct Agent {
     name: String,
     /// Started for the first trainer, as that one has declared the job.
     host: Mutex<Option<(Arc<RunningHost>, Declaration)>>,
+    /// The coordinators that that trainer named, and the routes that they gave.
+    cluster: OnceLock<(String, Routes)>,
     /// Every trainer that has ever joined.
     trainers: Mutex<HashMap<Rank, Joined>>,
     /// How many of them have closed, and so been told how their updates ended.
@@ -206,7 +208,12 @@ impl Agent {
             return Err(Error::Denied("this agent serves another job".into()));
         }
         job.check(*rank)?;
-        let (host, mut trainers) = (self.host(hello)?, self.trainers.lock());
+        let host = self.host(hello)?;
+        let is_known = self.trainers.lock().get(rank).is_some_and(|it| it.0 == *secret);
+        if !is_known {
+            self.refuse_other_cluster(hello)?;
+        }
+        let mut trainers = self.trainers.lock();
         // Only the end of the other's declaration tells a second attempt from a second trainer.
         let is_declaring = |it: &Joined| it.0 != *secret && it.1.strong_count() > 0 && !it.2.load(SeqCst);
         while trainers.get(rank).is_some_and(is_declaring) {
@@ -247,8 +254,33 @@ impl Agent {
             None => {}
         }
         let (control, routes) = reached.ok_or(Error::Closed)??;
-        let started = RunningHost::start(&control, routes, declared.cache, Some(declared.job.clone()))?;
+        let job = Some(declared.job.clone());
+        let started = RunningHost::start(&control, routes.clone(), declared.cache, job)?;
+        _ = self.cluster.set((hello.address.clone(), routes));
         Ok(host.insert((Arc::new(started), declared.clone())).0.clone())
+    }
+
+    /// A cluster that was started from a copy of another's folders has its id, and so finds its agents. One cluster's
+    /// coordinators may go by several names, but they tell of the same servers.
+    fn refuse_other_cluster(&self, hello: &Hello) -> Result<()> {
+        let (address, first_routes) = self.cluster.get().ok_or(Error::Closed)?;
+        if address.split(',').any(|ours| hello.address.split(',').any(|theirs| ours == theirs)) {
+            return Ok(());
+        }
+        let (first, mut ours) = (Hello { address: address.clone(), ..hello.clone() }, first_routes.clone());
+        // All primaries may have moved since the start, or between two questions.
+        for _ in 0..3 {
+            let theirs = reach_cluster(hello)?.1.addresses;
+            if theirs == ours.addresses || theirs.iter().any(|it| ours.addresses.contains(it)) {
+                return Ok(());
+            }
+            ours = reach_cluster(&first)?.1;
+        }
+        Err(Error::Invalid(format!(
+            "this machine has a job {:?} on the cluster at {address}, and the one at {} is a copy of that or its \
+             original: give their jobs different names",
+            hello.identity.job, hello.address
+        )))
     }
 }
 
