@@ -1,5 +1,6 @@
 """The parameter that stands in for a table is never taken for its rows."""
 
+import contextlib
 import copy
 import pickle
 import threading
@@ -13,6 +14,7 @@ from twins import ROWS, assert_close, loss_of, versions_of
 
 import embank
 from embank.torch import Embedding, Optimizer, WeightError, convert, resume, save
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -137,6 +139,40 @@ def test_nor_can_those_of_a_model_with_the_same_names_on_another_cluster(client)
         copy_into(model, other.parameters())
         with pytest.raises(WeightError, match="another model"):
             model(IDS)
+
+
+@pytest.mark.parametrize("steps", [0, 2])
+@pytest.mark.parametrize("way", ["replace", "replace, then keep", "drop"])
+def test_nor_can_those_of_a_model_whose_table_was_replaced(client, way, steps):
+    old = convert(nn.Embedding(ROWS, 4), client)
+    train(old, Optimizer(old), steps)
+    if way == "drop":
+        client.flush()
+        client.drop_table("embedding")
+    for if_exists in ["keep"] if way == "drop" else way.split(", then "):
+        model = convert(nn.Embedding(ROWS, 4), client, if_exists=if_exists)
+    train(model, Optimizer(model), steps)
+    copy_into(model, old.parameters())
+    with pytest.raises(WeightError, match="another model"):
+        model(IDS)
+
+
+def test_an_untrained_models_parameters_pass_for_those_of_the_next_on_its_table(client):
+    convert(nn.Embedding(ROWS, 4), client)
+    old, model = (convert(nn.Embedding(ROWS, 4), client, if_exists=it) for it in ("replace", "keep"))
+    copy_into(model, old.parameters())
+    model(IDS)
+
+
+@known_issue("A file of another run's `parameters()` can be copied in without its rows")
+def test_another_runs_parameters_cannot_be_copied_in(client, monkeypatch):
+    old = convert(nn.Embedding(ROWS, 4), client)
+    monkeypatch.setattr("embank.torch._convert._CONVERTED", {})  # As in a new process.
+    model = convert(nn.Embedding(ROWS, 4), client, if_exists="replace")
+    copy_into(model, old.parameters())
+    with contextlib.suppress(WeightError):
+        model(IDS)
+        expect(False, "the copy has passed, and the model has kept its own rows")
 
 
 def test_parameters_cannot_be_put_back_after_a_load_that_changed_rows(client):

@@ -379,6 +379,17 @@ def load_on_one_rank_and_never_broadcast_the_anchors(client):
     return results
 
 
+def replace_a_table_that_one_rank_has_converted_alone(client):
+    prefix, alone, model = f"{next(PREFIXES)}.", dist.new_group([0]), Model()
+    if client:
+        if dist.get_rank() == 0:
+            embank.torch.convert(Model(), client, prefix=prefix, group=alone)
+        embank.torch.convert(model, client, prefix=prefix, if_exists="replace")
+    for parameter in model.parameters():
+        dist.broadcast(parameter.data, 0)
+    return model(torch.arange(6).view(3, 2))
+
+
 def wrap_ranks_that_have_tables_of_their_own(client):
     results = []
     for wrap in DistributedDataParallel, sharded:
@@ -457,6 +468,7 @@ SCRIPTS = [
     copy_earlier_parameters_back,
     load_on_one_rank_and_broadcast,
     load_on_one_rank_and_never_broadcast_the_anchors,
+    replace_a_table_that_one_rank_has_converted_alone,
     wrap_ranks_that_have_tables_of_their_own,
     save_earlier_parameters_under_fsdp,
     zero_a_bucket_view_that_ddp_replaces,

@@ -93,6 +93,11 @@ class AnchorValue:
     def set_tag(self, tag: int) -> None:
         self.tag, self.others = tag % _TAGS, _spell(tag)
 
+    def note_earlier_tables(self, count: int) -> None:
+        """So many tables have had this one's name, and their anchors' values must not pass for its own."""
+        if count:
+            self.set_tag(zlib.crc32(repr((self.tag, count)).encode()))
+
     def advance(self, dtype: torch.dtype) -> None:
         """The rows have taken a step."""
         self.before_step()

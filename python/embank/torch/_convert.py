@@ -38,6 +38,9 @@ _DISPENSABLE = {
     *("__abstractmethods__", "_abc_impl"),
 }
 
+_CONVERTED: dict[tuple[str, str], dict[tuple[int, int], int]] = {}
+"""By address and name, the tables that this process has converted to, each with how many came before it."""
+
 
 def convert(
     model: M,
@@ -138,6 +141,7 @@ def convert(
     ]
     if step_all_rows:
         _warn_of_sparse_eps(tables)
+    earlier_tables = _count_earlier_tables(ranks, tables)
     for module in earlier:
         module._is_superseded = True
     for weight, table in zip(weights, tables, strict=True):
@@ -146,7 +150,14 @@ def convert(
         if if_exists == "replace":
             forget_past(table)
         is_small = weight.parameter.nbytes <= small_table_bytes
-        convert_in_place(weight.modules, table, device, is_small=is_small, steps_all_rows=step_all_rows)
+        convert_in_place(
+            weight.modules,
+            table,
+            device,
+            is_small=is_small,
+            steps_all_rows=step_all_rows,
+            earlier_tables=earlier_tables[table.name],
+        )
     if not isinstance(model, Converted):
         model.register_load_state_dict_pre_hook(check_before_loading)  # type: ignore[no-untyped-call]
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
@@ -317,6 +328,21 @@ def _earlier_users(client: Client, weights: list[NewTable], if_exists: str) -> l
                 stacklevel=3,
             )
     return find()
+
+
+def _count_earlier_tables(ranks: Ranks, tables: list[embank.Table]) -> dict[str, int]:
+    """How many other tables of each name models were converted to, on the rank that has seen the most.
+
+    A table's id would tell them apart too, but may differ between two runs that must give the same bits.
+    """
+    seen = {it.name: _CONVERTED.setdefault((it.client.address, it.name), {}) for it in tables}
+    ids = {it.name: it._open().identity() for it in tables}
+    by_rank = ranks.gather(
+        {name: it.get(ids[name], max(it.values(), default=-1) + 1) for name, it in seen.items()}
+    )
+    for name, it in seen.items():
+        it[ids[name]] = max(theirs.get(name, 0) for theirs in by_rank)
+    return {name: it[ids[name]] for name, it in seen.items()}
 
 
 def _flush_existing(client: Client, weights: list[NewTable]) -> None:

@@ -199,7 +199,13 @@ class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: 
 
 
 def convert_in_place(
-    modules: Sequence[Plain], table: Table, device: torch.device, *, is_small: bool, steps_all_rows: bool
+    modules: Sequence[Plain],
+    table: Table,
+    device: torch.device,
+    *,
+    is_small: bool,
+    steps_all_rows: bool,
+    earlier_tables: int,
 ) -> None:
     """Makes ``modules``, which share one weight, look ``table`` up. ``device`` replaces ``meta``."""
     parameter = modules[0].weight
@@ -208,6 +214,7 @@ def convert_in_place(
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
     first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
+    first._value.note_earlier_tables(earlier_tables)
     _anchor.put_back([first])
     shared = {"_gradients": first._gradients, "_value": first._value}
     weight = Weight.take_over(parameter, table, is_small)
