@@ -206,6 +206,62 @@ def test_a_survivor_cannot_load_other_rows_over_restored_ones(client, tmp_path):
     assert client.table("0").read(IDS)[0].tolist() == state["0.weight"].tolist()
 
 
+def train_and_restore(client, model, optimizer, tables, way):
+    train(model, optimizer)
+    if way == "restore_tables":
+        return embank.torch.restore_tables(model, tables)
+    client.restore(tables["url"], overwrite=True)
+    if way == "reopen":
+        model[0].table.reopen()
+
+
+WAYS = pytest.mark.parametrize("way", ["Client.restore", "reopen", "restore_tables"])
+
+
+@SIZES
+@WAYS
+@pytest.mark.parametrize("by_module", [False, True])
+def test_a_state_dict_that_was_not_copied_does_not_load_after_a_restore(
+    client, tmp_path, way, size, by_module
+):
+    model, optimizer = start(client, **size)
+    expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
+    uncopied, copied = model.state_dict(), kept(model)
+    train_and_restore(client, model, optimizer, tables, way)
+    with pytest.raises(RowsMismatch, match="was not copied"):
+        (nn.Sequential(*model) if by_module else model).load_state_dict(uncopied)
+    for state in copied, uncopied:  # The first has made the second right again.
+        model.load_state_dict(state)
+        assert outputs(model) == expected
+
+
+@SIZES
+@WAYS
+@pytest.mark.parametrize("dense", ["frozen", "copied"])
+def test_it_loads_if_its_dense_weights_have_not_moved(client, tmp_path, way, size, dense):
+    model, optimizer = start(client, **size)
+    model[1].requires_grad_(dense != "frozen")
+    expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
+    state = model.state_dict()
+    if dense == "copied":
+        state |= {key: it.clone() for key, it in state.items() if key.startswith("1.")}
+    train_and_restore(client, model, optimizer, tables, way)
+    model.load_state_dict(state)
+    assert outputs(model) == expected
+
+
+@SIZES
+def test_it_loads_if_it_was_filled_in_place_as_by_a_distributed_checkpoint(client, tmp_path, size):
+    model, optimizer = start(client, **size)
+    expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
+    state, copied = model.state_dict(), kept(model)
+    train_and_restore(client, model, optimizer, tables, "restore_tables")
+    for key, it in state.items():
+        it.detach().copy_(copied[key])
+    model.load_state_dict(state)
+    assert outputs(model) == expected
+
+
 def as_an_earlier_version_saved(optimizer):
     state = kept(optimizer)
     for group in state["param_groups"]:

@@ -31,6 +31,7 @@ from embank.torch._loading import (
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._table_module import MODULES, TableModule, table_modules
+from embank.torch._uncopied import refuse_uncopied
 from embank.torch._weight import Weight, cannot_write
 
 M = TypeVar("M", bound=nn.Module)
@@ -143,6 +144,7 @@ class Converted(TableModule):
             )
         else:
             if _fingerprint.current_check() and rows is not self.weight:
+                refuse_uncopied(self.tables, rows)
                 load_rows(self.weight, rows, errors)
             forget_writes(self.weight)
 
@@ -248,6 +250,7 @@ def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: s
             continue
         weight, state = module.weight, state_dict.get(f"{prefix}{name}._extra_state")
         rows: Any = state_dict.get(f"{prefix}{name}.weight")
+        refuse_uncopied(module.tables, rows if state is None else state)
         if isinstance(state, Tensor):
             check(weight.table, _fingerprint.decode(state, 1)[0])
         elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:

@@ -245,6 +245,12 @@ def has_fallen_behind(storage: UntypedStorage) -> bool:
     return given is not None and given.changes != given.past.changes and given.checksum == _checksum(storage)
 
 
+def behind_since(table: Table, storage: UntypedStorage) -> int | None:
+    """The table's ``changes`` when these were its rows, if they have fallen behind."""
+    given = _HANDED_OUT.get(storage)
+    return given.changes if given and given.past is past_of(table) and has_fallen_behind(storage) else None
+
+
 def _note_current(storage: UntypedStorage, given: _HandedOut) -> None:
     given.changes, given.checksum, given.is_guarded = given.past.changes, _checksum(storage), False
     _watch(storage, given.weight())

@@ -96,6 +96,7 @@ def load_rows(weight: Weight, given: Tensor, call: object) -> None:
     else:
         written = _prepare(weight, rows)()
     past_of(table).note_load(table, written)
+    past_of(table).note_move(table)
     # In a process group, another rank may have been first to write them.
     if past_of(table).changes != changes or torch.distributed.is_initialized():
         _anchor.note_load([weight.owner()], [stepped_anchor(weight.owner())])
@@ -144,7 +145,7 @@ def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership, call: o
 
 def _stay_until_all_have_loaded(membership: Membership, call: object) -> None:
     """Has this rank come to the others' meetings at the end of the ``call``, when it has no table left."""
-    frame = _loading_frame()
+    frame = loading_frame()
     if not frame or frame.f_locals.get("error_msgs") is not call:
         membership.roll_call.call_off()
         raise _refusal("the call is not that of an nn.Module")
@@ -155,7 +156,7 @@ def _attend_the_rest(model: nn.Module, _keys: object) -> None:
     hooks = model._load_state_dict_post_hooks  # PyTorch is going through them, so they must not change.
     model._load_state_dict_post_hooks = OrderedDict(it for it in hooks.items() if it[0] != _HOOK)
     # A call that raised has left this hook behind, perhaps on what is now only a part of the model.
-    if (frame := _loading_frame()) and frame.f_locals["self"] is model:
+    if (frame := loading_frame()) and frame.f_locals["self"] is model:
         for membership, (call, _) in list(_WRITERS.items()):
             if call is frame.f_locals.get("error_msgs") and not membership.shares_evenly:
                 while _meet(membership, call) is not None:
@@ -163,7 +164,7 @@ def _attend_the_rest(model: nn.Module, _keys: object) -> None:
         _handed_out.guard()
 
 
-def _loading_frame() -> FrameType | None:
+def loading_frame() -> FrameType | None:
     """PyTorch tells no module on which one ``load_state_dict`` was called."""
     frame: FrameType | None = sys._getframe()
     while frame and (frame.f_code.co_name, frame.f_globals.get("__name__")) != _LOAD_STATE_DICT:

@@ -85,7 +85,7 @@ def before_push(tables: Sequence[Table]) -> None:
                 "on_load_checkpoint. To go on with the state that the rows have now, load the optimizer "
                 "inside `with embank.torch.accept_current_rows():`."
             )
-        past.note_step()
+        past.note_step(table)
 
 
 def _labels(optimizer: Optimizer) -> list[str]:

@@ -32,9 +32,15 @@ class Past:
     """Whether a load has spared the table's other trainers, since it changed no row and came to only read."""
     may_have_missed_load: bool = False
     """Whether the next step must ask. The cache of the job after a save does not know of the one before."""
+    last_move: tuple[int, tuple[int, int]] | None = None
+    """After the last step or load of rows, which moves dense weights too: ``changes``, and which table."""
 
-    def note_step(self) -> None:
+    def note_move(self, table: Table) -> None:
+        self.last_move = self.changes, table._open().identity()
+
+    def note_step(self, table: Table) -> None:
         self.changes += 1
+        self.note_move(table)
         self.is_just_restored, self.last_loaded = False, None
         self.described.clear()
 

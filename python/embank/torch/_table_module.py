@@ -23,9 +23,11 @@ from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
 from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._old_checkpoints import allow_old_anchors
+from embank.torch._past import past_of
 from embank.torch._pooling import Rows, prepare
 from embank.torch._sharded import is_managed, is_sharded
 from embank.torch._tracing import refuse_export
+from embank.torch._uncopied import note_fingerprint, refuse_uncopied
 from embank.torch._weight import cannot_write
 
 MAX_BATCHES_AHEAD = 32
@@ -121,16 +123,19 @@ class TableModule(nn.Module):
         _note(self)
         if _fingerprint.current_check() and not _fingerprint.are_rows_saved_apart():
             _anchor.refuse_changes(self)
-        return _fingerprint.encode(self._fingerprints())
+        return note_fingerprint(self.tables, _fingerprint.encode(self._fingerprints()))
 
     def set_extra_state(self, state: Tensor) -> None:
         _note(self)
+        refuse_uncopied(self.tables, state)
         if check := _fingerprint.current_check():
             fingerprints = _fingerprint.decode(state, len(self.tables))
             for table, saved in zip(self.tables, fingerprints, strict=True):
                 check(table, saved)
             self._calls.recent = [Batch(saved.sample) for saved in fingerprints]
             self._follow_rows()
+        for table in self.tables:
+            past_of(table).last_move = None
         self._pickled_with = []
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
