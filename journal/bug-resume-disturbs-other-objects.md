@@ -16,6 +16,7 @@ The cost: a `state` with no table is refused by the first `save`, and no longer 
 
 **Still open.** The second under `"roll back"`: the rows are restored after the objects are loaded, so the state dict would hold the wrong ones. An error is better than that.
 Under `"keep going"` it was fixed, and the fix [was undone](bug-filtered-load-kept-going-on-other-rows.md).
-The fourth and fifth raise errors too, and no fix was tried, for lack of time.
+The fourth raises an error too.
+The fifth [was fixed later](bug-optimizer-loaded-after-resume-is-refused.md).
 
-**The tests.** The last seven in `tests/pytorch/test_resuming.py`, of which four are expected to fail.
+**The tests.** `test_a_resume_that_finds_no_save_asks_no_object_for_its_state` and those after it in `tests/pytorch/test_resuming.py`. Those of what is open are expected to fail.

@@ -403,18 +403,29 @@ def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(
     assert outputs(model) == expected
 
 
-@known_issue("An optimizer's state that is loaded only after `resume` has returned can be refused")
-def test_an_object_may_load_its_optimizer_after_keeping_going(client, tmp_path):
+@pytest.mark.parametrize("tables", ["keep going", "roll back"])
+def test_an_object_may_load_its_optimizer_after_resume_has_returned(client, tmp_path, tables):
     (model, optimizer), later = start(client), {}
     model.load_state_dict(plain(seed=1).state_dict())
     trainer = SimpleNamespace(state_dict=optimizer.state_dict, load_state_dict=later.update)
     train(model, optimizer)
     save(tmp_path, state := {"model": model, "trainer": trainer})
     train(model, optimizer)
-    resume(tmp_path, state, tables="keep going")
+    resume(tmp_path, state, tables=tables)
     optimizer.load_state_dict(later)
-    error = refusal(RowsMismatch, lambda: train(model, optimizer))
-    expect(not error, error)
+    train(model, optimizer)
+
+
+@pytest.mark.parametrize("tables", ["keep going", "roll back"])
+def test_but_not_the_optimizer_of_another_save(client, tmp_path, tables):
+    model, optimizer = start(client)
+    for name in "early", "late":
+        train(model, optimizer)
+        save(tmp_path / name, {"model": model, "optimizer": optimizer})
+    resume(tmp_path / "late", {"model": model}, tables=tables)
+    optimizer.load_state_dict(torch.load(tmp_path / "early/dense.pt")["stateful"]["optimizer"])
+    with pytest.raises(RowsMismatch, match="Adagrad state"):
+        train(model, optimizer)
 
 
 @known_issue("`save` refuses an object that holds a model of another cluster")

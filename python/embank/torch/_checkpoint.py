@@ -26,6 +26,8 @@ from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
+from embank.torch._optimizer_state import naming_save
+from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, adding_modules_to, table_modules
@@ -64,16 +66,20 @@ def save(
     ranks, path = Ranks(group), Path(folder) / _DENSE_FILE
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
     states: dict[str, Any] = {}
+    save_id = uuid.uuid4().hex
 
     def collect() -> None:
-        with _fingerprint.skipping_fingerprints(not ranks.is_first):
+        with (
+            _fingerprint.skipping_fingerprints(not ranks.is_first),
+            naming_save(save_id if ranks.is_first else None),
+        ):
             states.update({key: it.state_dict() for key, it in stateful.items() if key not in elsewhere})
 
     def write() -> None:
         saved = {
             "stateful": {key: whole[key] for key in stateful},
             "plain": {key: value for key, value in whole.items() if key not in stateful},
-            "id": uuid.uuid4().hex,
+            "id": save_id,
             "tables": reference if tables_url else reference | {"url": None},
         }
         _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
@@ -192,6 +198,8 @@ def _resume(
     else:
         with between_jobs(modules):
             ranks.on_all(lambda: reopen(modules, saved["tables"]))
+    for table in (it for module in modules for it in module.tables):
+        past_of(table).resumed = saved["id"]
     return dict(saved["plain"])
 
 

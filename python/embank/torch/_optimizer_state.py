@@ -8,7 +8,9 @@ load, since ``torch.distributed.checkpoint`` loads the optimizer before the tabl
 from __future__ import annotations
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import asdict
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +23,8 @@ from embank.torch._past import past_of
 
 if TYPE_CHECKING:
     from embank.torch._optimizer import Optimizer
+
+_SAVE: ContextVar[str | None] = ContextVar("save", default=None)
 
 
 def state_of(optimizer: Optimizer) -> dict[str, Any]:
@@ -61,8 +65,9 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
         past, (_, _, rows) = past_of(table), theirs["table"].partition(" ")
         past.last_loaded = None
         if rows and _fingerprint.current_check():
-            fields, is_fresh = json.loads(rows)
-            past.last_loaded = Fingerprint(**fields), is_fresh
+            fields, is_fresh, *save = json.loads(rows)
+            if not save or not (_fingerprint.are_rows_loaded_apart() or save == [past.resumed]):
+                past.last_loaded = Fingerprint(**fields), is_fresh
         elif _fingerprint.current_check() and _is_labelled(table):
             past.last_loaded = Fingerprint(table.name, 0), _has_not_stepped(state, others)
         past.await_loaded()
@@ -70,6 +75,16 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
             _look_for_awaited(table)
     for after in optimizer._optimizer_load_state_dict_post_hooks.values():
         after(optimizer)
+
+
+@contextmanager
+def naming_save(save_id: str | None) -> Iterator[None]:
+    """The state dicts of the block say which save they are of, so that they load after it was resumed."""
+    token = _SAVE.set(save_id)
+    try:
+        yield
+    finally:
+        _SAVE.reset(token)
 
 
 def before_push(tables: Sequence[Table]) -> None:
@@ -101,18 +116,23 @@ def _labels(optimizer: Optimizer) -> list[str]:
     }
 
     def label(table: Table) -> str:
-        if not _is_labelled(table):
+        save = [it] if (it := _SAVE.get()) and _has_state(table) else []
+        if not save and not _is_labelled(table):
             return table.name
         now = _fingerprint.take_if_readable(table, recent[table.name])
         rows, is_fresh = past_of(table).awaited or (now, _is_fresh(table, now))
         past_of(table).described.add(now.moment)
-        return f"{table.name} {json.dumps([asdict(rows), is_fresh])}"
+        return f"{table.name} {json.dumps([asdict(rows), is_fresh, *save])}"
 
     return [label(table) for table in optimizer.tables]
 
 
 def _is_labelled(table: Table) -> bool:
-    return not (isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_loaded_apart())
+    return _has_state(table) and not _fingerprint.are_rows_loaded_apart()
+
+
+def _has_state(table: Table) -> bool:
+    return not isinstance(table.optimizer, embank.Sgd)
 
 
 def _has_not_stepped(state: dict[str, Any], dense_groups: list[dict[str, Any]]) -> bool:

@@ -28,6 +28,8 @@ class Past:
     """The moments that the optimizer's state dicts have named since the last step."""
     restored: set[str] | None = None
     """Those moments at the save that was last restored. Saves of earlier versions do not say."""
+    resumed: str | None = None
+    """The id of the save that ``resume`` has loaded, until the next step or restore."""
     owes_shut_out: bool = False
     """Whether a load has spared the table's other trainers, since it changed no row and came to only read."""
     may_have_missed_load: bool = False
@@ -41,7 +43,7 @@ class Past:
     def note_step(self, table: Table) -> None:
         self.changes += 1
         self.note_move(table)
-        self.is_just_restored, self.last_loaded = False, None
+        self.is_just_restored, self.last_loaded, self.resumed = False, None, None
         self.described.clear()
 
     def note_load(self, table: Table, rows: int) -> None:
@@ -56,6 +58,7 @@ class Past:
     def note_restore(self, moments: set[str] | None) -> None:
         self.changes += 1
         self.is_just_restored, self.restored, self.described = True, moments, set()
+        self.resumed = None
         self.await_loaded()
 
     def await_loaded(self) -> None:
