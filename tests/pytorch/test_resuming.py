@@ -428,6 +428,77 @@ def test_but_not_the_optimizer_of_another_save(client, tmp_path, tables):
         train(model, optimizer)
 
 
+def two_models(client):
+    """With one optimizer, which has no dense weights."""
+    first, second = (start(client, prefix=it)[0] for it in ("first.", "second."))
+    both = nn.Sequential(first)
+    both.second, both.forward = second, lambda ids: first(ids) + second(ids)
+    return both, first, second, Optimizer(both)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_an_optimizer_that_was_rolled_back_without_a_model_does_not_step_its_rows(client, tmp_path, is_saved):
+    both, first, second, optimizer = two_models(client)
+    train(both, optimizer)
+    state = {"first": first, "optimizer": optimizer}
+    save(tmp_path, state | ({"second": second} if is_saved else {}))
+    train(both, optimizer)
+    resume(tmp_path, state, tables="roll back")
+    before = outputs(both)
+    with pytest.raises(RowsMismatch, match="model in `state`"):
+        train(both, optimizer)
+    assert outputs(both) == before
+    resume(tmp_path, state, tables="keep going")
+    train(both, optimizer)
+    with accept_current_rows():
+        resume(tmp_path, state, tables="roll back")
+    train(both, optimizer)
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+@pytest.mark.parametrize("tables", ["roll back", "keep going"])
+def test_that_model_may_have_a_save_of_its_own(client, tmp_path, order, tables):
+    both, first, second, optimizer = two_models(client)
+    train(both, optimizer)
+    states = {"a": {"first": first, "optimizer": optimizer}, "b": {"second": second}}
+    for name in order:
+        save(tmp_path / name, states[name])
+    expected = train(both, optimizer)
+    for names in "ab", "ba":
+        for name in names:
+            resume(tmp_path / name, states[name], tables=tables)
+        assert (train(both, optimizer) == expected) == (tables == "roll back")
+
+
+def test_or_be_frozen_and_left_out_on_a_new_cluster_too(client, tmp_path):
+    both, first, second, optimizer = two_models(client)
+    second.requires_grad_(False)
+    train(both, optimizer)
+    save(tmp_path, {"first": first, "optimizer": optimizer})
+    expected = train(both, optimizer)
+    with embank.local() as other:
+        both, first, second, optimizer = two_models(other)
+        second.requires_grad_(False)
+        resume(tmp_path, {"first": first, "optimizer": optimizer}, tables="roll back")
+        torch.testing.assert_close(train(both, optimizer), expected, atol=0.01, rtol=0)
+        second.requires_grad_(True)
+        train(both, optimizer)
+
+
+def roll_back_without_a_model(folder, table, _rank):
+    both, first, _, optimizer = two_models(table.client)
+    train(both, optimizer)
+    save(folder, state := {"first": first, "optimizer": optimizer})
+    train(both, optimizer)
+    resume(folder, state, tables="roll back")
+    return bool(refusal(RowsMismatch, lambda: train(both, optimizer)))
+
+
+def test_every_rank_refuses_that_step(client, tmp_path):
+    run = partial(roll_back_without_a_model, tmp_path / "run")
+    assert on_ranks(2, run, client.table("unused", 1), tmp_path) == [True, True]
+
+
 @known_issue("`save` refuses an object that holds a model of another cluster")
 def test_an_object_may_hold_a_teacher_of_another_cluster(client, tmp_path):
     with embank.local() as other:

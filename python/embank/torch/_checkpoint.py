@@ -26,7 +26,7 @@ from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
-from embank.torch._optimizer_state import naming_save
+from embank.torch._optimizer_state import Loaded, await_left_out, naming_save, noting_loads
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
@@ -175,17 +175,24 @@ def _resume(
     with _fingerprint.skipping_fingerprints():
         states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
 
+    optimized: Loaded = {}
+
     def load() -> None:
         # An object may make its model only now.
         with (
             adding_modules_to(models),
             _fingerprint.resuming(),
+            noting_loads(optimized),
             # A state dict that an object takes must have the save's keys, and no rows that are about to go.
             _fingerprint.skipping_fingerprints(False),
             _fingerprint.checking_with(check if is_checked else None),
         ):
             for key, target in targets.items():
                 target.load_state_dict(states[key])
+        resumed = {(it.client.address, it.name) for module in table_modules(models) for it in module.tables}
+        for table, rows in optimized.items() if _fingerprint.current_check() else ():
+            if (table.client.address, table.name) not in resumed:
+                await_left_out(table, rows, may_be_ahead=tables == "keep going")
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)

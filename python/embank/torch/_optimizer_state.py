@@ -24,7 +24,11 @@ from embank.torch._past import past_of
 if TYPE_CHECKING:
     from embank.torch._optimizer import Optimizer
 
+Loaded = dict[Table, tuple[Fingerprint, bool]]
+"""The rows that an optimizer's state in a save belongs with, and whether they had taken no step."""
+
 _SAVE: ContextVar[str | None] = ContextVar("save", default=None)
+_LOADED: ContextVar[Loaded | None] = ContextVar("loaded", default=None)
 
 
 def state_of(optimizer: Optimizer) -> dict[str, Any]:
@@ -64,9 +68,11 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
         ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
         past, (_, _, rows) = past_of(table), theirs["table"].partition(" ")
         past.last_loaded = None
-        if rows and _fingerprint.current_check():
+        if rows:
             fields, is_fresh, *save = json.loads(rows)
-            if not save or not (_fingerprint.are_rows_loaded_apart() or save == [past.resumed]):
+            if save and (loaded := _LOADED.get()) is not None:
+                loaded[table] = Fingerprint(**fields), is_fresh
+            elif _fingerprint.current_check() and save != [past.resumed]:
                 past.last_loaded = Fingerprint(**fields), is_fresh
         elif _fingerprint.current_check() and _is_labelled(table):
             past.last_loaded = Fingerprint(table.name, 0), _has_not_stepped(state, others)
@@ -87,6 +93,25 @@ def naming_save(save_id: str | None) -> Iterator[None]:
         _SAVE.reset(token)
 
 
+@contextmanager
+def noting_loads(loaded: Loaded) -> Iterator[None]:
+    """Leaves the states of a save that the block loads to the caller, who knows which tables are resumed."""
+    token = _LOADED.set(loaded)
+    try:
+        yield
+    finally:
+        _LOADED.reset(token)
+
+
+def await_left_out(table: Table, saved: tuple[Fingerprint, bool], *, may_be_ahead: bool) -> None:
+    """For a table whose optimizer was resumed without its model. That may be yet to come, by another call."""
+    if saved[0].name != table.name:  # It is the first rank's own table.
+        return
+    if not (may_be_ahead and table.client._connect().is_trained(table.name)):
+        past_of(table).last_loaded = saved
+        past_of(table).await_loaded()
+
+
 def before_push(tables: Sequence[Table]) -> None:
     """Raises if one of these tables would step from another state than the one that was loaded."""
     for table in tables:
@@ -96,9 +121,9 @@ def before_push(tables: Sequence[Table]) -> None:
                 f"the optimizer's state dict does not hold the rows' {type(table.optimizer).__name__} state, "
                 f"which is on the cluster. It belongs with {past.awaited[0]}, but the model has {now}, so "
                 "training would not go on from where it was saved. Resume with embank.torch.save and resume, "
-                "or with save_tables and restore_tables, which Lightning takes in on_save_checkpoint and "
-                "on_load_checkpoint. To go on with the state that the rows have now, load the optimizer "
-                "inside `with embank.torch.accept_current_rows():`."
+                "with this table's model in `state`, or with save_tables and restore_tables, which Lightning "
+                "takes in on_save_checkpoint and on_load_checkpoint. To go on with the state that the rows "
+                "have now, load the optimizer inside `with embank.torch.accept_current_rows():`."
             )
         past.note_step(table)
 
