@@ -362,6 +362,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)
 - [Lightning's unfreezing stepped dense weights twice](bug-lightning-unfreezes-twice.md)
 - [`resume` changed what other objects in `state` do](bug-resume-disturbs-other-objects.md)
+- [`save` refused an object that held a model of another cluster](bug-save-refuses-a-teacher.md)
 - [An optimizer that was rolled back without its model stepped from a later state](bug-optimizer-resumed-without-its-model.md)
 - [An optimizer's state that was loaded after `resume` had returned was refused](bug-optimizer-loaded-after-resume-is-refused.md)
 - [A state dict that was not copied loaded after a restore](bug-uncopied-state-dict-loads-after-a-restore.md)

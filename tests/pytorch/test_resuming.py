@@ -499,9 +499,45 @@ def test_every_rank_refuses_that_step(client, tmp_path):
     assert on_ranks(2, run, client.table("unused", 1), tmp_path) == [True, True]
 
 
-@known_issue("`save` refuses an object that holds a model of another cluster")
-def test_an_object_may_hold_a_teacher_of_another_cluster(client, tmp_path):
+def teacher_on(client, seed=1):
+    """Its table has the name of the other model's."""
+    return convert(plain(seed), client, optimizer=embank.Adagrad(0.1), if_exists="keep")
+
+
+@pytest.mark.parametrize("tables", ["roll back", "keep going"])
+def test_an_object_may_hold_a_teacher_of_another_cluster(client, tmp_path, tables):
+    model, optimizer = start(client)
+    saved = train(model, optimizer)
+    for is_first in True, False:  # The second time its cluster is a new one.
+        with embank.local() as other:
+            taught = outputs(teacher := teacher_on(other))
+            state = {"teacher": Learner(teacher), "model": model}
+            if is_first:
+                save(tmp_path, state)
+            train(model, optimizer)
+            resume(tmp_path, state, tables=tables)
+            assert outputs(teacher) == taught
+            assert (outputs(model) == saved) == (tables == "roll back")
+
+
+def test_such_a_teacher_is_neither_rolled_back_nor_paired_with_other_rows(client, tmp_path):
+    model, optimizer = start(client)
     with embank.local() as other:
-        state = {"model": start(client)[0], "teacher": Learner(start(other, prefix="teacher.")[0])}
-        error = refusal(ValueError, lambda: save(tmp_path, state))
-        expect(not error, error)
+        teacher = teacher_on(other)
+        save(tmp_path, state := {"model": model, "teacher": Learner(teacher)})
+        later, taught = train(model, optimizer), outputs(teacher)
+        with pytest.raises(RowsMismatch, match="the save lacks the rows"):
+            resume(tmp_path, {"teacher": state["teacher"]}, tables="roll back")
+        assert outputs(teacher) == taught
+        teacher.load_state_dict(plain(seed=2).state_dict())
+        for tables in "roll back", "keep going":
+            with pytest.raises(RowsMismatch):
+                resume(tmp_path, dict(reversed(state.items())), tables=tables)
+        assert outputs(model) == later
+
+
+def test_a_model_that_trains_on_another_cluster_is_not_left_out_of_a_save(client, tmp_path):
+    with embank.local() as other:
+        state = {"teacher": teacher_on(other), "student": Learner(start(client)[0])}
+        with pytest.raises(ValueError, match="one cluster"):
+            save(tmp_path, state)

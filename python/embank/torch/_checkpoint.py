@@ -82,6 +82,8 @@ def save(
             "id": save_id,
             "tables": reference if tables_url else reference | {"url": None},
         }
+        if len(models) < len(found):
+            saved["cluster"] = tables[0].client.status()["cluster"]
         _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
         if not tables_url:
             _prune_before(reference)
@@ -94,7 +96,8 @@ def save(
             _native.verify_added(reference["url"], reference["checkpoint"])
 
     with ranks.in_step(), ExitStack() as lock:
-        models = _models_of(state, ranks)
+        found = _models_of(state, ranks)
+        models = _without_guests(found, state)
         tables = [table for module in table_modules(models) for table in module.tables]
         timeout = tables[0].client._options["timeout"]
         # Before the lock, which each of their trainers takes in turn.
@@ -165,9 +168,12 @@ def _resume(
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
     if tables == "roll back":
-        ranks.on_all(lambda: refuse_declared_jobs([it for own in table_modules(models) for it in own.tables]))
+        modules = table_modules(_without_guests(models, targets))
+        ranks.on_all(lambda: refuse_declared_jobs([it for own in modules for it in own.tables]))
     restored = _Restored(path.with_name(_RESTORED_FILE), saved["id"])
-    check = _require_in_save if tables == "roll back" else partial(_require_same_or_trained_on, restored)
+    check = partial(_require_same_or_trained_on, restored)
+    if tables == "roll back":
+        check = partial(_require_in_save, _clusters_of(targets), saved.get("cluster"))
     is_checked = ranks.is_first and _fingerprint.current_check() is not None
     for key in targets:
         if key not in saved["stateful"]:
@@ -196,6 +202,7 @@ def _resume(
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)
+    models = _without_guests(models, targets)
     modules = table_modules(models)
     if tables == "roll back":
         restore_tables(
@@ -250,8 +257,39 @@ def _models_of(state: Mapping[str, Any], ranks: Ranks) -> nn.ModuleList:
     return models
 
 
-def _require_in_save(table: Table, saved: Fingerprint) -> None:
-    if (table.name, table.dim) != (saved.name, saved.dim):
+def _clusters_of(state: Mapping[str, Any]) -> set[str]:
+    """The addresses of the models that are themselves in ``state``, and not inside other objects."""
+    modules = nn.ModuleList(it for it in state.values() if isinstance(it, nn.Module)).modules()
+    return {table.client.address for it in modules if isinstance(it, TableModule) for table in it.tables}
+
+
+def _without_guests(models: nn.ModuleList, state: Mapping[str, Any]) -> nn.ModuleList:
+    """Leaves out what an object holds on another cluster and does not train, such as a teacher."""
+    own = _clusters_of(state)
+
+    def is_guest(it: nn.Module) -> bool:
+        if not own or not isinstance(it, TableModule) or it._gradients.has_optimizer:
+            return False
+        return all(table.client.address not in own for table in it.tables)
+
+    return nn.ModuleList(it for it in models if not is_guest(it))
+
+
+def _require_in_save(own: set[str], saved_cluster: int | None, table: Table, saved: Fingerprint) -> None:
+    """Or else, of a table on another cluster than the ``own`` one, that it has not changed."""
+    if own and table.client.address not in own:
+        if not _fingerprint.is_same(saved, now := _fingerprint.take_afresh(table, saved)):
+            raise RowsMismatch(
+                f"the save belongs with {saved}, but the model has {now}. That is on another cluster than "
+                "the save's, and so is not rolled back. Bring its rows back first. To take them as they are, "
+                "resume inside `with embank.torch.accept_current_rows():`."
+            )
+    elif saved_cluster is not None and (not saved.origin or saved.origin[0] != saved_cluster):
+        raise RowsMismatch(
+            f"the save lacks the rows of {saved}, which was on another cluster. Resume it together with the "
+            "model that was saved, and keep the two on different clusters."
+        )
+    elif (table.name, table.dim) != (saved.name, saved.dim):
         raise RowsMismatch(
             f"the model has the table {table.name!r} of width {table.dim} where the save has {saved.name!r} "
             f"of width {saved.dim}, so rolling back would not bring its rows back. "

@@ -176,7 +176,11 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
 def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
     tables = [table for module in modules for table in module.tables]
     if len({table.client.address for table in tables}) > 1:
-        raise ValueError("the tables of one save must be on one cluster")
+        raise ValueError(
+            "the tables of one save must be on one cluster. Save the others by a call of their own. An "
+            "object in `state` may hold a model of another cluster if that has no Optimizer, and the model "
+            "to be saved is itself in `state`."
+        )
     return tables
 
 
