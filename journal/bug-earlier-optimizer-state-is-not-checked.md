@@ -10,5 +10,6 @@ has changed, as after `client.restore`. Otherwise the next `step()` raises `Rows
 
 **What it cost.** Such a state from before the first step needs `accept_current_rows`, unless its dense optimizer shows that it had not stepped, as Adam and Adagrad do.
 It says nothing of the rows, so it passes beside any trained table that no load has changed, as when the optimizer is loaded without its model.
+That stays open, with an expected failure. The state of the right moment and that of an earlier one look alike, so a check could only refuse both, and with them every sound resume after an upgrade.
 
 **The tests.** Those of an earlier version's optimizer in `tests/pytorch/test_resuming.py`.

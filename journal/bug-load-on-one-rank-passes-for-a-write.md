@@ -16,6 +16,8 @@ No rank takes a tag from a gathered anchor. When the `Optimizer` is made, each t
 ## What it cost
 
 One more meeting of the ranks when an `Optimizer` is made. Without DDP's broadcast, an average of `parameters()` between such a load and then still raises.
+That is right if the other ranks have not loaded, since PyTorch would then mix two tables. It is needless if they have, but less often. That stays open, with an expected failure in `tests/pytorch/test_resuming.py`:
+the two leave the same values in an anchor, so to let one pass would make the other silent.
 
 ## The test
 

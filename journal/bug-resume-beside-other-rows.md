@@ -14,5 +14,6 @@ A load that changes no row does not count. `save` and `resume` note which module
 **What it cost.** `TableStats` has a new field in the protocol. Each object but the optimizers is asked for its state dict once more, and the ranks meet once more.
 A job that sets rows between its saves and then keeps going needs `accept_current_rows`.
 A save of a build with protocol 4 has no such count, and that build kept none. Any load by this build counts as later than such a save. Loads by that build, and a bare `overwrite`, go unnoticed until it is rolled back to.
+That stays open, with an expected failure. Nothing says whether a row was set before such a save or after it, so a check would also refuse a job that began with pretrained rows.
 
 **The tests.** Those of `resume` in `tests/pytorch/test_resuming.py`.

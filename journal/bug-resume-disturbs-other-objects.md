@@ -16,6 +16,8 @@ The cost: a `state` with no table is refused by the first `save`, and no longer 
 
 **Still open.** The second under `"roll back"`: the rows are restored after the objects are loaded, so the state dict would hold the wrong ones. An error is better than that.
 Under `"keep going"` it was fixed, and the fix [was undone](bug-filtered-load-kept-going-on-other-rows.md).
+Two more ways were weighed and not built. A dict with both the rows and the fingerprint breaks an object that looks each of its keys up in the save. Rows that are filled in after `resume`
+would be paired, with no error, with dense weights that were copied before their own load or that have trained on.
 [The fourth](bug-save-refuses-a-teacher.md) and [the fifth](bug-optimizer-loaded-after-resume-is-refused.md) were fixed later.
 
 **The tests.** `test_a_resume_that_finds_no_save_asks_no_object_for_its_state` and those after it in `tests/pytorch/test_resuming.py`. Those of what is open are expected to fail.

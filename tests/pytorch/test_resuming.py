@@ -6,13 +6,23 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_model_state_dict
 from torch.nn.parallel import DistributedDataParallel
 
 import embank
-from embank.torch import Optimizer, RowsMismatch, _fingerprint, accept_current_rows, convert, resume, save
+from embank.torch import (
+    Optimizer,
+    RowsMismatch,
+    WeightError,
+    _fingerprint,
+    accept_current_rows,
+    convert,
+    resume,
+    save,
+)
 from embank.torch._ranks import Ranks
 from known_issues import expect, known_issue
 
@@ -79,6 +89,17 @@ def test_keeping_going_minds_neither_earlier_loads_nor_one_that_changed_nothing(
         train(model, optimizer)
         model.load_state_dict(kept(model))
         assert resume(tmp_path, state, tables=tables) == {}
+
+
+@known_issue("What a build with protocol 4 has saved is checked less strictly")
+def test_keeping_going_from_an_earlier_versions_save_refuses_rows_set_since(client, tmp_path, monkeypatch):
+    model, optimizer = start(client)
+    train(model, optimizer)
+    with monkeypatch.context() as patch:
+        patch.setattr(_fingerprint, "asdict", lambda it: vars(it) | {"overwrites": None})
+        save(tmp_path, state := {"model": model})
+    model[0].table.overwrite(IDS.numpy(), torch.ones(len(IDS), 4).numpy())
+    expect(refusal(RowsMismatch, lambda: resume(tmp_path, state, tables="keep going")), "it has kept going")
 
 
 def test_keeping_going_from_a_save_of_an_earlier_version(client, tmp_path, monkeypatch):
@@ -311,6 +332,36 @@ def test_an_earlier_versions_optimizer_steps_on_from_restored_rows(client, tmp_p
         client.restore(tmp_path, overwrite=True)
     model.load_state_dict(weights)
     assert train(model, optimizer) == expected
+
+
+@known_issue("What a build with protocol 4 has saved is checked less strictly")
+def test_an_earlier_versions_optimizer_does_not_step_from_a_later_state(client):
+    model, optimizer = start(client)
+    train(model, optimizer)
+    state = as_an_earlier_version_saved(optimizer)
+    train(model, optimizer)
+    optimizer.load_state_dict(state)
+    expect(refusal(RowsMismatch, lambda: train(model, optimizer)), "it has stepped from the later sums")
+
+
+def average_after_loading_unequally_often(table, rank):
+    model, state = convert(plain(), table.client), plain(seed=1).state_dict()
+    if rank == 0:
+        model.load_state_dict(state)
+    for turn in range(2):
+        dist.barrier()
+        if rank == turn:
+            model.load_state_dict(state)
+    for parameter in model.parameters():
+        dist.all_reduce(parameter.data)
+        parameter.data /= 2
+    return bool(refusal(WeightError, lambda: outputs(model)))
+
+
+@known_issue("An average of `parameters()` over ranks can raise before there is an `Optimizer`")
+def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(client, tmp_path):
+    raised = on_ranks(2, average_after_loading_unequally_often, client.table("unused", 1), tmp_path)
+    expect(not any(raised), "a WeightError for a write")
 
 
 def padded(client, device="cpu"):
