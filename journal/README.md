@@ -349,6 +349,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
 - [Short lapses of the lease stopped a healthy shard's time](bug-lease-lapses-stop-the-time.md)
 - [A cluster and a copy of its folder shared agents](bug-copied-cluster-shares-agents.md)
+- [One run of a timer just before a restore pruned what it was to bring back](bug-timer-prunes-just-before-a-restore.md)
+- [A failed restore's hold made a later import pass for a restore](bug-old-hold-passes-for-a-restore.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)

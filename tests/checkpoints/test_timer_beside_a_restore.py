@@ -1,6 +1,7 @@
 """Checkpoints and prunes on a timer do not take away what a restore is bringing back."""
 
 import os
+import shutil
 import threading
 import time
 from collections.abc import Iterator
@@ -187,12 +188,20 @@ def test_and_whatever_else_has_happened_on_the_new_cluster(
     assert 1 not in embank.prune_checkpoints(URL, keep=1)
 
 
+@pytest.mark.parametrize("after_a_failed_restore", [False, True])
 def test_an_import_after_a_drop_keeps_no_other_table_from_being_saved(
-    s3: FaultyS3, client: embank.Client
+    s3: FaultyS3, client: embank.Client, after_a_failed_restore: bool
 ) -> None:
     train(client, 1, IDS[:100], name="other")
     client.export("ads", "s3://models/served")
     client.checkpoint(URL)
+    if after_a_failed_restore:
+        s3.fault = lambda method, key, _: 403 if method == "GET" and key.endswith(".rows") else None
+        with pytest.raises(embank.Error):
+            client.restore(URL, overwrite=True)
+        s3.fault = lambda *_: None
+        client.checkpoint(URL)
+        client.restore(URL, overwrite=True)
     client.drop_table("ads")
     saved, lock = [], threading.Lock()
 
@@ -208,3 +217,45 @@ def test_an_import_after_a_drop_keeps_no_other_table_from_being_saved(
     client.import_table("ads", "s3://models/served")
     assert saved == [None, ["other"]]
     assert embank.prune_checkpoints(URL, keep=1) == []
+
+
+@pytest.mark.parametrize("then", ["stays away", "is made anew"])
+def test_a_prune_spares_the_last_checkpoint_of_a_table_that_was_dropped_for_its_restore(
+    client: embank.Client, tmp_path: Path, then: str
+) -> None:
+    train(client, 1, IDS[:100], name="other")
+    url, expected = tmp_path / "saved", contents(client)
+    client.checkpoint(url)
+    client.drop_table("ads")
+    if then == "is made anew":
+        open_table(client)
+    client.checkpoint(url)
+    client.checkpoint(url)
+    assert embank.prune_checkpoints(url, keep=1) == [2]
+    client.restore(url, checkpoint=1, overwrite=True)
+    assert contents(client) == expected
+
+
+@pytest.mark.parametrize("steps_since", [0, 200])
+@pytest.mark.parametrize("full", [False, True])
+def test_a_prune_spares_a_checkpoint_that_is_newer_than_the_clusters_disks(
+    tmp_path: Path, steps_since: int, full: bool
+) -> None:
+    url = tmp_path / "saved"
+    with embank.local(tmp_path / "new", shards=1, cache=NO_CACHE) as client:
+        train(client, 1, IDS[:100])
+        client.checkpoint(url)
+    shutil.copytree(tmp_path / "new", tmp_path / "old", ignore=shutil.ignore_patterns("room"))
+    with embank.local(tmp_path / "new", cache=NO_CACHE) as client:
+        train(client, 2, IDS[:100])
+        expected = contents(client)
+        client.checkpoint(url, full=full)
+    assert embank.prune_checkpoints(url, keep=1) == [1], "a restart holds nothing"
+    with embank.local(tmp_path / "old", cache=NO_CACHE) as client:
+        for seed in range(steps_since):
+            train(client, seed, IDS[:100])
+        client.checkpoint(url, full=full)
+        client.checkpoint(url, full=full)
+        assert embank.prune_checkpoints(url, keep=1) == [3]
+        client.restore(url, checkpoint=2, overwrite=True)
+        assert contents(client) == expected

@@ -4,6 +4,7 @@
 //! one, and whatever else has changed since the pass before.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
@@ -158,13 +159,25 @@ impl Transfers {
         let (base, needed) = (base.filter(|base| can_add_to(base, &catalog)), needed.map(Needed::names));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
-        let mut save = Save { transfers: self, location, id, catalog, base, prefix, is_direct: !relay };
+        let (earlier, is_behind) = (earlier.as_ref().filter(|it| !is_apart(it)), AtomicBool::default());
+        let mut save = Save {
+            transfers: self,
+            location,
+            id,
+            catalog,
+            base,
+            earlier,
+            is_behind,
+            prefix,
+            is_direct: !relay,
+        };
 
         let written =
             save.write_passes(created, needed.as_deref()).inspect_err(|error| location.note_interrupt(error));
         // A table may have been dropped meanwhile, to make room for its restore.
         let written = written.and_then(|new| {
-            check_supersedes(new.tables.iter().map(|table| &*table.name).collect()).map(|()| new)
+            check_supersedes(new.tables.iter().map(|table| &*table.name).collect())?;
+            save.hold_unless_superseded(&new).map(|()| new)
         });
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
@@ -206,11 +219,6 @@ impl Transfers {
                 "it would have no table, and take the place of checkpoint {id}. Restore that, or use another \
                  URL than {location}"
             )
-        } else if let Some((_, name)) = awaited.first() {
-            tracing::warn!(
-                "{name:?} is being loaded, and is left out. No prune removes checkpoint {id} for a day"
-            );
-            return location.hold(id);
         } else {
             return Ok(());
         };
@@ -309,6 +317,10 @@ struct Save<'a> {
     id: u64,
     catalog: Catalog,
     base: Option<Checkpoint>,
+    /// The latest checkpoint so far, unless that is held already.
+    earlier: Option<&'a Checkpoint>,
+    /// Whether some shard's log lacks what `earlier` has of it.
+    is_behind: AtomicBool,
     /// How the names of this checkpoint's own files start.
     prefix: String,
     is_direct: bool,
@@ -323,6 +335,29 @@ impl Save<'_> {
                 let _ = self.location.remove(&file.name);
             }
         }
+    }
+
+    /// Whoever has dropped a table, or has brought old disks back, may be about to restore what `new` lacks.
+    fn hold_unless_superseded(&self, new: &Checkpoint) -> Result<()> {
+        let Some(earlier) = self.earlier else { return Ok(()) };
+        // A restore of all tables gives them new ids.
+        let is_kept = |old: &SavedTable| {
+            new.tables
+                .iter()
+                .any(|it| it.name == old.name && (it.id == old.id || new.history > earlier.history))
+        };
+        let why = if self.is_behind.load(Relaxed) || new.history < earlier.history {
+            "it has updates that the cluster lacks".to_owned()
+        } else if let Some(table) = earlier.tables.iter().find(|old| !is_kept(old)) {
+            format!("its table {:?} has been dropped or replaced", table.name)
+        } else {
+            return Ok(());
+        };
+        let id = earlier.id;
+        tracing::warn!(
+            "no prune removes checkpoint {id} for a day, as {why}. If you want its rows, restore with `--checkpoint {id}`"
+        );
+        self.location.hold(id)
     }
 
     fn write_passes(&mut self, created: u64, needed: Option<&[String]>) -> Result<Checkpoint> {
@@ -442,6 +477,11 @@ impl Save<'_> {
             (&tables, mark),
             Pace::Gentle,
             |job, mut snapshot_info| {
+                if let Some(saved) = self.earlier.and_then(|it| it.shards.get(shard.0 as usize)) {
+                    let is_forked =
+                        snapshot_info.lineage.mark_at(saved.position).is_some_and(|it| it != saved.mark);
+                    self.is_behind.fetch_or(is_forked || snapshot_info.position < saved.position, Relaxed);
+                }
                 let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
                 let (file, dropped) = if self.is_direct {
                     match job.run_on_server(

@@ -42,8 +42,12 @@ impl Location {
             restore()
         })?;
         // Whatever cannot be removed expires.
-        for file in self.list("").unwrap_or_default().iter().filter(|file| file.name.starts_with(stem)) {
-            let _ = self.remove(&file.name);
+        for file in self.list("").unwrap_or_default().iter().filter(|file| key_of(file) == Some(key)) {
+            // A try at another checkpoint still holds that one, but no longer passes for a restore under way.
+            let other = checkpoint_of(file).filter(|&its| its != id && !has_expired(file));
+            if other.is_none_or(|its| self.hold(its).is_ok()) {
+                let _ = self.remove(&file.name);
+            }
         }
         Ok(restored)
     }
@@ -52,7 +56,7 @@ impl Location {
     pub fn held_checkpoints(&self) -> Result<BTreeSet<u64>> {
         let mut held = BTreeSet::new();
         for (file, id) in self.list("")?.iter().filter_map(|file| Some((file, checkpoint_of(file)?))) {
-            if file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER) {
+            if has_expired(file) {
                 self.remove(&file.name)?;
             } else {
                 held.insert(id);
@@ -63,11 +67,7 @@ impl Location {
 
     /// The keys of the restores that are running, or have failed.
     pub fn hold_keys(&self) -> Result<BTreeSet<u32>> {
-        let key_of = |file: &FileInfo| {
-            let (key, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?.1.split_once('.')?;
-            u32::from_str_radix(key, 16).ok()
-        };
-        Ok(self.list("")?.iter().filter_map(key_of).collect())
+        Ok(self.list("")?.iter().filter(|file| !has_expired(file)).filter_map(key_of).collect())
     }
 
     fn add_hold(&self, stem: &str) -> Result<()> {
@@ -82,4 +82,13 @@ fn stem(id: u64, key: u32) -> String {
 fn checkpoint_of(file: &FileInfo) -> Option<u64> {
     let (id, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?;
     id.parse().ok().filter(|_| file.bytes == 0)
+}
+
+fn key_of(file: &FileInfo) -> Option<u32> {
+    let (key, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?.1.split_once('.')?;
+    u32::from_str_radix(key, 16).ok().filter(|_| checkpoint_of(file).is_some())
+}
+
+fn has_expired(file: &FileInfo) -> bool {
+    file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)
 }
