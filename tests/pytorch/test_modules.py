@@ -104,6 +104,25 @@ def test_a_compiled_module_matches_pytorch_with_no_graph_break(make_table, devic
             compiled(inputs[0], inputs[1].flip(0))
 
 
+@pytest.mark.parametrize("mode", ["sum", "mean", "max", "weighted"])
+def test_a_compiled_bag_with_padding_takes_any_number_of_ids(make_table, device, mode):
+    table, options = make_table(), {"mode": mode.replace("weighted", "sum"), "padding_idx": 3}
+    ours, theirs = EmbeddingBag(table, device=device, **options), plain_bag(table, **options)
+    torch.compiler.reset()
+    compiled, optimizer = torch.compile(ours, backend="aot_eager", fullgraph=True), Optimizer(ours)
+    for length in range(6, 20):
+        ids, offsets = random_ids(length), torch.tensor([0, 0, 2, 5])
+        ids[[0, 1, 3]] = 3  # One bag is empty, one has only padding, and one has some.
+        inputs = ids, offsets, torch.rand(length) if mode == "weighted" else None
+        outputs = compiled(*inputs), theirs(*inputs)
+        assert_close(*outputs)
+        for output, its in zip(outputs, (optimizer, torch.optim.SGD(theirs.parameters(), 0.1)), strict=True):
+            its.zero_grad()
+            loss_of(output).backward()
+            its.step()
+    assert_close(weight_of(table), theirs.weight)
+
+
 def test_per_sample_weights_get_their_gradient(make_table, device):
     table = make_table()
     ids, offsets, weights = weighted()

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import math
+from functools import partial
 from typing import Any
 
 import torch
@@ -189,12 +191,24 @@ class EmbeddingBag(_OneTable):
     def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
         rows, is_padding = traceable_lookup(self, input, (offsets, self.include_last_offset))
         positions = torch.arange(1, len(rows) + 1, device=rows.device)
-        return functional.embedding_bag(
-            positions.masked_fill(is_padding, 0).view(input.shape),
-            functional.pad(rows, (0, 0, 1, 0)),
-            None if offsets is None else offsets.to(rows.device, torch.int64),
-            mode=self.mode,
-            per_sample_weights=None if weights is None else weights.float().view(input.shape),
+        pool_bags = partial(
+            functional.embedding_bag,
+            offsets=None if offsets is None else offsets.to(rows.device, torch.int64),
             include_last_offset=self.include_last_offset,
-            padding_idx=None if self.padding_idx is None else 0,
         )
+        # Given a `padding_idx`, PyTorch would compile anew for each number of ids. So padding gets a row that
+        # changes no sum or maximum, and the other ids are counted.
+        is_padded = self.padding_idx is not None
+        pooled = pool_bags(
+            positions.masked_fill(is_padding, 0).view(input.shape),
+            functional.pad(rows, (0, 0, 1, 0), value=-math.inf if self.mode == "max" else 0.0),
+            mode="sum" if is_padded and self.mode == "mean" and weights is None else self.mode,
+            per_sample_weights=None
+            if weights is None
+            else weights.float().masked_fill(is_padding, 0).view(input.shape),
+        )
+        if not is_padded or self.mode == "sum":
+            return pooled
+        zero_and_one = torch.arange(2, dtype=rows.dtype, device=rows.device).view(2, 1)
+        counts = pool_bags((~is_padding).long().view(input.shape), zero_and_one, mode="sum")
+        return pooled / counts.clamp(min=1) if self.mode == "mean" else pooled.masked_fill(counts == 0, 0)
