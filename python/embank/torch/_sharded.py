@@ -3,14 +3,21 @@
 from __future__ import annotations
 
 import sys
+from functools import cache
 from typing import Any
+from weakref import WeakSet
 
+import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils._pytree import tree_map
 
 from embank.torch._ranks import Ranks
+
+# The optimizers that have taken a step since the last `resume`.
+_FITTED: WeakSet[Optimizer] = WeakSet()
 
 
 def is_managed(module: Any) -> bool:
@@ -79,6 +86,33 @@ def shard_for(target: Any, saved: Any) -> Any:
         n: dict.fromkeys(saved["state"].get(n, ()), it) for n, it in zip(numbers, parameters, strict=False)
     }
     return _shard_like(saved, {"state": like})
+
+
+def shard_states_at_next_steps() -> None:
+    """An optimizer inside another object is out of :func:`shard_for`'s sight, and loads whole tensors."""
+    if "torch.distributed.tensor" in sys.modules:
+        _FITTED.clear()
+        _watch_steps()
+
+
+@cache
+def _watch_steps() -> None:
+    register_optimizer_step_pre_hook(_shard_state)
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _shard_state(optimizer: Optimizer, *_args: Any) -> None:
+    """Every rank has the whole tensors, so none waits for another."""
+    if optimizer in _FITTED:
+        return
+    from torch.distributed.tensor import DTensor, Replicate
+
+    for like, state in getattr(optimizer, "state", {}).items():
+        for key, it in state.items() if is_sharded(like) and isinstance(state, dict) else ():
+            if type(it) is Tensor and it.ndim and it.shape == like.shape:
+                whole = DTensor.from_local(it, like.device_mesh, [Replicate()] * like.device_mesh.ndim)
+                state[key] = whole.redistribute(placements=like.placements)
+    _FITTED.add(optimizer)
 
 
 def _shard_like(saved: Any, like: Any) -> Any:
