@@ -12,8 +12,9 @@ import io
 import json
 import os
 import uuid
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
@@ -29,7 +30,14 @@ from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refus
 from embank.torch._optimizer_state import Loaded, await_left_out, naming_save, noting_loads
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
-from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
+from embank.torch._table_checkpoint import (
+    between_jobs,
+    find_checkpoint,
+    names_on_any_rank,
+    reopen,
+    restore_tables,
+    save_tables,
+)
 from embank.torch._table_module import TableModule, adding_modules_to, table_modules
 
 _DENSE_FILE = "dense.pt"
@@ -80,6 +88,10 @@ def save(
             "stateful": {key: whole[key] for key in stateful},
             "plain": {key: value for key, value in whole.items() if key not in stateful},
             "id": save_id,
+            # Only rank 0's state dicts are saved, and they say nothing of another rank's own tables.
+            "rows": {
+                name: asdict(_fingerprint.take_if_readable(_open(tables, name), None)) for name in names
+            },
             "tables": reference if tables_url else reference | {"url": None},
         }
         if len(models) < len(found):
@@ -110,6 +122,7 @@ def save(
         elsewhere = [] if ranks.is_first else on_first
         ranks.on_all(collect)
         whole = _sharded.gather(dict(state) | states, keep=ranks.is_first)
+        names = sorted(names_on_any_rank(tables, ranks))
         ranks.on_first(write)
 
 
@@ -182,12 +195,13 @@ def _resume(
         states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
 
     optimized: Loaded = {}
+    settled: set[str] = set()
 
     def load() -> None:
         # An object may make its model only now.
         with (
             adding_modules_to(models),
-            _fingerprint.resuming(),
+            _fingerprint.resuming(settled),
             noting_loads(optimized),
             # A state dict that an object takes must have the save's keys, and no rows that are about to go.
             _fingerprint.skipping_fingerprints(False),
@@ -200,7 +214,21 @@ def _resume(
             if (table.client.address, table.name) not in resumed:
                 await_left_out(table, rows, may_be_ahead=tables == "keep going")
 
+    def check_the_rest() -> None:
+        """No load has checked another rank's own tables, or one whose keys an object has left out."""
+        own = [it for module in modules for it in module.tables]
+        # An object may leave out a frozen model, such as a teacher, which it makes anew each time.
+        trained = {it.name for module in modules if module.anchor.requires_grad for it in module.tables}
+        for name in sorted(names - settled - ({it.name for it in own} - trained)):
+            if name not in saved["rows"]:
+                raise RowsMismatch(
+                    f"the save lacks the table {name!r}. To go on with the rows that it has now, resume "
+                    "inside `with embank.torch.accept_current_rows():`."
+                )
+            check(_open(own, name), Fingerprint(**saved["rows"][name]))
+
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
+    _sharded.shard_states_at_next_steps()
     ranks.on_all(load)
     models = _without_guests(models, targets)
     modules = table_modules(models)
@@ -210,6 +238,8 @@ def _resume(
         )
         ranks.on_first(lambda: restored.write(_fingerprint.origins(modules[0].tables[0].client)))
     else:
+        names = names_on_any_rank((it for module in modules for it in module.tables), ranks)
+        ranks.on_first(lambda: check_the_rest() if is_checked and "rows" in saved else None)
         with between_jobs(modules):
             ranks.on_all(lambda: reopen(modules, saved["tables"]))
     for table in (it for module in modules for it in module.tables):
@@ -233,6 +263,11 @@ class _Restored:
         with suppress(OSError, ValueError):
             return dict(json.loads(self._path.read_text()).get(self._save_id, {}))
         return {}
+
+
+def _open(own: Sequence[Table], name: str) -> Table:
+    """One of this rank's ``own`` tables, or another rank's."""
+    return next((it for it in own if it.name == name), None) or own[0].client.table(name)
 
 
 def _own_tables(folder: str | os.PathLike[str]) -> str:

@@ -130,6 +130,8 @@ class Converted(TableModule):
         if not self.weight.is_small or {prefix + _anchor.NAME, f"{prefix}_extra_state"} & state_dict.keys():
             forget_writes(self.weight)
             return super()._load_from_state_dict(state_dict, prefix, *args)
+        if not _fingerprint.current_check():
+            _fingerprint.note_settled(self.tables)
         metadata, strict, missing, unexpected, errors = args
         key, others = f"{prefix}weight", list[str]()
         # This runs the hooks, and finds no key of its own.

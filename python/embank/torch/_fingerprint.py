@@ -149,7 +149,7 @@ Check = Callable[[Table, Fingerprint], None]
 
 _CHECK: ContextVar[Check | None] = ContextVar("check", default=require_same)
 _SKIPPING: ContextVar[bool | None] = ContextVar("skipping", default=None)
-_RESUMING: ContextVar[bool] = ContextVar("resuming", default=False)
+_RESUMING: ContextVar[set[str] | None] = ContextVar("resuming", default=None)
 
 
 @contextmanager
@@ -191,17 +191,25 @@ def are_rows_saved_apart() -> bool:
 
 
 @contextmanager
-def resuming() -> Iterator[None]:
-    """For loading what was saved with its rows apart. It leaves alone the state dicts that are taken."""
-    token = _RESUMING.set(True)
+def resuming(settled: set[str]) -> Iterator[None]:
+    """For loading what was saved with its rows apart. It leaves alone the state dicts that are taken.
+
+    ``settled`` gets the names of the tables whose rows a load has checked, or was told to accept.
+    """
+    token = _RESUMING.set(settled)
     try:
         yield
     finally:
         _RESUMING.reset(token)
 
 
+def note_settled(tables: Sequence[Table]) -> None:
+    if (settled := _RESUMING.get()) is not None:
+        settled.update(it.name for it in tables)
+
+
 def are_rows_loaded_apart() -> bool:
-    return _RESUMING.get() or are_rows_saved_apart()
+    return _RESUMING.get() is not None or are_rows_saved_apart()
 
 
 def current_check() -> Check | None:

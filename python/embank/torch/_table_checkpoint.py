@@ -107,7 +107,7 @@ def restore_tables(
             past_of(table).note_restore(set(moments.split()) if has_moments else None)
 
     with ranks.in_step():
-        names = _names_on_any_rank(tables, ranks)
+        names = names_on_any_rank(tables, ranks)
         found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
         if missing := names - found.keys():
             raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
@@ -184,7 +184,7 @@ def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
     return tables
 
 
-def _names_on_any_rank(tables: Iterable[Table], ranks: Ranks) -> set[str]:
+def names_on_any_rank(tables: Iterable[Table], ranks: Ranks) -> set[str]:
     """A rank may have tables of its own."""
     return set().union(*ranks.gather({table.name for table in tables}))
 

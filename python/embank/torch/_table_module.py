@@ -139,6 +139,8 @@ class TableModule(nn.Module):
         self._pickled_with = []
 
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
+        if f"{prefix}_extra_state" in state_dict or not _fingerprint.current_check():
+            _fingerprint.note_settled(self.tables)
         # Without a fingerprint, `strict=False` would let the dense weights load without a word.
         keys = [key for key in state_dict if key.startswith(prefix)]
         if keys and f"{prefix}_extra_state" not in keys and _fingerprint.current_check():

@@ -1,0 +1,115 @@
+"""What `resume` does for the parts of a job that rank 0's state dicts do not show."""
+
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from twins import ROWS
+
+import embank
+from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, resume, save
+
+IDS = torch.arange(ROWS)
+
+
+def start(client, prefix=""):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 4))
+    return convert(model, client, optimizer=embank.Adagrad(0.1), prefix=prefix, if_exists="keep")
+
+
+def train(model, optimizer):
+    for _ in range(3):
+        optimizer.zero_grad()
+        (loss := model(IDS).square().mean()).backward()
+        optimizer.step()
+    optimizer.drain()
+    return loss.item()
+
+
+def keep_going_with_a_table_each(folder, table, rank):
+    client = table.client
+    for change in "trained on", "rolled back", "overwritten", "dropped", "not saved":
+        model = start(client, prefix := f"{change}.{rank}.".replace(" ", "_"))
+        train(model, optimizer := Optimizer(model))
+        save(folder, {"model": model})
+        train(model, optimizer)
+        if change == "rolled back":
+            resume(folder, {"model": model}, tables="roll back")
+        optimizer.job.close()
+        if rank and change == "overwritten":
+            model[0].table.overwrite([0], torch.zeros(1, 4))
+        if rank and change == "dropped":
+            client.drop_table(model[0].table.name)
+        dist.barrier()
+        with embank.connect(client.address) as later:
+            state = {"model": start(later, "other." if rank and change == "not saved" else prefix)}
+            if change not in ("trained on", "rolled back"):
+                with pytest.raises(RowsMismatch, match=r"\.1\.0|other\.0"):
+                    resume(folder, state, tables="keep going")
+                with accept_current_rows():
+                    resume(folder, state, tables="keep going")
+            else:
+                resume(folder, state, tables="keep going")
+
+
+def test_keeping_going_checks_the_tables_of_every_rank(client, tmp_path):
+    on_ranks(2, partial(keep_going_with_a_table_each, tmp_path / "run"), client.table("unused", 1), tmp_path)
+
+
+class Choosy:
+    """Loads only the keys that its model had at first."""
+
+    def __init__(self, model):
+        self.model, self.state_dict, self.keys = model, model.state_dict, set(model.state_dict())
+
+    def load_state_dict(self, state):
+        self.model.load_state_dict({key: it for key, it in state.items() if key in self.keys}, strict=False)
+
+
+class Accepting(Choosy):
+    def load_state_dict(self, state):
+        with accept_current_rows():
+            super().load_state_dict(state)
+
+
+def test_keeping_going_checks_a_table_that_an_objects_load_passes_by(client, tmp_path):
+    trainer = Choosy(model := start(client))
+    train(model, Optimizer(model))
+    save(tmp_path, {"trainer": trainer})
+    resume(tmp_path, {"trainer": trainer}, tables="keep going")
+    with embank.local() as empty:
+        with pytest.raises(RowsMismatch, match="the save belongs with"):
+            resume(tmp_path, {"trainer": Choosy(model := start(empty))}, tables="keep going")
+        resume(tmp_path, {"trainer": Accepting(model)}, tables="keep going")
+
+
+class Trainer:
+    def __init__(self, client):
+        self.model = fully_shard(start(client))
+        self.optimizer = Optimizer(self.model, dense=torch.optim.Adam(self.model.parameters(), 0.1))
+
+    def state_dict(self):
+        return {"model": self.model.state_dict(), "optimizer": self.optimizer.state_dict()}
+
+    def load_state_dict(self, state):
+        self.model.load_state_dict(state["model"])
+        self.optimizer.load_state_dict(state["optimizer"])
+
+
+def resume_a_sharded_trainer(folder, table, _rank):
+    first = Trainer(table.client)
+    train(first.model, first.optimizer)
+    save(folder, {"trainer": first})
+    expected, later = train(first.model, first.optimizer), Trainer(table.client)
+    for _ in range(2):
+        resume(folder, {"trainer": later}, tables="roll back")
+        assert train(later.model, later.optimizer) == pytest.approx(expected, rel=1e-5)
+
+
+def test_an_optimizer_inside_an_object_gets_its_state_sharded(client, tmp_path):
+    on_ranks(3, partial(resume_a_sharded_trainer, tmp_path / "run"), client.table("unused", 1), tmp_path)
