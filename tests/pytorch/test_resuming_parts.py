@@ -1,5 +1,6 @@
 """What `resume` does for the parts of a job that rank 0's state dicts do not show."""
 
+import shutil
 from functools import partial
 
 import pytest
@@ -86,6 +87,18 @@ def test_keeping_going_checks_a_table_that_an_objects_load_passes_by(client, tmp
         with pytest.raises(RowsMismatch, match="the save belongs with"):
             resume(tmp_path, {"trainer": Choosy(model := start(empty))}, tables="keep going")
         resume(tmp_path, {"trainer": Accepting(model)}, tables="keep going")
+
+
+def test_keeping_going_refuses_disks_that_are_older_than_the_save(tmp_path):
+    with embank.local(tmp_path / "new") as client:
+        train(model := start(client), Optimizer(model))
+    shutil.copytree(tmp_path / "new", tmp_path / "old", ignore=shutil.ignore_patterns("room"))
+    with embank.local(tmp_path / "new") as client:
+        model = start(client)
+        model[0].table.update([ROWS - 1], torch.ones(1, 4))  # It is not among the rows that are sampled.
+        save(tmp_path / "run", {"model": model})
+    with embank.local(tmp_path / "old") as client, pytest.raises(RowsMismatch, match="roll back"):
+        resume(tmp_path / "run", {"model": start(client)}, tables="keep going")
 
 
 class Trainer:

@@ -337,7 +337,10 @@ def _require_same_or_trained_on(restored: _Restored, table: Table, saved: Finger
     is_related = now.origin in (saved.origin, restored.read().get(saved.name))
     # Sampled rows may have expired since, but the table's count of updates never falls.
     has_more_updates = saved.counts and now.counts and saved.counts[1] <= now.counts[1]
-    is_trained_on = is_related and (has_more_updates or saved.sample_updates <= now.sample_updates)
+    # A roll-back lacks what other workers added between the checkpoint and the fingerprint.
+    goes_by_sample = not (saved.counts and now.counts and now.origin == saved.origin)
+    has_newer_sample = goes_by_sample and saved.sample_updates <= now.sample_updates
+    is_trained_on = is_related and (has_more_updates or has_newer_sample)
     is_loaded = is_related and _was_overwritten_since(table, saved, now)
     if not ((is_trained_on and not is_loaded) or _fingerprint.is_same(saved, now)):
         since = ", whose rows load_state_dict() or overwrite() has set since" if is_loaded else ""
