@@ -219,23 +219,38 @@ def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows_or_raises(c
         expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
 
 
-@known_issue("A `.grad` that is kept past `zero_grad()` stands for the next pass's rows")
-def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client):
+@pytest.mark.parametrize("set_to_none", [True, False])
+@pytest.mark.parametrize("through", ["model", "optimizer"])
+@pytest.mark.parametrize("is_stepped", [False, True])
+def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client, is_stepped, through, set_to_none):
     model, plain = small_twins(client)
 
     def halve_the_kept_ones(it, optimizer):
-        take_step(it)
+        take_step(it, *[optimizer] * is_stepped)
         kept = [weight.grad for weight in it.parameters()]
-        optimizer.zero_grad()
-        take_step(it)
+        norms = [kept[0].norm()]
+        (it if through == "model" else optimizer).zero_grad(set_to_none)
+        norms.append(kept[0].norm())
+        loss_of(it(torch.arange(3))).backward()
+        norms.append(kept[0].norm())
         for gradient in kept:
             gradient.mul_(0.5)
         optimizer.step()
+        return [*norms, kept[0].norm(), next(it.parameters()).grad.norm()]
 
-    halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
-    with suppress(embank.torch.WeightError):
-        halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
-        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took half a step")
+    expected = halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
+    found = halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
+    torch.testing.assert_close(found, expected)
+    assert_same_weights(model, plain)
+
+
+def test_a_gradient_that_was_pushed_and_never_cleared_is_not_in_the_next_norm(make_table):
+    both = nn.ModuleList(embank.torch.Embedding(make_table(dim=1)) for _ in range(2))
+    optimizer = Optimizer(both)
+    for module in both:
+        module(torch.tensor([1])).sum().backward()
+        assert nn.utils.clip_grad_norm_(both.parameters(), 10) == 1
+        optimizer.step()
 
 
 def zero_a_bucket_view_of_replicate(table, _rank):

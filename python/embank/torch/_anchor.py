@@ -330,12 +330,24 @@ _LAYOUT = {
 }
 
 
+class Past:
+    """Gets a gradient of the rows when that is pushed or dropped, for the ``.grad`` that stood for it."""
+
+    values: list[Tensor] | None = None
+    passes = 0
+    """How many backward passes had ended by then."""
+
+
 class Rows(Protocol):
     """What :class:`AnchorGradient` needs of the gradients that it stands for."""
 
     names: list[str]
 
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]: ...
+
+    def past_of(self, gradient: AnchorGradient) -> Past | None: ...
+
+    def is_stale(self, gradient: AnchorGradient) -> bool: ...
 
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None: ...
 
@@ -346,11 +358,13 @@ class AnchorGradient(Tensor):
     """The class of an anchor's ``grad`` between ``backward()`` and a step.
 
     Its norm is that of the rows' gradient, and scaling or clamping it scales or clamps theirs. So PyTorch's
-    own clipping and ``GradScaler`` work unchanged. Any other use of its value raises.
+    own clipping and ``GradScaler`` work unchanged. Any other use of its value raises. Once the rows' gradient
+    is pushed or dropped, it stands for what that was, and never for a later one.
     """
 
     _rows: ref[Rows]
     _plain_class: type[Tensor] = Tensor
+    past: Past | None = None
     was_zeroed = False
     """Whether that has happened since the last backward pass."""
     was_dropped = False
@@ -415,7 +429,7 @@ _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
 
 def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Tensor | None:
     """Does to the rows' gradient what was asked of ``args[0]``, or else returns ``None``."""
-    gradient: Tensor = args[0]
+    gradient: AnchorGradient = args[0]
     others = [*args[1:], *kwargs.values()]
     if name in ("data", "detach") or (name == "data=" and args[1] is gradient):
         return gradient
@@ -425,13 +439,19 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if any(isinstance(it, Tensor) and (it.numel() != 1 or isinstance(it, AnchorGradient)) for it in others):
         return None
     if name in _SCALING or name in _CLAMPING:
-        for tensor in rows.tensors(name, whole=name in _CLAMPING):
+        tensors = rows.tensors(name, whole=name in _CLAMPING)
+        if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
+            tensors = past.values = [it.clone() for it in past.values or ()]
+        for tensor in tensors:
             function(tensor, *args[1:], **kwargs)
-        if name in _SCALING:
+        if name in _SCALING and not rows.is_stale(gradient):
             rows.scale_size(gradient, lambda it: function(it, *args[1:], **kwargs))
         return gradient
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
-        parts = [it.flatten() for it in rows.tensors(name, whole=True)]
+        tensors = rows.tensors(name, whole=True)
+        if past := rows.past_of(gradient):
+            tensors = past.values or []
+        parts = [it.flatten() for it in tensors]
         values = torch.cat([torch.zeros(1, dtype=torch.float32, device=gradient.device), *parts])
         norm: Tensor = function(values, *args[1:], **kwargs)
         return norm.to(kwargs.get("dtype") or gradient.dtype)

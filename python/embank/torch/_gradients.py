@@ -27,6 +27,7 @@ from embank.torch._anchor import (
     LEAVE_IT_OUT,
     MOVE_THE_PENALTY,
     AnchorGradient,
+    Past,
     WeightError,
     is_foreign,
     refuse_changes,
@@ -67,6 +68,8 @@ class BackwardPass:
     """
 
     _running: ClassVar[WeakValueDictionary[int, BackwardPass]] = WeakValueDictionary()
+    ended: ClassVar[int] = 0
+    """How many have ended in this process."""
 
     def __init__(self) -> None:
         self._modules: dict[PendingGradients, Any] = {}
@@ -122,6 +125,7 @@ class BackwardPass:
             with _LOCK:
                 self._hand_over()
                 self._leave(anchors)
+                BackwardPass.ended += 1
 
     def _leave(self, anchors: list[Tensor]) -> None:
         gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
@@ -134,7 +138,7 @@ class BackwardPass:
                 continue
             pending.leave_pass(_AsLeft(anchor, gradient, values if known else None, position))
             position += gradient.shape[0] if known else 0
-            AnchorGradient.watch(gradient, pending)
+            pending.attach(anchor, gradient)
             gradient.was_zeroed = False  # type: ignore[attr-defined]
 
 
@@ -168,6 +172,8 @@ class PendingGradients:
         """Tells the same of an anchor whose gradient FSDP has sharded."""
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
+        self._parameter: Tensor | None = None  # The anchor that last got a gradient.
+        self._past = Past()  # For the gradients that are waiting now.
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
         self._is_new = False  # No optimizer at all has stepped since the last backward pass.
         self._steps_missed = 0
@@ -199,10 +205,31 @@ class PendingGradients:
         if self.is_waiting:  # If not, the pass's gradients have been pushed already.
             self._anchor = anchor
 
+    def attach(self, anchor: Tensor, gradient: Any) -> None:
+        """Has the anchor's ``gradient`` stand for the gradients that are waiting."""
+        AnchorGradient.watch(gradient, self)
+        gradient.past = self._past
+        if is_sharded(anchor) or not is_sharded(self._parameter):  # Optimizers hold FSDP's sharded one.
+            self._parameter = anchor
+
+    def is_stale(self, gradient: AnchorGradient) -> bool:
+        """Whether this was taken from the anchor, and the gradients that it stood for are gone."""
+        is_over = gradient.past is not None and gradient.past is not self._past
+        return is_over and getattr(self._parameter, "grad", None) is not gradient
+
+    def past_of(self, gradient: AnchorGradient) -> Past | None:
+        """What it stands for, unless that is the gradients that are waiting."""
+        past = gradient.past
+        if self.is_stale(gradient):
+            return Past() if gradient.was_zeroed else past
+        # One that was pushed is not pushed again, so it must not count in the next step's norm.
+        is_fresh = past and past is not self._past and past.passes == BackwardPass.ended
+        return past if is_fresh and not (self.is_waiting or gradient.was_zeroed) else None
+
     def follow_copy(self, old: AnchorGradient, new: Any) -> None:
         """DDP has put a copy in place of the anchor's gradient."""
         AnchorGradient.watch(new, self)
-        new.was_zeroed = old.was_zeroed
+        new.was_zeroed, new.past = old.was_zeroed, old.past
         if self._anchor:
             self._anchor.follow_copy(old, new)
 
@@ -292,6 +319,8 @@ class PendingGradients:
         vars(self).update(vars(PendingGradients(state["names"])), has_had_gradient=state["has_had_gradient"])
 
     def _drop(self) -> None:
+        past, self._past = self._past, Past()
+        past.values, past.passes = self.values(), BackwardPass.ended
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None
