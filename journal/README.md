@@ -181,7 +181,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
 - [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
 - [A kept gradient stood for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
-- [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
+- [Under `replicate`'s bucket views, `zero_grad` left the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
 - [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)

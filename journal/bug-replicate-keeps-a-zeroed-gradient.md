@@ -1,6 +1,4 @@
-# Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient
-
-This is open.
+# Under `replicate`'s bucket views, `zero_grad` left the rows' first gradient
 
 ## How it showed
 
@@ -11,10 +9,11 @@ Found by an independent tester of the fixes to weights and gradients.
 
 [The fix for DDP](bug-bucket-view-keeps-a-zeroed-gradient.md) follows the rebuilt bucket by forward hooks on the DDP module. Neither `replicate` nor a direct call of `forward` runs those.
 
-## What may fix it
+## The fix
 
-No fix was tried. A lookup could follow a plain bucket view that has replaced the anchor's gradient.
+A lookup follows a plain view that has replaced a view as the anchor's gradient, if their values are equal. DDP has rebuilt its buckets by then.
+It costs each lookup one test, and the values are compared only after such a replacement.
 
 ## The test
 
-`test_zero_grad_drops_the_rows_first_gradient_under_replicate` in `tests/pytorch/test_one_optimizer.py` is expected to fail.
+`test_zero_grad_drops_the_rows_first_gradient_under_replicate` in `tests/pytorch/test_one_optimizer.py`.

@@ -1,6 +1,7 @@
 """One object steps the dense weights and the rows, wherever PyTorch's own optimizers go."""
 
 import copy
+import itertools
 from contextlib import suppress
 from functools import partial
 
@@ -145,10 +146,10 @@ def patched(parameters, lr):
     return dense
 
 
-def small_twins(client):
+def small_twins(client, **options):
     torch.manual_seed(0)
     plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
-    return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0)), plain
+    return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0), **options), plain
 
 
 def take_step(model, *optimizers):
@@ -253,26 +254,30 @@ def test_a_gradient_that_was_pushed_and_never_cleared_is_not_in_the_next_norm(ma
         optimizer.step()
 
 
-def zero_a_bucket_view_of_replicate(table, _rank):
+def zero_a_bucket_view_that_no_hook_hears_of(table, _rank):
     from torch.distributed._composable.replicate import replicate
 
-    model, plain = small_twins(table.client)
-    for it in model, plain:
-        replicate(it, gradient_as_bucket_view=True)
-        dense = torch.optim.SGD(it.parameters(), 1.0)
-        optimizer = Optimizer(it, dense=dense) if it is model else dense
-        take_step(it)
-        loss = loss_of(it(torch.arange(ROWS)))
-        it.zero_grad(set_to_none=False)
-        loss.backward()
-        optimizer.step()
-    return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
+    for is_direct, zeroes in itertools.product((False, True), ("before", "between", "never")):
+        model, plain = small_twins(table.client, prefix=f"{is_direct}.{zeroes}.")
+        for it in model, plain:
+            wrap = nn.parallel.DistributedDataParallel if is_direct else replicate
+            parallel = wrap(it, gradient_as_bucket_view=True)
+            forward = parallel.forward if is_direct else parallel
+            dense = torch.optim.SGD(it.parameters(), 1.0)
+            optimizer = Optimizer(it, dense=dense) if it is model else dense
+            loss_of(forward(torch.arange(ROWS))).backward()
+            if zeroes == "before":
+                it.zero_grad(set_to_none=False)
+            loss = loss_of(forward(torch.arange(ROWS)))
+            if zeroes == "between":
+                it.zero_grad(set_to_none=False)
+            loss.backward()
+            optimizer.step()
+        assert_same_weights(model, plain)
 
 
-@known_issue("Under `replicate` with bucket views, one `zero_grad` misses the rows")
 def test_zero_grad_drops_the_rows_first_gradient_under_replicate(client, tmp_path):
-    (is_same,) = on_ranks(1, zero_a_bucket_view_of_replicate, client.table("unused", 1), tmp_path)
-    expect(is_same, "the rows took the first batch's step too")
+    on_ranks(1, zero_a_bucket_view_that_no_hook_hears_of, client.table("unused", 1), tmp_path)
 
 
 @known_issue("`Optimizer` refuses a model whose frozen table is on a second client")

@@ -233,6 +233,11 @@ class PendingGradients:
         if self._anchor:
             self._anchor.follow_copy(old, new)
 
+    def follow_bucket(self) -> None:
+        """At a lookup. Under ``replicate``, or DDP's ``forward`` itself, no hook hears of that copy."""
+        if (left := self._anchor) and (copied := left.find_copy()):
+            self.follow_copy(*copied)
+
     def values(self) -> list[Tensor]:
         """The gradients of the tables that have any."""
         return [it.values for it in self.by_table if it.values is not None]
@@ -343,6 +348,15 @@ class _AsLeft:
     def follow_copy(self, old: Tensor, new: Tensor) -> None:
         if old is self._tensor:
             self._tensor, self._version = new, new._version
+
+    def find_copy(self) -> tuple[AnchorGradient, Tensor] | None:
+        """The gradient, and an equal view of a bucket that has taken its place."""
+        old, new = self._tensor, self._parameter.grad
+        if type(new) is not Tensor or not isinstance(old, AnchorGradient) or not dist.is_initialized():
+            return None
+        with torch._C.DisableTorchFunctionSubclass():
+            are_views = old._base is not None and new._base is not None and old.dtype == new.dtype
+            return (old, new) if are_views and torch.allclose(old, new, 0, 0, equal_nan=True) else None
 
     def was_cleared(self) -> bool:
         now = self._parameter.grad

@@ -219,6 +219,7 @@ class TableModule(nn.Module):
     def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
+        self._gradients.follow_bucket()
         if has_graph or (training and self.anchor.requires_grad):  # A compiled lookup has no graph here.
             self._refuse_smaller_group()
         calls = self._calls
