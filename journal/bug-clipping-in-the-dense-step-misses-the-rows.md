@@ -1,6 +1,6 @@
 # Clipping in the dense optimizer's hook or step misses the rows
 
-This is open. A fix was made and undone.
+This is fixed for an optimizer's own hooks, and partly open for its `step()`. An earlier fix was undone.
 
 ## How it showed
 
@@ -28,11 +28,30 @@ So did scaling in a hook of an optimizer inside a wrapper.
 
 That is worse than the bug, so the push comes first again.
 
-## What may fix it
+## The fix
 
-Keep that order, and raise when a clipping function meets an anchor's gradient that no longer stands for the rows'.
+The push still comes before the dense weights move. `_step_hooks.py` has the rest.
+
+- `Optimizer` runs the pre-hooks of `dense` ahead of the push, and skips them in the step itself. If the push raises, a repeat on the same gradients does not run them again.
+- Each pre-hook gets a watched gradient, so its scaling and clipping reach the rows if they are still waiting. It may read anything, since hooks log. Other writes raise, as they do outside a hook.
+- PyTorch's three clipping functions all begin with one helper, which is wrapped to give them a watched alias. So the optimizer's own kernels still see plain tensors.
+- [A pushed gradient is kept](bug-kept-gradient-stands-for-the-next.md), so the norm is right after the push too. A bound that is not reached changes nothing. One that is raises, before the dense weights move.
+- The anchors are put back before each post-hook, and checked after it.
+
+Hooks are wrapped where they are. One more hook beside them would break a hook that removes itself.
+
+## What it cost
+
+The pre-hooks of `dense` now run before global ones. An optimizer with post-hooks waits for the GPU after each, to check the anchors. Nothing changes for one without hooks.
+
+## What stays open
+
+- Whether a `step()` clips is known only once it runs, and running it first is what was undone. So the rows take one unclipped step before the error.
+- `grad.mul_()` in a `step()` is also how optimizers write their own rule, which is not meant for the rows. It is let pass.
+- Ranks without DDP or FSDP2 may average gradients in a hook. embank has averaged the rows' already, so a division there is let pass too.
+- A hook may log a norm on several ranks, where no rank has the rows'. It gets that of the stand-in. Assigning `.grad` in a hook is not seen.
 
 ## The tests
 
-In `tests/pytorch/test_one_optimizer.py`, `test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows_or_raises` and the one after it are expected to fail.
-`test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_alone` fails with the fix that was undone.
+`tests/pytorch/test_step_hooks.py`, in which two are expected to fail, and the scripts with hooks in `test_under_ddp.py`.
+`test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_alone` in `test_one_optimizer.py` fails with the fix that was undone.

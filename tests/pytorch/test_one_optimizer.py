@@ -115,35 +115,10 @@ def test_tables_of_two_clients_need_an_optimizer_each(make_table):
         assert table.client.table_stats(table.name) == (2, 2)
 
 
-def clip(parameters):
-    nn.utils.clip_grad_norm_(parameters, 0.01)
-
-
-class Clipping(torch.optim.SGD):
-    """Clips in its step, as ``BertAdam`` does."""
-
-    def step(self, closure=None):
-        clip(self.param_groups[0]["params"])
-        return super().step(closure)
-
-
 class ByHand(torch.optim.Optimizer):
     def step(self):
         for parameter in self.param_groups[0]["params"]:
             parameter.data.sub_(parameter.grad)
-
-
-def hooked(parameters, lr):
-    dense = torch.optim.SGD(parameters, lr)
-    dense.register_step_pre_hook(lambda it, *_: clip(it.param_groups[0]["params"]))
-    return dense
-
-
-def patched(parameters, lr):
-    dense = torch.optim.SGD(parameters, lr)
-    step = dense.step
-    dense.step = lambda: (clip(dense.param_groups[0]["params"]), step())[1]
-    return dense
 
 
 def small_twins(client, **options):
@@ -173,34 +148,6 @@ def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_al
     take_step(model, optimizer)
     take_step(plain, ByHand(plain.parameters(), {"lr": 1.0}))
     assert_same_weights(model, plain)
-
-
-@known_issue("Clipping in a hook or in the `step()` of the dense optimizer misses the rows")
-@pytest.mark.parametrize(
-    ("kind", "order"),
-    [(kind, order) for kind in (hooked, Clipping, patched) for order in ("wrapped", "rows first")]
-    + [(hooked, "dense first"), (Clipping, "dense first")],
-)
-def test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows_or_raises(client, kind, order):
-    model, plain = small_twins(client)
-    dense = kind(model.parameters(), 1.0)
-    optimizers = [Optimizer(model, dense=dense)] if order == "wrapped" else [dense, Optimizer(model)]
-    take_step(plain, kind(plain.parameters(), 1.0))
-    with suppress(embank.torch.WeightError):
-        take_step(model, *(reversed(optimizers) if order == "rows first" else optimizers))
-        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
-
-
-@known_issue("A hook after the dense optimizer's step runs before embank has put its stand-ins back")
-def test_a_constraint_in_a_hook_after_the_dense_step_reaches_the_rows_or_raises(client):
-    model, _ = small_twins(client)
-    dense = torch.optim.Adam(model.parameters())
-    dense.register_step_post_hook(lambda *_: [it.data.clamp_(-0.1, 0.1) for it in model.parameters()])
-    optimizer = Optimizer(model, dense=dense)
-    with suppress(embank.torch.WeightError):
-        for _ in range(2):
-            take_step(model, optimizer)
-        expect(model[0].weight.abs().max() <= 0.1, "the rows are not constrained")
 
 
 @known_issue("Gradients that are scaled before `backward()` has returned miss the rows")

@@ -435,6 +435,42 @@ def step_an_optimizer_of_ones_own(client):
     return results
 
 
+def scale_clip_and_log_in_a_hook(client):
+    """Without a wrapper the hook averages the gradients, which embank has done for the rows."""
+
+    def hook(*_):
+        gradients = [it.grad for it in job.model.parameters()]
+        [(it.norm(), it.abs().sum()) for it in gradients]
+        for gradient in gradients:
+            if job.parallel is job.model and wrap is not sharded:
+                dist.all_reduce(gradient)
+            gradient.div_(RANKS)
+        if client:
+            embank.torch.clip_grad_norm_(job.model, job.optimizer, 0.1)
+        else:
+            nn.utils.clip_grad_norm_(job.model.parameters(), 0.1)
+
+    results = []
+    for wrap in DistributedDataParallel, sharded, lambda it: it:
+        job = Job(client, wrap)
+        (job.optimizer.dense if client else job.optimizer).register_step_pre_hook(hook)
+        job.train()
+        results.append(job.weights())
+    return results
+
+
+def clip_by_each_ranks_own_norm_in_a_hook(client):
+    for wrap in (DistributedDataParallel, sharded, lambda it: it) if client else ():
+        job = Job(client, wrap)
+        job.optimizer.dense.register_step_pre_hook(
+            lambda it, *_: nn.utils.clip_grad_norm_(it.param_groups[0]["params"], 0.1)
+        )
+        with pytest.raises(embank.torch.WeightError, match="other ranks"):
+            job.train()
+        job.optimizer.drain()
+        assert client.table_stats(job.model.users.table.name)[1] == 0
+
+
 SCRIPTS = [
     clip,
     clip_under_fsdp,
@@ -461,6 +497,8 @@ SCRIPTS = [
     save_earlier_parameters_under_fsdp,
     zero_a_bucket_view_that_ddp_replaces,
     step_an_optimizer_of_ones_own,
+    scale_clip_and_log_in_a_hook,
+    clip_by_each_ranks_own_norm_in_a_hook,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,

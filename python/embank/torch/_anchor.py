@@ -12,17 +12,20 @@ the rows, or raise. A parameter can be handled in four ways, and each is watched
 
 from __future__ import annotations
 
+import inspect
 import math
 import threading
+import traceback
 import zlib
 from collections.abc import Callable, Sequence
 from functools import cache
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 from weakref import ref
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.nn.utils import clip_grad
 
 import embank
 from embank.torch._device import to_device
@@ -221,7 +224,7 @@ def refuse_hooks(module: Any) -> None:
 
 
 def own_hook(hook: Any) -> Any:
-    """Exempts a hook that runs after accumulation from :func:`refuse_hooks`."""
+    """Marks a hook as not the user's, as for :func:`refuse_hooks`."""
     hook.is_embanks = True
     return hook
 
@@ -336,6 +339,10 @@ class Past:
     values: list[Tensor] | None = None
     passes = 0
     """How many backward passes had ended by then."""
+    awaits_dense = False
+    """Whether it was pushed, and an optimizer that holds the anchor may have yet to take that step."""
+    was_changed = False
+    """Whether it was scaled or clamped meanwhile."""
 
 
 class Rows(Protocol):
@@ -369,11 +376,14 @@ class AnchorGradient(Tensor):
     """Whether that has happened since the last backward pass."""
     was_dropped = False
     """Whether the rows' gradient was dropped when this was taken from its anchor, and is lacking from it."""
+    is_in_step = False
+    """Whether this is given to the user's code inside a dense optimizer's step."""
+    alias_of: Tensor | None = None
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
         if not isinstance(gradient, AnchorGradient):
-            gradient.__class__ = _watched_class(type(gradient))
+            gradient.__class__ = watched_class(AnchorGradient, type(gradient))
         gradient._rows = ref(rows)  # type: ignore[attr-defined]
 
     @staticmethod
@@ -383,6 +393,14 @@ class AnchorGradient(Tensor):
             return None
         gradient.__class__ = gradient._plain_class  # type: ignore[assignment]
         return gradient
+
+    @staticmethod
+    def alias_in_step(unwatched: Any) -> Tensor:
+        alias = unwatched.detach()
+        plain: Any = type(unwatched)
+        alias.__class__ = watched_class(AnchorGradient, plain)
+        vars(alias).update(vars(unwatched), is_in_step=True, alias_of=unwatched)
+        return alias  # type: ignore[no-any-return]
 
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -413,18 +431,62 @@ class AnchorGradient(Tensor):
         )
 
 
+class InHook(AnchorGradient):
+    """In a hook before a dense optimizer's step. What only reads it is not refused, since hooks log."""
+
+    is_in_step = True
+
+    @classmethod
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name = name_of(function)
+        first = args[0] if args and isinstance(args[0], list | tuple) else args[:1]
+        if _writes(name) and any(isinstance(it, AnchorGradient) for it in first):
+            return super().__torch_function__(function, types, args, kwargs)
+        if name in _READING or (name == "_foreach_norm" and not kwargs):
+            try:
+                return super().__torch_function__(function, types, args, kwargs)
+            except WeightError:
+                if is_clipping():
+                    raise
+        with torch._C.DisableTorchFunctionSubclass():
+            return function(*args, **kwargs or {})
+
+
+def _writes(name: str) -> bool:
+    """A step refuses a NaN in the rows' gradient, so ``nan_to_num_`` cannot miss one in silence."""
+    is_in_place = name.endswith("_") and not name.endswith("__") and name != "nan_to_num_"
+    return is_in_place or name in _SCALING or name in ("data=", "__setitem__", "__iadd__", "__isub__")
+
+
+def is_clipping() -> bool:
+    """Whether one of PyTorch's functions for that is among the callers."""
+    callers = (it for it, _ in traceback.walk_stack(inspect.currentframe()))
+    return any(it.f_globals is vars(clip_grad) and "clip_" in it.f_code.co_name for it in callers)
+
+
+def too_late(names: list[str]) -> WeightError:
+    return WeightError(
+        f"the dense optimizer's step, or a hook of it, clips or scales the gradient of the rows of {names}, "
+        "but they had already taken this one step with all of it. Clip or scale between backward() and the "
+        f"first step(), and turn it off in the optimizer. {LEAVE_IT_OUT}"
+    )
+
+
 @cache
-def _watched_class(plain: type[Tensor]) -> type[AnchorGradient]:
+def watched_class(kind: Any, plain: Any) -> type[AnchorGradient]:
     """Under FSDP the gradient is a ``DTensor``, and has to stay one."""
     if plain is Tensor:
-        return AnchorGradient
-    return type("AnchorGradient", (AnchorGradient, plain), {"_plain_class": plain})
+        return cast(type[AnchorGradient], kind)
+    return type("AnchorGradient", (kind, plain), {"_plain_class": plain})
 
 
 # The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}
 _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
+_READING = {"data", "detach", "to", "float", "cpu", "contiguous", "norm", "linalg_vector_norm"}
+# Clipping a second time to the same norm scales by a little less than 1.
+_SAME = 1e-3
 
 
 def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Tensor | None:
@@ -441,8 +503,15 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if name in _SCALING or name in _CLAMPING:
         tensors = rows.tensors(name, whole=name in _CLAMPING)
         if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
-            tensors = past.values = [it.clone() for it in past.values or ()]
-        for tensor in tensors:
+            old = past.values or []
+            past.values = [function(it.clone(), *args[1:], **kwargs) for it in old]
+            pairs = zip(past.values, old, strict=True)
+            if past.awaits_dense and not all(torch.allclose(*it, rtol=_SAME, atol=0) for it in pairs):
+                if gradient.is_in_step:
+                    past.values = old
+                    raise too_late(rows.names)
+                past.was_changed = True
+        for tensor in () if past else tensors:
             function(tensor, *args[1:], **kwargs)
         if name in _SCALING and not rows.is_stale(gradient):
             rows.scale_size(gradient, lambda it: function(it, *args[1:], **kwargs))

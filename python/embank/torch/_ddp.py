@@ -23,6 +23,8 @@ def _on_wrapping(parallel: nn.Module, name: str, model: nn.Module | None) -> Non
     held = {id(it) for it in model.parameters()}
     if not (modules := [it for it in live_modules() if id(it.anchor) in held]):
         return
+    for module in modules:
+        module._gradients.is_under_ddp = True
     # The first rank's anchors are about to be broadcast, and it may have other tables, or have loaded.
     for module in modules if dist.get_rank(parallel.process_group) else ():
         module._value.is_broadcast = True

@@ -20,10 +20,11 @@ from torch import Tensor, nn
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from embank import Adam, Table
-from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
+from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, own_hook, put_back, too_late
 from embank.torch._fsdp import stepped_anchor
 from embank.torch._gradients import check_anchors
 from embank.torch._groups import Group
+from embank.torch._step_hooks import STEPPING, is_step_replaced, wrap_hooks
 from embank.torch._table_module import MODULES, TableModule, live_modules
 
 
@@ -158,20 +159,18 @@ def refuse_closures(dense: torch.optim.Optimizer) -> None:
         )
 
 
-# For each optimizer that is taking a step: the modules whose anchors it holds, and their watched gradients.
-_STEPPING: WeakKeyDictionary[torch.optim.Optimizer, dict[TableModule, Tensor | None]] = WeakKeyDictionary()
-
-
 _CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
 
 
-def step_dense(dense: torch.optim.Optimizer, checked: Sequence[TableModule]) -> None:
-    """Steps ``dense``, without a second look at anchors that have just been ``checked``."""
+def step_dense(step: Callable[[], object], checked: Sequence[TableModule]) -> None:
+    """Takes a dense ``step``, without a second look at anchors that have just been ``checked``."""
     token = _CHECKED.set(frozenset(checked))
     try:
-        dense.step()
+        step()
     finally:
         _CHECKED.reset(token)
+        for module in checked:
+            module._gradients.note_dense_step()
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -209,8 +208,13 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
             gradients.note_step(holds_anchor=gradients in theirs)
     if not held:
         return
+    # In PyTorch too, clipping between the steps of two optimizers is too late for the first.
+    late = [it._gradients.names for it in held if it._gradients.was_changed_after_push()]
+    if late and (_CHECKED.get() or is_step_replaced(optimizer)):
+        raise too_late(late[0])
+    wrap_hooks(optimizer)
     unscale_as_asked(optimizer, held)
-    stepping = _STEPPING[optimizer] = {}
+    stepping = STEPPING[optimizer] = {}
     holder, refuses_dense_gradients = ref(optimizer), isinstance(optimizer, torch.optim.SparseAdam)
     for module in held:
         anchor, module._gradients.dense = stepped_anchor(module), holder
@@ -233,13 +237,14 @@ def _refit_state(optimizer: torch.optim.Optimizer, anchor: Tensor) -> None:
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
-    stepping = _STEPPING.pop(optimizer, {})
+    stepping = STEPPING.pop(optimizer, {})
     put_back(list(stepping), [stepped_anchor(it) for it in stepping])
     for module, watched in stepping.items():
+        module._gradients.note_dense_step()
         if watched is not None:
             stepped_anchor(module).grad = watched
             AnchorGradient.watch(watched, module._gradients)
 
 
-register_optimizer_step_pre_hook(_before_any_step)
-register_optimizer_step_post_hook(_take_back)
+register_optimizer_step_pre_hook(own_hook(_before_any_step))
+register_optimizer_step_post_hook(own_hook(_take_back))

@@ -150,6 +150,7 @@ class PendingGradients:
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
         self.has_had_gradient = False
+        self.is_under_ddp = False
         self.is_waiting = False
         """Whether there are gradients that no step has taken yet."""
         self.membership: Membership | None = None
@@ -174,6 +175,7 @@ class PendingGradients:
         self._anchor: _AsLeft | None = None
         self._parameter: Tensor | None = None  # The anchor that last got a gradient.
         self._past = Past()  # For the gradients that are waiting now.
+        self._pushed: ref[Past] | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
         self._is_new = False  # No optimizer at all has stepped since the last backward pass.
         self._steps_missed = 0
@@ -182,6 +184,25 @@ class PendingGradients:
         """Forgets the gradients, which were pushed or were dropped on purpose."""
         self._drop()
         self._steps_missed = 0
+
+    def note_push(self) -> None:
+        """Forgets the gradients, which were pushed."""
+        if self.is_waiting:
+            self._past.awaits_dense, self._pushed = not self.is_due, ref(self._past)
+        self.clear()
+
+    def was_changed_after_push(self) -> bool:
+        """Says so once."""
+        past = self._pushed() if self._pushed else None
+        if not (past and past.was_changed):
+            return False
+        past.was_changed = False
+        return past.awaits_dense and past.passes == BackwardPass.ended
+
+    def note_dense_step(self) -> None:
+        """Hears that an optimizer which holds the anchor has stepped."""
+        if self._pushed and (past := self._pushed()):
+            past.awaits_dense = False
 
     def discard(self) -> None:
         """Forgets the gradients after a ``zero_grad()``."""
@@ -215,7 +236,8 @@ class PendingGradients:
     def is_stale(self, gradient: AnchorGradient) -> bool:
         """Whether this was taken from the anchor, and the gradients that it stood for are gone."""
         is_over = gradient.past is not None and gradient.past is not self._past
-        return is_over and getattr(self._parameter, "grad", None) is not gradient
+        itself = gradient if gradient.alias_of is None else gradient.alias_of
+        return is_over and getattr(self._parameter, "grad", None) is not itself
 
     def past_of(self, gradient: AnchorGradient) -> Past | None:
         """What it stands for, unless that is the gradients that are waiting."""

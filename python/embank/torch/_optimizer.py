@@ -31,6 +31,7 @@ from embank.torch._join import EmptySteps
 from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
+from embank.torch._step_hooks import EarlyHooks
 from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import identity, table_modules
 from embank.torch._vote import Vote
@@ -136,7 +137,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
         self._groups.complete(dense)
         Joinable.__init__(self)
-        self.dense = dense
+        self.dense, self._early_hooks = dense, EarlyHooks()
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
             # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
@@ -237,13 +238,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             if isinstance(module, Converted) and module._gradients.is_waiting:
                 _handed_out.refuse_writes(module.weight)
         self._refuse_for_any_rank(has_pushed)
-        self._check_settings(has_pushed)
-        if not has_pushed:
-            unscale_as_asked(self, self._owners)
-            self._push(self._divisor())
-        self._finish_step()
-        if self.dense is not None:
-            step_dense(self.dense, self._table_modules)
+        with self._early_hooks.before_push(self.dense, self._owners) as rest_of_dense_step:
+            self._check_settings(has_pushed)
+            if not has_pushed:
+                unscale_as_asked(self, self._owners)
+                self._push(self._divisor())
+            self._finish_step()
+            if self.dense is not None:
+                step_dense(rest_of_dense_step, self._table_modules)
         _handed_out.guard()
         return result
 
@@ -468,7 +470,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _forget_gradients(self) -> None:
         for module in self._table_modules:
-            module._gradients.clear()
+            module._gradients.note_push()
 
 
 def _only_client(tables: Iterable[Table]) -> Client | None:
