@@ -1,6 +1,4 @@
-# Gradients that are scaled before `backward()` has returned miss the rows
-
-This is open.
+# Gradients that were scaled before `backward()` had returned missed the rows
 
 ## How it showed
 
@@ -8,12 +6,24 @@ This is open.
 
 ## The cause
 
-An anchor's gradient is watched only from the end of the pass, since DDP and FSDP copy and divide it in callbacks of their own.
+An anchor's gradient was watched only from the end of the pass, since DDP and FSDP copy and divide it in callbacks of their own.
 
-## What may fix it
+## The fix
 
-No fix was tried. Outside a process group, a step could refuse an anchor's gradient that is not a whole number of lookups. That would miss a halving of two, and all of it under DDP.
+A hook on the anchor has its gradient watched as soon as the pass has added to it. The rows' gradient of that pass is complete by then, and is handed over if anything asks for it.
+In one process, scaling, clamping and norms then reach the rows. Other reads are let pass, since hooks log, and other writes raise.
 
-## The test
+Under DDP and FSDP2 the effect depends on whether a callback runs before or after theirs, so scaling and clamping raise. Their own work is not seen: DDP's is in C++, and FSDP scales other tensors.
 
-`test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows_or_raises` in `tests/pytorch/test_one_optimizer.py` is expected to fail.
+## What it cost
+
+One Python call for each table in each backward pass.
+
+## What stays open
+
+Ranks that use neither may average gradients by hand in a callback. embank averages the rows' itself, so a division there is let pass, and so is any other scaling.
+Assigning `.grad` during the pass is not seen, since DDP does that too. The README lists both with the arithmetic in a dense optimizer's step.
+
+## The tests
+
+`test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows` and the one after it in `tests/pytorch/test_one_optimizer.py`, and `scale_in_a_callback` in `test_under_ddp.py`.

@@ -2,18 +2,17 @@
 
 import copy
 import itertools
-from contextlib import suppress
 from functools import partial
 
 import pytest
 import torch
 from ranks import on_ranks
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 from twins import ROWS, assert_same_weights, loss_of, random_ids
 
 import embank
 from embank.torch import Optimizer, convert
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -150,21 +149,55 @@ def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_al
     assert_same_weights(model, plain)
 
 
-@known_issue("Gradients that are scaled before `backward()` has returned miss the rows")
-def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows_or_raises(client):
+def halve(model):
+    for weight in model.parameters():
+        weight.grad.mul_(0.5)
+
+
+def clip(model):
+    nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+
+
+def log(model):
+    return [(it.grad.abs().max(), it.grad.norm(), it.grad.cpu().numpy()) for it in model.parameters()]
+
+
+@pytest.mark.parametrize("action", [halve, clip, log])
+@pytest.mark.parametrize("way", ["plain", "checkpoint", "compiled"])
+def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows(client, way, action):
     model, plain = small_twins(client)
 
-    def halve_in_a_step(it, optimizer):
+    def train(it, optimizer):
         queue = torch.autograd.Variable._execution_engine.queue_callback
-        loss = loss_of(it(torch.arange(ROWS)))
-        loss.register_hook(lambda _: queue(lambda: [weight.grad.mul_(0.5) for weight in it.parameters()]))
-        loss.backward()
-        optimizer.step()
+        forward = torch.compile(it, backend="aot_eager") if way == "compiled" else it
+        for set_to_none in True, False, True:
+            optimizer.zero_grad(set_to_none)
+            for ids in torch.arange(ROWS), torch.arange(3):
+                if way == "checkpoint":
+                    one = torch.ones(1, requires_grad=True)
+                    loss = loss_of(checkpoint(lambda ids, one: it(ids) * one, ids, one, use_reentrant=True))
+                else:
+                    loss = loss_of(forward(ids))
+                loss.register_hook(lambda _: queue(lambda: action(it)))
+                loss.backward()
+            optimizer.step()
 
-    halve_in_a_step(plain, torch.optim.SGD(plain.parameters(), 1.0))
-    with suppress(embank.torch.WeightError):
-        halve_in_a_step(model, Optimizer(model))
-        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
+    torch.compiler.reset()
+    train(plain, torch.optim.SGD(plain.parameters(), 1.0))
+    train(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
+    assert_same_weights(model, plain)
+
+
+def test_scaling_early_in_a_backward_pass_reaches_only_the_earlier_passes(client):
+    model, plain = small_twins(client)
+    for it in model, plain:
+        dense = torch.optim.SGD(it.parameters(), 1.0)
+        take_step(it)
+        first = it(torch.arange(3))
+        first.register_hook(lambda _, table=it[0]: halve(table))
+        (loss_of(first) + loss_of(it(torch.arange(5)))).backward()
+        (Optimizer(it, dense=dense) if it is model else dense).step()
+    assert_same_weights(model, plain)
 
 
 @pytest.mark.parametrize("set_to_none", [True, False])

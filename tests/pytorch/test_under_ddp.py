@@ -471,6 +471,32 @@ def clip_by_each_ranks_own_norm_in_a_hook(client):
         assert client.table_stats(job.model.users.table.name)[1] == 0
 
 
+def scale_in_a_callback(client):
+    """Ranks that average by hand there may. It runs after the callbacks of DDP and FSDP."""
+    queue = torch.autograd.Variable._execution_engine.queue_callback
+
+    def backward(job, averages):
+        def callback():
+            for parameter in job.model.parameters():
+                if averages:
+                    dist.all_reduce(parameter.grad)
+                parameter.grad.div_(RANKS)
+
+        loss = job.loss()
+        loss.register_hook(lambda _: queue(lambda: queue(callback)))
+        loss.backward()
+
+    for wrap in (DistributedDataParallel, sharded) if client else ():
+        with pytest.raises(embank.torch.WeightError, match="after backward"):
+            backward(Job(client, wrap), averages=False)
+    job = Job(client, lambda it: it)
+    for _ in range(2):
+        job.optimizer.zero_grad(set_to_none=False)
+        backward(job, averages=True)
+        job.optimizer.step()
+    return job.weights()
+
+
 SCRIPTS = [
     clip,
     clip_under_fsdp,
@@ -499,6 +525,7 @@ SCRIPTS = [
     step_an_optimizer_of_ones_own,
     scale_clip_and_log_in_a_hook,
     clip_by_each_ranks_own_norm_in_a_hook,
+    scale_in_a_callback,
     wrap_a_trained_model_again,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,

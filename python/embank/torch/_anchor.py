@@ -349,6 +349,9 @@ class Rows(Protocol):
     """What :class:`AnchorGradient` needs of the gradients that it stands for."""
 
     names: list[str]
+    is_under_ddp: bool
+
+    def is_alone(self) -> bool: ...
 
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]: ...
 
@@ -362,7 +365,7 @@ class Rows(Protocol):
 
 
 class AnchorGradient(Tensor):
-    """The class of an anchor's ``grad`` between ``backward()`` and a step.
+    """The class of an anchor's ``grad``, from when a backward pass has added to it until a step.
 
     Its norm is that of the rows' gradient, and scaling or clamping it scales or clamps theirs. So PyTorch's
     own clipping and ``GradScaler`` work unchanged. Any other use of its value raises. Once the rows' gradient
@@ -404,52 +407,79 @@ class AnchorGradient(Tensor):
 
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        name, kwargs = name_of(function), kwargs or {}
-        if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
-            lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
-            return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
-        if name == "zero_":
-            args[0].was_zeroed, args[0].was_dropped = True, False
-        with torch._C.DisableTorchFunctionSubclass():
-            # FSDP moves gradients about during the backward pass.
-            if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name) or is_in_backward():
-                return function(*args, **kwargs)
-            if name == "_amp_foreach_non_finite_check_and_unscale_":
-                return _unscale(*args)
-            if args and isinstance(args[0], AnchorGradient) and (rows := args[0]._rows()):
-                result = _pass_on(rows, function, name, args, kwargs)
-                if result is not None:
-                    return result
-        watched = [
-            it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, AnchorGradient)
-        ]
-        names = [name for it in watched if (rows := it._rows()) for name in rows.names]
-        raise WeightError(
-            f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the "
-            "weight's shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and "
-            f"only embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
-        )
+        name = name_of(function)
+        answer = _in_backward if is_in_backward() and not name.endswith("zero_") else _strictly
+        return answer(function, name, args, kwargs or {})
 
 
 class InHook(AnchorGradient):
-    """In a hook before a dense optimizer's step. What only reads it is not refused, since hooks log."""
+    """In a hook before a dense optimizer's step."""
 
     is_in_step = True
 
     @classmethod
-    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        name = name_of(function)
-        first = args[0] if args and isinstance(args[0], list | tuple) else args[:1]
-        if _writes(name) and any(isinstance(it, AnchorGradient) for it in first):
-            return super().__torch_function__(function, types, args, kwargs)
-        if name in _READING or (name == "_foreach_norm" and not kwargs):
-            try:
-                return super().__torch_function__(function, types, args, kwargs)
-            except WeightError:
-                if is_clipping():
-                    raise
-        with torch._C.DisableTorchFunctionSubclass():
-            return function(*args, **kwargs or {})
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return _leniently(function, name_of(function), args, kwargs or {})
+
+
+def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
+        lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
+        return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
+    if name == "zero_":
+        args[0].was_zeroed, args[0].was_dropped = True, False
+    with torch._C.DisableTorchFunctionSubclass():
+        if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name):
+            return function(*args, **kwargs)
+        if name == "_amp_foreach_non_finite_check_and_unscale_":
+            return _unscale(*args)
+        if args and isinstance(args[0], AnchorGradient) and (rows := args[0]._rows()):
+            result = _pass_on(rows, function, name, args, kwargs)
+            if result is not None:
+                return result
+    watched = [it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, AnchorGradient)]
+    names = [name for it in watched if (rows := it._rows()) for name in rows.names]
+    raise WeightError(
+        f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the "
+        "weight's shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and "
+        f"only embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
+    )
+
+
+def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    """What only reads the gradient is not refused, since hooks log."""
+    if _writes(name) and _targets(args):
+        return _strictly(function, name, args, kwargs)
+    if name in _READING or (name == "_foreach_norm" and not kwargs):
+        try:
+            return _strictly(function, name, args, kwargs)
+        except WeightError:
+            if is_clipping():
+                raise
+    with torch._C.DisableTorchFunctionSubclass():
+        return function(*args, **kwargs)
+
+
+def _in_backward(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    """DDP, FSDP and ranks that average by hand move gradients about then, which is not meant for the rows."""
+    targets = [(it, rows) for it in _targets(args) if (rows := it._rows())]
+    if targets and all(rows.is_alone() for _, rows in targets):
+        return _leniently(function, name, args, kwargs)
+    if name.removeprefix("_foreach_") in _SCALING | _CLAMPING:
+        for gradient, rows in targets:
+            if rows.is_under_ddp or is_sharded(gradient):
+                raise WeightError(
+                    f"`{name}` cannot reach the gradient of the rows of {rows.names} during a backward pass "
+                    f"under DDP or FSDP. Scale or clip after backward() has returned. {LEAVE_IT_OUT}"
+                )
+    with torch._C.DisableTorchFunctionSubclass():
+        return function(*args, **kwargs)
+
+
+def _targets(args: Any) -> list[AnchorGradient]:
+    """The watched gradients that a function's first argument is, or lists."""
+    first = args[0] if args and isinstance(args[0], list | tuple) else args[:1]
+    return [it for it in first if isinstance(it, AnchorGradient)]
 
 
 def _writes(name: str) -> bool:

@@ -54,6 +54,7 @@ def share_overflows(modules: Sequence[Any]) -> None:
 def _on_reduced(pending: ref[PendingGradients], anchor: Any) -> None:
     if gradients := pending():
         BackwardPass.current().at_end(_share, (gradients, anchor))
+        BackwardPass.note_accumulated(pending, anchor)
 
 
 def _share(reduced: list[tuple[PendingGradients, Any]]) -> None:

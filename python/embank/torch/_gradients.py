@@ -12,6 +12,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import compress, islice
 from typing import Any, ClassVar
 from weakref import WeakValueDictionary, ref
@@ -30,6 +31,7 @@ from embank.torch._anchor import (
     Past,
     WeightError,
     is_foreign,
+    own_hook,
     refuse_changes,
     refuse_hooks,
     size_column,
@@ -74,6 +76,7 @@ class BackwardPass:
     def __init__(self) -> None:
         self._modules: dict[PendingGradients, Any] = {}
         self._parts: list[tuple[PendingGradients, int, Batch, Tensor]] = []
+        self._complete: set[PendingGradients] = set()
         self._at_end: dict[Callable[[list[Any]], None], list[Any]] = {}
         # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
         after_backward(lambda: after_backward(self._finish))
@@ -98,6 +101,20 @@ class BackwardPass:
         if found := cls._running.get(torch._C._current_graph_task_id()):
             found._hand_over()
 
+    @classmethod
+    def note_accumulated(cls, pending: ref[PendingGradients], anchor: Tensor) -> None:
+        """The anchor's hook. Other hooks and callbacks may use its gradient before the pass is over."""
+        found, gradients = cls._running.get(torch._C._current_graph_task_id()), pending()
+        if found and gradients and gradients in found._modules and anchor.grad is not None:
+            found._complete.add(gradients)
+            gradients.attach(anchor, anchor.grad)
+
+    @classmethod
+    def catch_up(cls, pending: PendingGradients) -> None:
+        """Hands over this pass's part of these gradients, if the anchor's gradient has its own."""
+        if (found := cls._running.get(torch._C._current_graph_task_id())) and pending in found._complete:
+            found._hand_over(only=pending)
+
     def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
         """Adds to the gradient for ``module.tables[index]``."""
         pending = module._gradients
@@ -111,9 +128,10 @@ class BackwardPass:
         """Has ``function`` called once, with all its items."""
         self._at_end.setdefault(function, []).append(item)
 
-    def _hand_over(self) -> None:
+    def _hand_over(self, only: PendingGradients | None = None) -> None:
         with _LOCK:
-            parts, self._parts = self._parts, []
+            parts = [it for it in self._parts if only in (None, it[0])]
+            self._parts = [it for it in self._parts if only not in (None, it[0])]
             for pending, index, batch, gradient in parts:
                 pending.add(index, batch, gradient)
 
@@ -150,7 +168,7 @@ class PendingGradients:
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
         self.has_had_gradient = False
-        self.is_under_ddp = False
+        self.is_under_ddp = self._is_under_fsdp = False
         self.is_waiting = False
         """Whether there are gradients that no step has taken yet."""
         self.membership: Membership | None = None
@@ -255,6 +273,17 @@ class PendingGradients:
         if self._anchor:
             self._anchor.follow_copy(old, new)
 
+    def expect_pass(self, anchor: Tensor, is_under_fsdp: bool) -> None:
+        """At a lookup that a backward pass may follow. ``_fsdp.py`` hooks the anchors that FSDP shards."""
+        self._is_under_fsdp = is_under_fsdp
+        if type(anchor) is torch.nn.Parameter and not (is_under_fsdp or anchor._post_accumulate_grad_hooks):
+            hook = own_hook(partial(BackwardPass.note_accumulated, ref(self)))
+            anchor.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
+
+    def is_alone(self) -> bool:
+        """Whether nothing averages the anchor's gradient with other ranks'."""
+        return not (self.membership or self.is_under_ddp or self._is_under_fsdp)
+
     def follow_bucket(self) -> None:
         """At a lookup. Under ``replicate``, or DDP's ``forward`` itself, no hook hears of that copy."""
         if (left := self._anchor) and (copied := left.find_copy()):
@@ -286,6 +315,7 @@ class PendingGradients:
                 "have parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
+        BackwardPass.catch_up(self)
         self.before_use()
         return self.values()
 
