@@ -35,7 +35,7 @@ The push still comes before the dense weights move. `_step_hooks.py` has the res
 - `Optimizer` runs the pre-hooks of `dense` ahead of the push, and skips them in the step itself. If the push raises, a repeat on the same gradients does not run them again.
 - Each pre-hook gets a watched gradient, so its scaling and clipping reach the rows if they are still waiting. It may read anything, since hooks log. Other writes raise, as they do outside a hook.
 - PyTorch's three clipping functions all begin with one helper, which is wrapped to give them a watched alias. So the optimizer's own kernels still see plain tensors.
-- [A pushed gradient is kept](bug-kept-gradient-stands-for-the-next.md), so the norm is right after the push too. A bound that is not reached changes nothing. One that is raises, before the dense weights move.
+- A pushed gradient is kept until the dense optimizer has stepped, so the norm is right after the push too. A bound that is not reached changes nothing. One that is raises, before the dense weights move.
 - The anchors are put back before each post-hook, and checked after it.
 
 Hooks are wrapped where they are. One more hook beside them would break a hook that removes itself.

@@ -3,7 +3,7 @@
 ## How it showed
 
 A script kept each `.grad`, and called `zero_grad()` and `backward()` again. The kept one's norm was that of the new pass's rows, and halving it halved their step.
-Found by an independent tester of the fixes to weights and gradients. For the same reason, a norm that was logged right after `step()` lacked the rows.
+Found by an independent tester of the fixes to weights and gradients.
 
 ## The cause
 
@@ -11,12 +11,14 @@ Found by an independent tester of the fixes to weights and gradients. For the sa
 
 ## The fix
 
-When the rows' gradient is pushed or dropped, the `.grad` that stood for it keeps it. Its norm, scaling and clamping then act on that, as in PyTorch, and nothing new is refused.
-A gradient is pushed only once, so one that stays on the anchor uncleared stops counting at the next backward pass through any table.
+When the rows' gradient is dropped, the `.grad` that stood for it keeps it. Its norm, scaling and clamping then act on that, as in PyTorch.
+
+One that was pushed is forgotten as before, since `test_the_rows_of_finished_steps_are_not_kept` rightly failed on a version that kept it. So the norm of a `.grad` that is kept past a step and `zero_grad()` raises,
+and scaling it does nothing. While it is still on the anchor, its norm after the step is zero, as it always was.
 
 ## What it cost
 
-The rows' gradient of the last batch stays in memory for as long as that `.grad` does, which is usually until `zero_grad()`.
+A dropped gradient of the rows stays in memory for as long as its `.grad` does.
 
 ## The tests
 

@@ -209,15 +209,22 @@ def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client, is_stepped, t
     def halve_the_kept_ones(it, optimizer):
         take_step(it, *[optimizer] * is_stepped)
         kept = [weight.grad for weight in it.parameters()]
-        norms = [kept[0].norm()]
         (it if through == "model" else optimizer).zero_grad(set_to_none)
-        norms.append(kept[0].norm())
+        norms = norm_of(kept[0], it)
         loss_of(it(torch.arange(3))).backward()
-        norms.append(kept[0].norm())
         for gradient in kept:
             gradient.mul_(0.5)
+        norms += [*norm_of(kept[0], it), next(it.parameters()).grad.norm()]
         optimizer.step()
-        return [*norms, kept[0].norm(), next(it.parameters()).grad.norm()]
+        return norms
+
+    def norm_of(kept, it):
+        if not (is_stepped and set_to_none):
+            return [kept.norm()]
+        if it is model:
+            with pytest.raises(embank.torch.WeightError, match="kept past a step"):
+                kept.norm()
+        return []
 
     expected = halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
     found = halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))

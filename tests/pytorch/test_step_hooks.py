@@ -225,3 +225,12 @@ def test_a_hook_after_the_dense_step_may_read_the_model(twins, order):
     dense = torch.optim.Adam(model.parameters(), 1.0, eps=1e-20)  # It moves the stand-in.
     dense.register_step_post_hook(lambda *_: (model(torch.arange(2)), model.state_dict()))
     train(model, in_order(order, model, dense))
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_the_rows_gradient_is_forgotten_once_both_kinds_have_stepped(twins, order):
+    model, _ = twins
+    optimizers = in_order(order, model, torch.optim.SGD(model.parameters(), 1.0))
+    for _ in range(2):
+        train(model, optimizers, steps=1)
+        assert model[0].anchor.grad.past.values is None

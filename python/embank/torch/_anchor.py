@@ -336,13 +336,15 @@ _LAYOUT = {
 class Past:
     """Gets a gradient of the rows when that is pushed or dropped, for the ``.grad`` that stood for it."""
 
-    values: list[Tensor] | None = None
-    passes = 0
-    """How many backward passes had ended by then."""
-    awaits_dense = False
-    """Whether it was pushed, and an optimizer that holds the anchor may have yet to take that step."""
-    was_changed = False
-    """Whether it was scaled or clamped meanwhile."""
+    def __init__(self) -> None:
+        self.values: list[Tensor] | None = []
+        """None once its step is over, since rows may take much memory."""
+        self.passes = 0
+        """How many backward passes had ended by then."""
+        self.awaits_dense = False
+        """Whether it was pushed, and an optimizer that holds the anchor may have yet to take that step."""
+        self.was_changed = False
+        """Whether it was scaled or clamped meanwhile."""
 
 
 class Rows(Protocol):
@@ -534,13 +536,13 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
         tensors = rows.tensors(name, whole=name in _CLAMPING)
         if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
             old = past.values or []
-            past.values = [function(it.clone(), *args[1:], **kwargs) for it in old]
-            pairs = zip(past.values, old, strict=True)
+            new = [function(it.clone(), *args[1:], **kwargs) for it in old]
+            pairs = zip(new, old, strict=True)
             if past.awaits_dense and not all(torch.allclose(*it, rtol=_SAME, atol=0) for it in pairs):
                 if gradient.is_in_step:
-                    past.values = old
                     raise too_late(rows.names)
                 past.was_changed = True
+            past.values = past.values and new
         for tensor in () if past else tensors:
             function(tensor, *args[1:], **kwargs)
         if name in _SCALING and not rows.is_stale(gradient):
@@ -549,6 +551,11 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
         tensors = rows.tensors(name, whole=True)
         if past := rows.past_of(gradient):
+            if past.values is None and rows.is_stale(gradient):
+                raise WeightError(
+                    f"this .grad was kept past a step, but the gradient of the rows of {rows.names} is "
+                    f"forgotten once they have taken it. Take its norm before step(). {LEAVE_IT_OUT}"
+                )
             tensors = past.values or []
         parts = [it.flatten() for it in tensors]
         values = torch.cat([torch.zeros(1, dtype=torch.float32, device=gradient.device), *parts])

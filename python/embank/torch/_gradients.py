@@ -203,11 +203,15 @@ class PendingGradients:
         self._drop()
         self._steps_missed = 0
 
-    def note_push(self) -> None:
-        """Forgets the gradients, which were pushed."""
-        if self.is_waiting:
-            self._past.awaits_dense, self._pushed = not self.is_due, ref(self._past)
+    def note_push(self, has_dense: bool) -> None:
+        """Forgets the gradients, which were pushed. A dense step that follows may ask for their norm."""
+        past, was_waiting = self._past, self.is_waiting
+        # Until the first step is over, nobody knows whether another optimizer holds the anchor.
+        may_follow = has_dense or self._pushed is None or bool(self.dense and self.dense())
+        past.awaits_dense = was_waiting and may_follow and not self.is_due
         self.clear()
+        if was_waiting:
+            past.values, self._pushed = past.values if past.awaits_dense else None, ref(past)
 
     def was_changed_after_push(self) -> bool:
         """Says so once."""
@@ -220,7 +224,7 @@ class PendingGradients:
     def note_dense_step(self) -> None:
         """Hears that an optimizer which holds the anchor has stepped."""
         if self._pushed and (past := self._pushed()):
-            past.awaits_dense = False
+            past.awaits_dense, past.values = False, None
 
     def discard(self) -> None:
         """Forgets the gradients after a ``zero_grad()``."""
@@ -377,7 +381,8 @@ class PendingGradients:
 
     def _drop(self) -> None:
         past, self._past = self._past, Past()
-        past.values, past.passes = self.values(), BackwardPass.ended
+        is_zeroed = getattr(getattr(self._parameter, "grad", None), "was_zeroed", False)
+        past.values, past.passes = [] if is_zeroed else self.values(), BackwardPass.ended
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None

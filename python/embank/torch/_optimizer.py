@@ -470,7 +470,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _forget_gradients(self) -> None:
         for module in self._table_modules:
-            module._gradients.note_push()
+            module._gradients.note_push(has_dense=self.dense is not None)
 
 
 def _only_client(tables: Iterable[Table]) -> Client | None:
