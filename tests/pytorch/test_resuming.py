@@ -6,13 +6,23 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_model_state_dict
 from torch.nn.parallel import DistributedDataParallel
 
 import embank
-from embank.torch import Optimizer, RowsMismatch, _fingerprint, accept_current_rows, convert, resume, save
+from embank.torch import (
+    Optimizer,
+    RowsMismatch,
+    WeightError,
+    _fingerprint,
+    accept_current_rows,
+    convert,
+    resume,
+    save,
+)
 from embank.torch._ranks import Ranks
 from known_issues import expect, known_issue
 
@@ -79,6 +89,17 @@ def test_keeping_going_minds_neither_earlier_loads_nor_one_that_changed_nothing(
         train(model, optimizer)
         model.load_state_dict(kept(model))
         assert resume(tmp_path, state, tables=tables) == {}
+
+
+@known_issue("What a build with protocol 4 has saved is checked less strictly")
+def test_keeping_going_from_an_earlier_versions_save_refuses_rows_set_since(client, tmp_path, monkeypatch):
+    model, optimizer = start(client)
+    train(model, optimizer)
+    with monkeypatch.context() as patch:
+        patch.setattr(_fingerprint, "asdict", lambda it: vars(it) | {"overwrites": None})
+        save(tmp_path, state := {"model": model})
+    model[0].table.overwrite(IDS.numpy(), torch.ones(len(IDS), 4).numpy())
+    expect(refusal(RowsMismatch, lambda: resume(tmp_path, state, tables="keep going")), "it has kept going")
 
 
 def test_keeping_going_from_a_save_of_an_earlier_version(client, tmp_path, monkeypatch):
@@ -206,6 +227,62 @@ def test_a_survivor_cannot_load_other_rows_over_restored_ones(client, tmp_path):
     assert client.table("0").read(IDS)[0].tolist() == state["0.weight"].tolist()
 
 
+def train_and_restore(client, model, optimizer, tables, way):
+    train(model, optimizer)
+    if way == "restore_tables":
+        return embank.torch.restore_tables(model, tables)
+    client.restore(tables["url"], overwrite=True)
+    if way == "reopen":
+        model[0].table.reopen()
+
+
+WAYS = pytest.mark.parametrize("way", ["Client.restore", "reopen", "restore_tables"])
+
+
+@SIZES
+@WAYS
+@pytest.mark.parametrize("by_module", [False, True])
+def test_a_state_dict_that_was_not_copied_does_not_load_after_a_restore(
+    client, tmp_path, way, size, by_module
+):
+    model, optimizer = start(client, **size)
+    expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
+    uncopied, copied = model.state_dict(), kept(model)
+    train_and_restore(client, model, optimizer, tables, way)
+    with pytest.raises(RowsMismatch, match="was not copied"):
+        (nn.Sequential(*model) if by_module else model).load_state_dict(uncopied)
+    for state in copied, uncopied:  # The first has made the second right again.
+        model.load_state_dict(state)
+        assert outputs(model) == expected
+
+
+@SIZES
+@WAYS
+@pytest.mark.parametrize("dense", ["frozen", "copied"])
+def test_it_loads_if_its_dense_weights_have_not_moved(client, tmp_path, way, size, dense):
+    model, optimizer = start(client, **size)
+    model[1].requires_grad_(dense != "frozen")
+    expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
+    state = model.state_dict()
+    if dense == "copied":
+        state |= {key: it.clone() for key, it in state.items() if key.startswith("1.")}
+    train_and_restore(client, model, optimizer, tables, way)
+    model.load_state_dict(state)
+    assert outputs(model) == expected
+
+
+@SIZES
+def test_it_loads_if_it_was_filled_in_place_as_by_a_distributed_checkpoint(client, tmp_path, size):
+    model, optimizer = start(client, **size)
+    expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
+    state, copied = model.state_dict(), kept(model)
+    train_and_restore(client, model, optimizer, tables, "restore_tables")
+    for key, it in state.items():
+        it.detach().copy_(copied[key])
+    model.load_state_dict(state)
+    assert outputs(model) == expected
+
+
 def as_an_earlier_version_saved(optimizer):
     state = kept(optimizer)
     for group in state["param_groups"]:
@@ -255,6 +332,36 @@ def test_an_earlier_versions_optimizer_steps_on_from_restored_rows(client, tmp_p
         client.restore(tmp_path, overwrite=True)
     model.load_state_dict(weights)
     assert train(model, optimizer) == expected
+
+
+@known_issue("What a build with protocol 4 has saved is checked less strictly")
+def test_an_earlier_versions_optimizer_does_not_step_from_a_later_state(client):
+    model, optimizer = start(client)
+    train(model, optimizer)
+    state = as_an_earlier_version_saved(optimizer)
+    train(model, optimizer)
+    optimizer.load_state_dict(state)
+    expect(refusal(RowsMismatch, lambda: train(model, optimizer)), "it has stepped from the later sums")
+
+
+def average_after_loading_unequally_often(table, rank):
+    model, state = convert(plain(), table.client), plain(seed=1).state_dict()
+    if rank == 0:
+        model.load_state_dict(state)
+    for turn in range(2):
+        dist.barrier()
+        if rank == turn:
+            model.load_state_dict(state)
+    for parameter in model.parameters():
+        dist.all_reduce(parameter.data)
+        parameter.data /= 2
+    return bool(refusal(WeightError, lambda: outputs(model)))
+
+
+@known_issue("An average of `parameters()` over ranks can raise before there is an `Optimizer`")
+def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(client, tmp_path):
+    raised = on_ranks(2, average_after_loading_unequally_often, client.table("unused", 1), tmp_path)
+    expect(not any(raised), "a WeightError for a write")
 
 
 def padded(client, device="cpu"):
@@ -347,23 +454,141 @@ def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(
     assert outputs(model) == expected
 
 
-@known_issue("An optimizer's state that is loaded only after `resume` has returned can be refused")
-def test_an_object_may_load_its_optimizer_after_keeping_going(client, tmp_path):
+@pytest.mark.parametrize("tables", ["keep going", "roll back"])
+def test_an_object_may_load_its_optimizer_after_resume_has_returned(client, tmp_path, tables):
     (model, optimizer), later = start(client), {}
     model.load_state_dict(plain(seed=1).state_dict())
     trainer = SimpleNamespace(state_dict=optimizer.state_dict, load_state_dict=later.update)
     train(model, optimizer)
     save(tmp_path, state := {"model": model, "trainer": trainer})
     train(model, optimizer)
-    resume(tmp_path, state, tables="keep going")
+    resume(tmp_path, state, tables=tables)
     optimizer.load_state_dict(later)
-    error = refusal(RowsMismatch, lambda: train(model, optimizer))
-    expect(not error, error)
+    train(model, optimizer)
 
 
-@known_issue("`save` refuses an object that holds a model of another cluster")
-def test_an_object_may_hold_a_teacher_of_another_cluster(client, tmp_path):
+@pytest.mark.parametrize("tables", ["keep going", "roll back"])
+def test_but_not_the_optimizer_of_another_save(client, tmp_path, tables):
+    model, optimizer = start(client)
+    for name in "early", "late":
+        train(model, optimizer)
+        save(tmp_path / name, {"model": model, "optimizer": optimizer})
+    resume(tmp_path / "late", {"model": model}, tables=tables)
+    optimizer.load_state_dict(torch.load(tmp_path / "early/dense.pt")["stateful"]["optimizer"])
+    with pytest.raises(RowsMismatch, match="Adagrad state"):
+        train(model, optimizer)
+
+
+def two_models(client):
+    """With one optimizer, which has no dense weights."""
+    first, second = (start(client, prefix=it)[0] for it in ("first.", "second."))
+    both = nn.Sequential(first)
+    both.second, both.forward = second, lambda ids: first(ids) + second(ids)
+    return both, first, second, Optimizer(both)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_an_optimizer_that_was_rolled_back_without_a_model_does_not_step_its_rows(client, tmp_path, is_saved):
+    both, first, second, optimizer = two_models(client)
+    train(both, optimizer)
+    state = {"first": first, "optimizer": optimizer}
+    save(tmp_path, state | ({"second": second} if is_saved else {}))
+    train(both, optimizer)
+    resume(tmp_path, state, tables="roll back")
+    before = outputs(both)
+    with pytest.raises(RowsMismatch, match="model in `state`"):
+        train(both, optimizer)
+    assert outputs(both) == before
+    resume(tmp_path, state, tables="keep going")
+    train(both, optimizer)
+    with accept_current_rows():
+        resume(tmp_path, state, tables="roll back")
+    train(both, optimizer)
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+@pytest.mark.parametrize("tables", ["roll back", "keep going"])
+def test_that_model_may_have_a_save_of_its_own(client, tmp_path, order, tables):
+    both, first, second, optimizer = two_models(client)
+    train(both, optimizer)
+    states = {"a": {"first": first, "optimizer": optimizer}, "b": {"second": second}}
+    for name in order:
+        save(tmp_path / name, states[name])
+    expected = train(both, optimizer)
+    for names in "ab", "ba":
+        for name in names:
+            resume(tmp_path / name, states[name], tables=tables)
+        assert (train(both, optimizer) == expected) == (tables == "roll back")
+
+
+def test_or_be_frozen_and_left_out_on_a_new_cluster_too(client, tmp_path):
+    both, first, second, optimizer = two_models(client)
+    second.requires_grad_(False)
+    train(both, optimizer)
+    save(tmp_path, {"first": first, "optimizer": optimizer})
+    expected = train(both, optimizer)
     with embank.local() as other:
-        state = {"model": start(client)[0], "teacher": Learner(start(other, prefix="teacher.")[0])}
-        error = refusal(ValueError, lambda: save(tmp_path, state))
-        expect(not error, error)
+        both, first, second, optimizer = two_models(other)
+        second.requires_grad_(False)
+        resume(tmp_path, {"first": first, "optimizer": optimizer}, tables="roll back")
+        torch.testing.assert_close(train(both, optimizer), expected, atol=0.01, rtol=0)
+        second.requires_grad_(True)
+        train(both, optimizer)
+
+
+def roll_back_without_a_model(folder, table, _rank):
+    both, first, _, optimizer = two_models(table.client)
+    train(both, optimizer)
+    save(folder, state := {"first": first, "optimizer": optimizer})
+    train(both, optimizer)
+    resume(folder, state, tables="roll back")
+    return bool(refusal(RowsMismatch, lambda: train(both, optimizer)))
+
+
+def test_every_rank_refuses_that_step(client, tmp_path):
+    run = partial(roll_back_without_a_model, tmp_path / "run")
+    assert on_ranks(2, run, client.table("unused", 1), tmp_path) == [True, True]
+
+
+def teacher_on(client, seed=1):
+    """Its table has the name of the other model's."""
+    return convert(plain(seed), client, optimizer=embank.Adagrad(0.1), if_exists="keep")
+
+
+@pytest.mark.parametrize("tables", ["roll back", "keep going"])
+def test_an_object_may_hold_a_teacher_of_another_cluster(client, tmp_path, tables):
+    model, optimizer = start(client)
+    saved = train(model, optimizer)
+    for is_first in True, False:  # The second time its cluster is a new one.
+        with embank.local() as other:
+            taught = outputs(teacher := teacher_on(other))
+            state = {"teacher": Learner(teacher), "model": model}
+            if is_first:
+                save(tmp_path, state)
+            train(model, optimizer)
+            resume(tmp_path, state, tables=tables)
+            assert outputs(teacher) == taught
+            assert (outputs(model) == saved) == (tables == "roll back")
+
+
+def test_such_a_teacher_is_neither_rolled_back_nor_paired_with_other_rows(client, tmp_path):
+    model, optimizer = start(client)
+    with embank.local() as other:
+        teacher = teacher_on(other)
+        save(tmp_path, state := {"model": model, "teacher": Learner(teacher)})
+        later, taught = train(model, optimizer), outputs(teacher)
+        with pytest.raises(RowsMismatch, match="the save lacks the rows"):
+            resume(tmp_path, {"teacher": state["teacher"]}, tables="roll back")
+        assert outputs(teacher) == taught
+        teacher.load_state_dict(plain(seed=2).state_dict())
+        for tables in "roll back", "keep going":
+            with pytest.raises(RowsMismatch):
+                resume(tmp_path, dict(reversed(state.items())), tables=tables)
+        assert outputs(model) == later
+
+
+def test_a_model_that_trains_on_another_cluster_is_not_left_out_of_a_save(client, tmp_path):
+    with embank.local() as other:
+        state = {"teacher": teacher_on(other), "student": Learner(start(client)[0])}
+        with pytest.raises(ValueError, match="one cluster"):
+            save(tmp_path, state)
