@@ -12,6 +12,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import compress, islice
 from typing import Any, ClassVar
 from weakref import WeakValueDictionary, ref
@@ -27,8 +28,10 @@ from embank.torch._anchor import (
     LEAVE_IT_OUT,
     MOVE_THE_PENALTY,
     AnchorGradient,
+    Past,
     WeightError,
     is_foreign,
+    own_hook,
     refuse_changes,
     refuse_hooks,
     size_column,
@@ -67,10 +70,13 @@ class BackwardPass:
     """
 
     _running: ClassVar[WeakValueDictionary[int, BackwardPass]] = WeakValueDictionary()
+    ended: ClassVar[int] = 0
+    """How many have ended in this process."""
 
     def __init__(self) -> None:
         self._modules: dict[PendingGradients, Any] = {}
         self._parts: list[tuple[PendingGradients, int, Batch, Tensor]] = []
+        self._complete: set[PendingGradients] = set()
         self._at_end: dict[Callable[[list[Any]], None], list[Any]] = {}
         # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
         after_backward(lambda: after_backward(self._finish))
@@ -95,6 +101,20 @@ class BackwardPass:
         if found := cls._running.get(torch._C._current_graph_task_id()):
             found._hand_over()
 
+    @classmethod
+    def note_accumulated(cls, pending: ref[PendingGradients], anchor: Tensor) -> None:
+        """The anchor's hook. Other hooks and callbacks may use its gradient before the pass is over."""
+        found, gradients = cls._running.get(torch._C._current_graph_task_id()), pending()
+        if found and gradients and gradients in found._modules and anchor.grad is not None:
+            found._complete.add(gradients)
+            gradients.attach(anchor, anchor.grad)
+
+    @classmethod
+    def catch_up(cls, pending: PendingGradients) -> None:
+        """Hands over this pass's part of these gradients, if the anchor's gradient has its own."""
+        if (found := cls._running.get(torch._C._current_graph_task_id())) and pending in found._complete:
+            found._hand_over(only=pending)
+
     def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
         """Adds to the gradient for ``module.tables[index]``."""
         pending = module._gradients
@@ -108,9 +128,10 @@ class BackwardPass:
         """Has ``function`` called once, with all its items."""
         self._at_end.setdefault(function, []).append(item)
 
-    def _hand_over(self) -> None:
+    def _hand_over(self, only: PendingGradients | None = None) -> None:
         with _LOCK:
-            parts, self._parts = self._parts, []
+            parts = [it for it in self._parts if only in (None, it[0])]
+            self._parts = [it for it in self._parts if only not in (None, it[0])]
             for pending, index, batch, gradient in parts:
                 pending.add(index, batch, gradient)
 
@@ -122,6 +143,7 @@ class BackwardPass:
             with _LOCK:
                 self._hand_over()
                 self._leave(anchors)
+                BackwardPass.ended += 1
 
     def _leave(self, anchors: list[Tensor]) -> None:
         gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
@@ -134,7 +156,7 @@ class BackwardPass:
                 continue
             pending.leave_pass(_AsLeft(anchor, gradient, values if known else None, position))
             position += gradient.shape[0] if known else 0
-            AnchorGradient.watch(gradient, pending)
+            pending.attach(anchor, gradient)
             gradient.was_zeroed = False  # type: ignore[attr-defined]
 
 
@@ -146,6 +168,7 @@ class PendingGradients:
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
         self.has_had_gradient = False
+        self.is_under_ddp = self._is_under_fsdp = False
         self.is_waiting = False
         """Whether there are gradients that no step has taken yet."""
         self.membership: Membership | None = None
@@ -168,6 +191,9 @@ class PendingGradients:
         """Tells the same of an anchor whose gradient FSDP has sharded."""
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
+        self._parameter: Tensor | None = None  # The anchor that last got a gradient.
+        self._past = Past()  # For the gradients that are waiting now.
+        self._pushed: ref[Past] | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
         self._is_new = False  # No optimizer at all has stepped since the last backward pass.
         self._steps_missed = 0
@@ -176,6 +202,29 @@ class PendingGradients:
         """Forgets the gradients, which were pushed or were dropped on purpose."""
         self._drop()
         self._steps_missed = 0
+
+    def note_push(self, has_dense: bool) -> None:
+        """Forgets the gradients, which were pushed. A dense step that follows may ask for their norm."""
+        past, was_waiting = self._past, self.is_waiting
+        # Until the first step is over, nobody knows whether another optimizer holds the anchor.
+        may_follow = has_dense or self._pushed is None or bool(self.dense and self.dense())
+        past.awaits_dense = was_waiting and may_follow and not self.is_due
+        self.clear()
+        if was_waiting:
+            past.values, self._pushed = past.values if past.awaits_dense else None, ref(past)
+
+    def was_changed_after_push(self) -> bool:
+        """Says so once."""
+        past = self._pushed() if self._pushed else None
+        if not (past and past.was_changed):
+            return False
+        past.was_changed = False
+        return past.awaits_dense and past.passes == BackwardPass.ended
+
+    def note_dense_step(self) -> None:
+        """Hears that an optimizer which holds the anchor has stepped."""
+        if self._pushed and (past := self._pushed()):
+            past.awaits_dense, past.values = False, None
 
     def discard(self) -> None:
         """Forgets the gradients after a ``zero_grad()``."""
@@ -199,12 +248,50 @@ class PendingGradients:
         if self.is_waiting:  # If not, the pass's gradients have been pushed already.
             self._anchor = anchor
 
+    def attach(self, anchor: Tensor, gradient: Any) -> None:
+        """Has the anchor's ``gradient`` stand for the gradients that are waiting."""
+        AnchorGradient.watch(gradient, self)
+        gradient.past = self._past
+        if is_sharded(anchor) or not is_sharded(self._parameter):  # Optimizers hold FSDP's sharded one.
+            self._parameter = anchor
+
+    def is_stale(self, gradient: AnchorGradient) -> bool:
+        """Whether this was taken from the anchor, and the gradients that it stood for are gone."""
+        is_over = gradient.past is not None and gradient.past is not self._past
+        itself = gradient if gradient.alias_of is None else gradient.alias_of
+        return is_over and getattr(self._parameter, "grad", None) is not itself
+
+    def past_of(self, gradient: AnchorGradient) -> Past | None:
+        """What it stands for, unless that is the gradients that are waiting."""
+        past = gradient.past
+        if self.is_stale(gradient):
+            return Past() if gradient.was_zeroed else past
+        # One that was pushed is not pushed again, so it must not count in the next step's norm.
+        is_fresh = past and past is not self._past and past.passes == BackwardPass.ended
+        return past if is_fresh and not (self.is_waiting or gradient.was_zeroed) else None
+
     def follow_copy(self, old: AnchorGradient, new: Any) -> None:
         """DDP has put a copy in place of the anchor's gradient."""
         AnchorGradient.watch(new, self)
-        new.was_zeroed = old.was_zeroed
+        new.was_zeroed, new.past = old.was_zeroed, old.past
         if self._anchor:
             self._anchor.follow_copy(old, new)
+
+    def expect_pass(self, anchor: Tensor, is_under_fsdp: bool) -> None:
+        """At a lookup that a backward pass may follow. ``_fsdp.py`` hooks the anchors that FSDP shards."""
+        self._is_under_fsdp = is_under_fsdp
+        if type(anchor) is torch.nn.Parameter and not (is_under_fsdp or anchor._post_accumulate_grad_hooks):
+            hook = own_hook(partial(BackwardPass.note_accumulated, ref(self)))
+            anchor.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
+
+    def is_alone(self) -> bool:
+        """Whether nothing averages the anchor's gradient with other ranks'."""
+        return not (self.membership or self.is_under_ddp or self._is_under_fsdp)
+
+    def follow_bucket(self) -> None:
+        """At a lookup. Under ``replicate``, or DDP's ``forward`` itself, no hook hears of that copy."""
+        if (left := self._anchor) and (copied := left.find_copy()):
+            self.follow_copy(*copied)
 
     def values(self) -> list[Tensor]:
         """The gradients of the tables that have any."""
@@ -232,6 +319,7 @@ class PendingGradients:
                 "have parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
+        BackwardPass.catch_up(self)
         self.before_use()
         return self.values()
 
@@ -292,6 +380,9 @@ class PendingGradients:
         vars(self).update(vars(PendingGradients(state["names"])), has_had_gradient=state["has_had_gradient"])
 
     def _drop(self) -> None:
+        past, self._past = self._past, Past()
+        is_zeroed = getattr(getattr(self._parameter, "grad", None), "was_zeroed", False)
+        past.values, past.passes = [] if is_zeroed else self.values(), BackwardPass.ended
         for gradient in self.by_table:
             gradient.values = None
         self._anchor = self.found_inf = self.sum_over_ranks = None
@@ -314,6 +405,15 @@ class _AsLeft:
     def follow_copy(self, old: Tensor, new: Tensor) -> None:
         if old is self._tensor:
             self._tensor, self._version = new, new._version
+
+    def find_copy(self) -> tuple[AnchorGradient, Tensor] | None:
+        """The gradient, and an equal view of a bucket that has taken its place."""
+        old, new = self._tensor, self._parameter.grad
+        if type(new) is not Tensor or not isinstance(old, AnchorGradient) or not dist.is_initialized():
+            return None
+        with torch._C.DisableTorchFunctionSubclass():
+            are_views = old._base is not None and new._base is not None and old.dtype == new.dtype
+            return (old, new) if are_views and torch.allclose(old, new, 0, 0, equal_nan=True) else None
 
     def was_cleared(self) -> bool:
         now = self._parameter.grad
