@@ -196,7 +196,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](bug-read-ahead-decays-twice.md)
-- [A row under a lease can decay twice for one step if hosts prefetch differently](bug-uneven-prefetch-decays-twice.md)
+- [A row under a lease decayed twice for one step if hosts prefetched differently](bug-uneven-prefetch-decays-twice.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
 - [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)

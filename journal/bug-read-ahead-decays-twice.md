@@ -15,6 +15,6 @@ Having the read itself wait would have put a commit in nearly every step. For th
 A small model on four hosts pulled 48% more rows, and its held-out log loss moved by at most 0.002% on three seeds. Without decay its bits stayed the same.
 Shards apply logs as they did, so an earlier log or checkpoint gives the same bits.
 
-[Hosts that prefetch differently](bug-uneven-prefetch-decays-twice.md) can still disagree.
+[Hosts that prefetch differently](bug-uneven-prefetch-decays-twice.md) could still disagree, until every peeked lease was doubted.
 
 **The test.** `tests/jobs/test_decay_under_leases.py`.

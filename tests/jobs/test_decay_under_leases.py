@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 import embank
-from known_issues import expect, known_issue
 
 HOSTS, STEPS, ROWS, LR, DECAY = 3, 200, 100, 0.01, 0.001
 USED = np.random.default_rng(0).random((HOSTS, STEPS + 2, ROWS)) < np.linspace(0.01, 1, ROWS)
@@ -39,7 +38,6 @@ def test_a_row_decays_once_in_a_step_that_several_hosts_use_it_in(connect, name,
     assert not excess.any()
 
 
-@known_issue("A row under a lease can decay twice for one step if hosts prefetch differently")
 def test_it_does_so_if_one_host_does_not_prefetch(connect, name):
     steps, rows = 300, 400
     used = np.random.default_rng(0).random((HOSTS, steps + 2, rows)) < np.linspace(0.01, 1, rows) ** 2
@@ -63,4 +61,4 @@ def test_it_does_so_if_one_host_does_not_prefetch(connect, name):
         assert not any(pool.map(train, range(HOSTS), [connect() for _ in range(HOSTS)]))
     decays = np.log(first / saved.read(range(rows))[0])[:, 0] / (LR * DECAY)
     excess = np.rint(decays) - used[:, :steps].any(axis=0).sum(axis=0)
-    expect(not excess.any(), excess[excess != 0])
+    assert not excess.any(), excess[excess != 0]

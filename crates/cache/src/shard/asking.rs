@@ -50,6 +50,8 @@ pub(super) struct Arrived {
     read: ReadNumber,
     pub step: u64,
     was_for_later: bool,
+    /// Its leases follow from the first parts of a round, and the last ones may yet change them.
+    was_peek: bool,
     clock: u64,
     pub slots: Vec<Slot>,
     held_until: Vec<(usize, u64)>,
@@ -359,6 +361,7 @@ impl Arrived {
             read: question.number,
             step: question.step,
             was_for_later,
+            was_peek: matches!(question.kind, ReadKind::Peek { .. }),
             clock,
             slots,
             held_until,
@@ -431,7 +434,8 @@ impl Arrived {
                 entry.max_occurrences = lease.max_occurrences;
             }
             entry.flags.set(Flags::URGENT, lease.is_urgent || (is_rowless && !admits_all));
-            entry.flags.set(Flags::LEASE_IN_DOUBT, decays && (!lease.is_lasting || lease.is_urgent));
+            let may_change = self.was_peek || !lease.is_lasting || lease.is_urgent;
+            entry.flags.set(Flags::LEASE_IN_DOUBT, decays && may_change);
             entry.flags.set(Flags::ROWLESS, is_rowless && admits_all);
             has_rowless |= is_rowless && admits_all;
             // A copy that lacks gradients which the host was holding ends when those are pushed, whatever its lease.
