@@ -216,6 +216,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
 - [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
 - [On a lossy wire a solo cache kept a row's first rounding error for ever](bug-solo-copy-kept-its-first-rounding.md)
+- [Under `compact`, a lookup gave some young rows three times the promised error](bug-young-rows-served-too-coarsely.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)

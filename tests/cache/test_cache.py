@@ -122,3 +122,20 @@ def test_a_lookup_is_within_about_a_hundredth_of_a_row_with_one_dominant_column(
     with embank.connect(cluster.address, cache=embank.CacheConfig(wire=wire)) as client:
         errors = np.linalg.norm(client.table(name).lookup(ids) - rows, axis=1) / np.linalg.norm(rows[0])
     assert errors.max() < 0.016
+
+
+@pytest.mark.parametrize("init", [embank.Zeros(), embank.Normal(0, 1, seed=1)], ids=["zeros", "normal"])
+@pytest.mark.parametrize("bag", [1, 50])
+@pytest.mark.parametrize("count", [90, 2000])
+def test_every_young_row_of_a_compact_lookup_is_within_about_nine_percent(cluster, init, bag, count):
+    """Such a row is near its first values, and near the others of its bag."""
+    name = f"young-{type(init).__name__}-{bag}-{count}"  # It picks the shards, and so the rounding.
+    ids, gradients = np.arange(count), np.random.default_rng(0).normal(size=(count, 64)).astype(np.float32)
+    with embank.connect(cluster.address, cache=embank.CacheConfig(wire="f32")) as client:
+        table = client.table(name, 64, optimizer=embank.Adam(0.03), init=init)
+        table.update(ids, gradients[ids // bag] + 0.1 * gradients)
+        table.flush()
+        rows = table.read(ids)[0]
+    with embank.connect(cluster.address, cache=embank.CacheConfig(wire="compact", bytes=0)) as client:
+        errors = np.linalg.norm(client.table(name).lookup(ids) - rows, axis=1) / np.linalg.norm(rows, axis=1)
+    assert np.sqrt(np.mean(errors**2)) < 0.1 and errors.max() < 0.14

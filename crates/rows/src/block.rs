@@ -28,6 +28,14 @@ impl BlockBuilder {
         }
     }
 
+    /// Keeps every compact row near its [`Precision`], as a lookup needs. Gradients take fewer bytes without this, but a
+    /// few of them get two or three times the error.
+    #[must_use]
+    pub fn bounding_each_error(mut self) -> Self {
+        self.compact.iter_mut().for_each(|compact| compact.bounds_each_error = true);
+        self
+    }
+
     /// Adds a row of finite `floats`. `noise` decides the rounding: give each row new random bits.
     #[inline(always)]
     pub fn add(&mut self, floats: &[f32], precision: Precision, noise: u64) {

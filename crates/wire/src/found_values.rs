@@ -71,7 +71,9 @@ impl ValuesBuilder {
             let (floats, rounding) = (Vec::with_capacity(SAMPLE_ROWS * dim), Vec::with_capacity(SAMPLE_ROWS));
             Stage::Sampling(Sample { dim, rows_wanted, floats, rounding })
         } else {
-            Stage::Encoding(BlockBuilder::new(format, dim, rows_wanted, &Basis::default()))
+            Stage::Encoding(
+                BlockBuilder::new(format, dim, rows_wanted, &Basis::default()).bounding_each_error(),
+            )
         };
         Self { init, change: vec![0.0; if is_compact { dim } else { 0 }], stage }
     }
@@ -118,7 +120,7 @@ impl Sample {
         let sample = self.floats.chunks_exact(self.dim);
         let basis =
             if rows < MIN_ROWS_FOR_BASIS { Basis::default() } else { Basis::fit(sample.clone(), self.dim) };
-        let mut block = BlockBuilder::new(Format::Compact, self.dim, rows, &basis);
+        let mut block = BlockBuilder::new(Format::Compact, self.dim, rows, &basis).bounding_each_error();
         sample
             .zip(&self.rounding)
             .for_each(|(floats, &(precision, noise))| add_corrected(&mut block, floats, precision, noise));

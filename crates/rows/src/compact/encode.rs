@@ -13,6 +13,8 @@ use crate::simd::{
 /// A residual takes a bit a float however small it is. So one whose root mean square is less than so many steps is
 /// scaled up to that, and sent with a probability that keeps its mean.
 const MIN_RESIDUAL_STEPS: f32 = 0.5;
+/// The same where each row's error is bounded. Scaling up to this adds at most a tenth to the error of rounding.
+const MIN_BOUNDED_RESIDUAL_STEPS: f32 = 0.125;
 /// A row follows its key if that leaves less than this share of the squares that the directions would. It is well below 1
 /// because the row then gets the key's error as well as its own.
 const FOLLOWING_SHARE: f32 = 0.5;
@@ -32,6 +34,8 @@ pub(crate) struct BlockEncoder {
     precisions: Column<Precision>,
     /// That of the last key, or infinite if no row may follow it.
     key_step: f32,
+    /// See [`crate::BlockBuilder::bounding_each_error`].
+    pub bounds_each_error: bool,
     /// Their key is as it was before rounding.
     buffers: Borrowed,
 }
@@ -58,6 +62,7 @@ impl BlockEncoder {
             most_rows,
             precisions: [Precision::FINEST; GROUP_ROWS],
             key_step: f32::INFINITY,
+            bounds_each_error: false,
             buffers,
         }
     }
@@ -126,12 +131,16 @@ impl BlockEncoder {
         let coefficients = take_directions(&key_and_rows[stride..], directions, residuals, stride);
         let squares_left = if directions.is_empty() { squares } else { sums_of_squares(residuals, stride) };
         let mut left = Residuals { floats: residuals, squares: squares_left, stride };
-        let predictions = left.follow_keys(key_and_rows, &squares, &steps, &mut self.key_step);
+        let (predictions, least_steps) = if self.bounds_each_error {
+            (left.follow_no_keys(&squares), MIN_BOUNDED_RESIDUAL_STEPS)
+        } else {
+            (left.follow_keys(key_and_rows, &squares, &steps, &mut self.key_step), MIN_RESIDUAL_STEPS)
+        };
 
         // Round what is left, if that is sent.
         let (mut scales, mut is_sent) = ([0.0; GROUP_ROWS], [false; GROUP_ROWS]);
         for i in 0..GROUP_ROWS {
-            let chance = (left.squares[i] / dim as f32).sqrt() * per_step[i] / MIN_RESIDUAL_STEPS;
+            let chance = (left.squares[i] / dim as f32).sqrt() * per_step[i] / least_steps;
             (is_sent[i], scales[i]) = (noises[i].draw() < chance, per_step[i] / chance.min(1.0));
         }
         let sent = RowList::of(count, |i| is_sent[i]);
@@ -196,6 +205,13 @@ struct Residuals<'a> {
 }
 
 impl Residuals<'_> {
+    /// The [`prediction`]s of rows that must not get a key's error.
+    #[inline(always)]
+    fn follow_no_keys(&mut self, squares: &Column<f32>) -> Column<u16> {
+        self.squares = vector(|i| if squares[i] == 0.0 { 0.0 } else { self.squares[i] });
+        vector(|i| if squares[i] == 0.0 { prediction::NONE } else { prediction::DIRECTIONS })
+    }
+
     /// Lets each row follow the last key if that is better than the directions, and returns the [`prediction`]s. The
     /// group's last key takes the place of the one before it.
     #[inline(always)]
