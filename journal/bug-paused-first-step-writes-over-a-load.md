@@ -30,6 +30,23 @@ And from its third step on, when all trainers have come, any declared job is dat
 It costs such a first step one call to every shard for each small table, so it waits for a shard that is down even if it has no row there. The others' rows may be on it, and the last trainer's load has undone their dates.
 The tests are `test_trainers_that_share_a_cache_are_shut_out_if_paused_in_their_first_step` and the one after it.
 
+## Declared synchronous jobs of several hosts
+
+In its first two steps such a job was still dated by the close of a round, which a paused host could put off until after a load. The job could then save too.
+Its hosts' dates cannot be joined in a cache, and no host can tell its own late trainer's load from a stranger's.
+
+Now its trainers ask all shards as well, and a host's parts name the answers as its *arrivals*. A primary that has the whole round does not log it, but refuses it with `Met`, which gives the latest arrival for each table.
+The hosts put that date on their rows and send the parts again, and those are checked as any others are. A host that has missed the answer makes the primary give it again.
+So every host has the date before anything lands, and a failover loses nothing. Keeping the date in the log, for repeated acknowledgements, would have changed the format on disk.
+
+A table gets a date only if some host trains it in that round and all hosts name it. One that steps by hand names none, and may have come last and loaded. Such a job is dated as before.
+A host that leaves its job before the answer goes by its own arrival. A load that comes before the last trainer has asked still passes for that trainer's own, as it must.
+
+It costs a job's first step one call to every shard for each small table, so that step waits for a shard that is down, as the second always did. The first round is sent twice.
+So is the second, if a host had no gradient for some small table in the first. Jobs that `embank.torch.Optimizer` declares itself are not touched. A round's tag has two more fields and there is a new refusal. Nothing new is stored.
+
+The tests are `test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps` and the two after it in `tests/pytorch/test_shutting_out.py`, and the last two in `crates/replica/tests/rounds/fences.rs`.
+
 ## What stays open
 
 **A worker that calls `update` or `Job.step` itself.** No fix is possible while `update` "waits only while a row is at its write bound or the buffers are full", and short of trusting clocks. Take two runs in which a worker
@@ -37,6 +54,3 @@ reads, is cut off, makes its first update, and is connected again. In one the lo
 So it sends the same, and the shards, whose logs are the same too, answer alike. But the update must land in the first run, where the worker had only read, and must not in the second.
 A generation of the table, noted when it is opened or read, changes nothing in that: it refuses both. The two runs are `also_if_it_was_paused_before_the_shards_had_heard_of_that_step`,
 which is expected to fail, and the last test in `loads.rs`.
-
-**A declared synchronous job of several hosts,** in its first two steps, is still dated by the close of a round. Its hosts' dates cannot be joined in a cache, and no host can tell its own late trainer's load from a stranger's.
-The fix left to try changes the protocol: a host's first part names its dates, the logged round keeps the latest, and every answer to that round, repeated ones too, gives that to the host.

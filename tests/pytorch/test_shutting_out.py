@@ -15,7 +15,6 @@ from torch import nn
 import embank
 from embank.torch import Optimizer, _loading, _shutting_out, convert, resume, save
 from harness import Cluster
-from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -469,9 +468,48 @@ def test_so_is_any_job_whose_trainers_had_met_before_that_step(client, tmp_path,
     assert is_paused_job_shut_out(client, tmp_path, shares_cache, empty_steps=2)
 
 
-@known_issue("A worker that is paused right after its first update can write over a load")
-def test_so_are_synchronous_hosts_that_are_paused_in_their_first_step(client, tmp_path):
-    expect(is_paused_job_shut_out(client, tmp_path, shares_cache=False), "their step has landed")
+@pytest.mark.parametrize("empty_steps", [0, 1], ids=["first", "second"])
+def test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps(client, tmp_path, empty_steps):
+    assert is_paused_job_shut_out(client, tmp_path, shares_cache=False, empty_steps=empty_steps)
+    assert resume(tmp_path, {}, tables="keep going") is None
+
+
+def two_counters(client):
+    tables = [nn.Embedding.from_pretrained(torch.zeros(64, 2), freeze=False) for _ in range(2)]
+    return convert(nn.Sequential(*tables), client, optimizer=embank.Sgd(1.0), if_exists="keep")
+
+
+def start_host(stack, client, number):
+    model = two_counters(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+    own.job("run", [it.table for it in model], host=number, hosts=2)
+    return model, Optimizer(model)
+
+
+def test_a_job_may_begin_to_train_a_table_that_was_frozen_during_a_load(client):
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        hosts = [start_host(stack, client, number) for number in range(2)]
+        for model, _ in hosts:
+            model[0].requires_grad_(False)
+        for _ in range(3):
+            list(pool.map(lambda it: add_one(it[0][1], it[1]), hosts))
+        load(counter(client), 10)
+        list(pool.map(lambda it: add_one(it[0][0].requires_grad_(), it[1]), hosts))
+    assert values(client) == {12}
+
+
+def test_a_late_host_that_loads_and_then_steps_by_hand_does_not_shut_its_job_out(client):
+    def declare(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        return model, own.job("run", model[0].tables, host=number, hosts=2)
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        model, early = declare(0)
+        step_on(model, Optimizer(model), IDS)
+        load(counter(client), 10)
+        model, late = declare(1)
+        late.step([(model[0].table, IDS, -torch.ones(64, 2))])
+        list(pool.map(embank.Job.drain, [early, late]))
+    assert values(client) == {12}
 
 
 def test_one_that_looked_up_just_before_a_load_trains_all_shards_after_a_first_step_on_one(client):

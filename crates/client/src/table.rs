@@ -88,7 +88,7 @@ impl Table {
         session.call(&Operation::DateTraining(table, dates), &mut [], self.caches.timeout()).map(drop)
     }
 
-    /// The same for a trainer whose cache waits for others, and goes by the last of them.
+    /// The same for a trainer that waits for others, on its host or in a synchronous job. All go by the last of them.
     pub fn date_arrival(&self, dates: Vec<(ShardId, LogIndex)>) -> Result<()> {
         let ((session, table), _) = self.route()?;
         session.call(&Operation::DateArrival(table, dates), &mut [], self.caches.timeout()).map(drop)

@@ -179,6 +179,24 @@ impl OpenRound {
         self.parts.iter().any(|part| shard.fences_off(&part.push))
     }
 
+    /// What the hosts of a complete round have yet to be told in a [`embank_wire::Refusal::Met`], if any has.
+    ///
+    /// They are told before the round is logged, since a repeated acknowledgement could not say it.
+    pub fn untold_dates(&self) -> Option<Vec<(TableId, LogIndex)>> {
+        let tags = || self.parts.iter().map(|part| tag_of(&part.push));
+        if self.step.is_none() || tags().all(|tag| tag.has_met || tag.arrivals.is_empty()) {
+            return None;
+        }
+        let mut named = BTreeMap::<TableId, (u32, LogIndex)>::new();
+        for &(table, at) in tags().filter(|tag| tag.part == Part::First).flat_map(|tag| &tag.arrivals) {
+            let (hosts, latest) = named.entry(table).or_default();
+            (*hosts, *latest) = (*hosts + 1, at.max(*latest));
+        }
+        // A host that names none may have come last, and loaded the table. One with no rate is not being trained yet.
+        named.retain(|table, (hosts, _)| *hosts == self.hosts && self.rates.contains_key(table));
+        Some(named.into_iter().map(|(table, (_, latest))| (table, latest)).collect())
+    }
+
     pub fn has_room_for(&self, push: &Push) -> bool {
         self.bytes + push.max_bytes() <= MAX_ROUND_ENTRY_BYTES
     }

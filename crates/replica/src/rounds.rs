@@ -222,9 +222,10 @@ impl Rounds {
         round.is_complete() || deadline.is_some_and(|deadline| core.now >= deadline)
     }
 
-    /// See [`OpenRound::is_fenced`].
-    pub fn is_fenced(&self, job: JobId, shard: &Shard) -> bool {
-        self.open[&job].is_fenced(shard)
+    /// Why the parts of a job's round must come again before it is logged, if they must. They are then checked anew.
+    pub fn reason_to_repeat(&self, job: JobId, shard: &Shard) -> Option<Refusal> {
+        let round = &self.open[&job];
+        round.untold_dates().map(Refusal::Met).or_else(|| round.is_fenced(shard).then_some(Refusal::Busy))
     }
 
     /// Takes a job's open round away.

@@ -279,10 +279,9 @@ impl Writes {
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
             let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
             let growth = self.rounds.growth_bytes(job, budget);
-            if self.rounds.is_fenced(job, shard) {
-                // Its parts are checked anew when they come again.
+            if let Some(refusal) = self.rounds.reason_to_repeat(job, shard) {
                 let round = self.rounds.take(job, core.now);
-                round.callers().for_each(|it| it.refuse(Refusal::Busy, &mut core.out));
+                round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
             } else if growth > spare_bytes {
                 self.rounds
                     .take(job, core.now)

@@ -15,6 +15,8 @@ const ENVELOPE_BYTES: usize = 48;
 const REQUEST_BYTES: usize = 192;
 /// A table's learning rate in a tag.
 const RATE_BYTES: usize = 13;
+/// A table's arrival in a tag, which no log entry keeps.
+const ARRIVAL_BYTES: usize = 19;
 /// What a row may gain after it has left the cache: its verdict, the gradient that a candidate keeps, and the flags
 /// of a short name.
 const ADDED_ROW_BYTES: usize = 9;
@@ -45,7 +47,9 @@ impl RequestBody {
     pub fn max_bytes(&self) -> usize {
         REQUEST_BYTES
             + match self {
-                Self::Push(push) => push.max_bytes(),
+                Self::Push(push) => {
+                    push.max_bytes() + push.tag.as_ref().map_or(0, |it| it.arrivals.len()) * ARRIVAL_BYTES
+                }
                 Self::Read(read) => read.row_bytes() + read.row_count() + read.tables.len() * ENVELOPE_BYTES,
                 Self::Open(_) | Self::Close(_) => 0,
             }

@@ -102,6 +102,12 @@ pub struct RoundTag {
     pub forecast: Option<Forecast>,
     /// Whether a synchronous host has lost its connection while it held updates, and has had no round of its own since.
     pub was_cut_off: bool,
+    /// Where the log was when a synchronous host came to tables that it has yet to date. Its job began to train one when
+    /// the last host came, whose own load may lie before that.
+    #[serde(deserialize_with = "columns::short_list")]
+    pub arrivals: Vec<(TableId, LogIndex)>,
+    /// Whether the host has had [`Refusal::Met`] for those. The round is not logged before.
+    pub has_met: bool,
 }
 
 /// A host's part in a round.
@@ -407,6 +413,10 @@ pub enum Refusal {
     #[error("the shard has yet to learn how old some updates are")]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     Undated { now_ms: u64 },
+    /// All hosts have come. This is the latest of their [`RoundTag::arrivals`] for each table that all of them name and
+    /// some host trains. Send the parts again, with it as their [`PushedRows::trains_since`].
+    #[error("the job's hosts have yet to learn when their training began")]
+    Met(Vec<(TableId, LogIndex)>),
 }
 
 impl Refusal {
@@ -414,9 +424,12 @@ impl Refusal {
     pub fn into_error(self, table: Option<&str>) -> Error {
         let table = table.map(String::from);
         match self {
-            Self::NotPrimary | Self::Busy | Self::Gap | Self::UnknownWriter | Self::Undated { .. } => {
-                Error::unavailable(self.to_string())
-            }
+            Self::NotPrimary
+            | Self::Busy
+            | Self::Gap
+            | Self::UnknownWriter
+            | Self::Undated { .. }
+            | Self::Met(_) => Error::unavailable(self.to_string()),
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,

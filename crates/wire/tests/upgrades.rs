@@ -206,3 +206,15 @@ fn what_a_round_says_of_sparing_rows_keeps_its_bytes() {
     let notice = embank_wire::ReplyBody::Waiting { writer, staged, hosts: Vec::new(), is_set_aside: true };
     assert_eq!([hex(&encoded(&rows)), hex(&encoded(&notice))], ["0b9001070c", "0b3b0801100220013c0c"]);
 }
+
+#[test]
+fn the_arrivals_of_hosts_keep_their_bytes() {
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let arrivals = vec![(TableId(1), LogIndex(2))];
+    let empty: embank_wire::RoundTag = frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap();
+    let tag = embank_wire::RoundTag { arrivals: arrivals.clone(), has_met: true, ..empty };
+    assert_eq!(
+        [hex(&encoded(&tag)), hex(&encoded(&Refusal::Met(arrivals)))],
+        ["0b5b080110025c60010c", "0b7b0b080110020c7c0c"]
+    );
+}

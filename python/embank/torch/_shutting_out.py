@@ -34,13 +34,13 @@ def taking_part(table: Table) -> Iterator[None]:
 
 
 def note_arrival(tables: Iterable[Table]) -> None:
-    """Before a step of a job whose cache waits for several trainers, and goes by the last one's dates.
+    """Before a step of a job that waits for several trainers, and goes by the last one's dates.
 
     That one's load has undone the others' dates, so it asks the shards of their rows too.
     """
     for table in tables:
         job = table.job
-        if not (job and admits_late_trainers(job)) or (job.synchronous and job.hosts > 1):
+        if not (job and admits_late_trainers(job)):
             continue
         if job._native.handovers() < 2 and not _training(table):
             shards = range(table._open().shards())

@@ -155,6 +155,7 @@ impl ShardCache {
         }
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
+        training::note_meeting(state);
         if std::mem::take(&mut state.stream.pushes.has_closed_round) {
             state.tables.values_mut().for_each(|known| known.training.note_position(state.position));
             state.dating.step = Date::default();
@@ -357,7 +358,10 @@ impl ShardCache {
         state.stream.pushes.heard.note_round_begun();
         match state.mode {
             Mode::Solo => execute::hold(&mut plan, state),
-            Mode::Synchronous => writing::push_first_part(&mut plan, state),
+            Mode::Synchronous => {
+                training::name_arrivals(state);
+                writing::push_first_part(&mut plan, state)
+            }
             // Its one part goes before the peek, which would otherwise lack this host's own gradients.
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
@@ -483,7 +487,9 @@ impl ShardCache {
             Order::DateTraining(table, dates) | Order::DateArrival(table, dates) => {
                 if let Some(known) = state.tables.get_mut(table) {
                     match (dates.binary_search_by_key(&state.shard, |it| it.0), order) {
-                        (Ok(at), Order::DateArrival(..)) => known.training.note_arrival(dates[at].1),
+                        (Ok(at), Order::DateArrival(..)) => {
+                            known.training.note_arrival(dates[at].1, state.mode)
+                        }
                         (Ok(at), _) => known.training.note_date(dates[at].1),
                         (Err(_), _) => known.training.forget_news(state.stream.reads.last_number()),
                     }
@@ -574,6 +580,7 @@ impl ShardCache {
             state.copies.unpin(slot);
         }
         state.stream.pushes.leave_rounds();
+        training::note_meeting(state);
         state.mode = Mode::Solo;
         self.reader.batches.join_ahead(&[], state);
         self.reader.begin_step(state);

@@ -4,7 +4,9 @@
 //! what a sound one does, so all who took no part in the load are refused, until they open the table again.
 //!
 //! A synchronous job has begun only once a round has closed. Until then a host that is late may still load the same rows.
+//! So hosts that have asked where the log was when they came go by the last of them, which the shard tells them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_wire::{LogIndex, Time};
@@ -26,6 +28,10 @@ pub(super) struct Training {
     news: Option<(LogIndex, Time)>,
     has_begun: bool,
     since: Option<LogIndex>,
+    /// In a synchronous job: when the host came, until a round names that.
+    arrival: Option<LogIndex>,
+    /// Whether the round under way does.
+    awaits_meeting: bool,
     /// What the group was last told of that.
     reported: Option<LogIndex>,
 }
@@ -54,9 +60,10 @@ impl Training {
     }
 
     /// The same from one of several trainers, of which a later one may have loaded the same rows.
-    pub fn note_arrival(&mut self, position: LogIndex) {
+    pub fn note_arrival(&mut self, position: LogIndex, mode: Mode) {
         if !self.has_begun {
-            self.since = self.since.max(Some(position));
+            let date = if mode == Mode::Synchronous { &mut self.arrival } else { &mut self.since };
+            *date = (*date).max(Some(position));
         }
     }
 
@@ -84,6 +91,31 @@ impl Training {
     pub fn note_position(&mut self, position: LogIndex) {
         if self.has_begun {
             self.since.get_or_insert(position);
+        }
+    }
+}
+
+/// Has a synchronous host's next round say when it came to the tables that have no date.
+pub(super) fn name_arrivals(state: &mut State) {
+    let arrivals = state.tables.values_mut().filter_map(|known| {
+        let arrival = known.training.arrival.take().filter(|_| known.training.since.is_none());
+        known.training.awaits_meeting = arrival.is_some();
+        Some((known.table.info.id, arrival?))
+    });
+    // Two handles may be of one table.
+    let mut latest = BTreeMap::new();
+    for (table, at) in arrivals {
+        latest.entry(table).and_modify(|it: &mut LogIndex| *it = at.max(*it)).or_insert(at);
+    }
+    state.stream.pushes.name_arrivals(latest.into_iter().collect());
+}
+
+/// Takes the dates that have come of that, if any have.
+pub(super) fn note_meeting(state: &mut State) {
+    let Some(dates) = state.stream.pushes.dates.take().map(BTreeMap::from_iter) else { return };
+    for known in state.tables.values_mut().filter(|known| known.training.awaits_meeting) {
+        if let Some(&date) = dates.get(&known.table.info.id) {
+            known.training.note_date(date);
         }
     }
 }

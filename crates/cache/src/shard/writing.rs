@@ -221,6 +221,8 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut
         steps_to_drain: plan.step.steps_to_drain,
         forecast: None,
         was_cut_off: false,
+        arrivals: Vec::new(),
+        has_met: false,
     });
     state.stream.pushes.add(state.now, push);
 }

@@ -3,7 +3,7 @@
 //! A push keeps its writer and sequence number through every retry, so the shard applies it once.
 //! It takes new ones only when the shard has said for good that the old ones will never be applied.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_rows::TableId;
@@ -100,6 +100,11 @@ pub(crate) struct Pushes {
     /// The shard has shown that it lacks some of what it had committed, until that is reported.
     pub(super) has_gone_back: bool,
     pub heard: Heard,
+    /// The [`RoundTag::arrivals`] of the round under way, and whether the shard has answered them.
+    arrivals: Vec<(TableId, LogIndex)>,
+    has_met: bool,
+    /// The dates that came of those, until that is noted.
+    pub dates: Option<Vec<(TableId, LogIndex)>>,
     /// A synchronous round has closed, until that is noted.
     pub has_closed_round: bool,
     /// The latest acknowledgement is from no sooner than this, until that is noted.
@@ -143,6 +148,25 @@ impl Pushes {
         self.queue.push_back(Outgoing { added_at: now, ..push });
     }
 
+    /// Has the parts of the next round name these [`RoundTag::arrivals`].
+    pub fn name_arrivals(&mut self, arrivals: Vec<(TableId, LogIndex)>) {
+        (self.arrivals, self.has_met) = (arrivals, false);
+    }
+
+    /// Gives these `dates` to the gradients that have waited for the answer to the host's arrivals.
+    fn meet(&mut self, dates: Vec<(TableId, LogIndex)>) {
+        if std::mem::replace(&mut self.has_met, true) {
+            return;
+        }
+        let of_table = BTreeMap::from_iter(dates.iter().copied());
+        for Block { push, .. } in self.queue.iter_mut().flat_map(|it| &mut it.blocks) {
+            if push.rows.trains_since == LogIndex::default() && !push.rows.is_overwrite() {
+                push.rows.trains_since = of_table.get(&push.table).copied().unwrap_or_default();
+            }
+        }
+        self.dates = Some(dates);
+    }
+
     /// Adds a `forecast` to the last part that was just added.
     pub fn add_forecast(&mut self, forecast: Forecast) {
         if let Some(tag) = self.queue.iter_mut().rev().find_map(|push| push.tag.as_mut()) {
@@ -180,6 +204,8 @@ impl Pushes {
     /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.
     pub fn leave_rounds(&mut self) {
         self.left_at = Some(self.count());
+        // It will never hear of a host that came later.
+        self.meet(self.arrivals.clone());
         if self.queue.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
             self.handle_reset();
         }
@@ -327,6 +353,7 @@ impl Pushes {
         if let Some(last_part) = self.queue.iter().take(count).rposition(Outgoing::is_synchronous) {
             self.heard.note_round_closed();
             self.has_closed_round = true;
+            self.arrivals.clear();
             self.job = self.queue[last_part].tag.as_ref().map(|tag| tag.job);
             self.cut_off_at.take_if(|at| *at <= self.settled + last_part as u64);
         }
@@ -412,6 +439,10 @@ impl Pushes {
                     |it| it.table == *table && (1..before.0).contains(&it.rows.trains_since.0),
                     &reason,
                 );
+                false
+            }
+            Refusal::Met(dates) => {
+                self.meet(dates.clone());
                 false
             }
             Refusal::TakenForDead(_) => {
@@ -501,7 +532,12 @@ impl Pushes {
         let held_by = self.held_by(place).filter(|_| self.taken_for_dead.is_none());
         tables.iter_mut().for_each(|it| (it.rows.heard, it.rows.held_by) = (heard, held_by));
         let was_cut_off = self.cut_off_at.and(self.job).is_some() && self.queue[place].is_synchronous();
-        let tag = tag.clone().map(|tag| RoundTag { was_cut_off, ..tag });
+        let tag = tag.clone().map(|tag| RoundTag {
+            was_cut_off,
+            arrivals: self.arrivals.clone(),
+            has_met: self.has_met && !self.arrivals.is_empty(),
+            ..tag
+        });
         RequestBody::Push(Push { writer, sequence, tag, tables })
     }
 

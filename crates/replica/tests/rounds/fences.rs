@@ -109,3 +109,50 @@ fn a_load_does_not_wait_for_a_job_whose_first_round_may_be_waiting_for_the_loade
     assert_eq!(step(&mut cluster, late, 0), Some(true));
     assert_eq!(step(&mut cluster, early, 1), Some(true));
 }
+
+/// Both parts of a host that came to the table at `arrival`, and has been told its job's `date` or not.
+fn arriving(
+    cluster: &mut Cluster,
+    host: Host,
+    arrival: Option<LogIndex>,
+    date: Option<LogIndex>,
+) -> Vec<Refusal> {
+    let mut replies = Vec::new();
+    for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+        let mut push = host.part(sequence, 0, part, 1.0);
+        let tag = push.tag.as_mut().unwrap();
+        (tag.arrivals, tag.has_met) = (Vec::from_iter(arrival.map(|at| (TABLE, at))), date.is_some());
+        push.tables[0].rows.trains_since = date.unwrap_or_default();
+        replies.extend(cluster.push(host, push));
+    }
+    let refusal = |reply| if let ReplyBody::Refused { refusal, .. } = reply { Some(refusal) } else { None };
+    replies.into_iter().filter_map(refusal).collect()
+}
+
+#[test]
+fn a_round_is_logged_only_once_every_host_has_heard_when_the_last_one_came() {
+    let mut cluster = Cluster::new();
+    let ([early, late], first) = (cluster.job(1), cluster.shard().applied());
+    assert_eq!(arriving(&mut cluster, early, Some(first), None), []);
+    let last = shut_out(&mut cluster);
+    let met = vec![Refusal::Met(vec![(TABLE, last)]); 2];
+    assert_eq!(arriving(&mut cluster, late, Some(last), None), met);
+    assert_eq!(refusals(cluster.told(early)), met);
+
+    // The early one has missed that.
+    assert_eq!(arriving(&mut cluster, late, Some(last), Some(last)), []);
+    assert_eq!(arriving(&mut cluster, early, Some(first), None), met);
+    assert_eq!((refusals(cluster.told(late)), cluster.row()), (met, (0, 0.0)));
+
+    assert_eq!(arriving(&mut cluster, early, Some(first), Some(last)), []);
+    assert_eq!(arriving(&mut cluster, late, Some(last), Some(last)), []);
+    assert_eq!(cluster.row(), (1, -4.0));
+}
+
+#[test]
+fn a_table_gets_no_date_if_a_host_does_not_say_when_it_came() {
+    let mut cluster = Cluster::new();
+    let ([early, late], first) = (cluster.job(1), cluster.shard().applied());
+    arriving(&mut cluster, early, Some(first), None);
+    assert_eq!(arriving(&mut cluster, late, None, None), vec![Refusal::Met(Vec::new()); 2]);
+}

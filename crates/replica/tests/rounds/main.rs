@@ -267,6 +267,8 @@ impl Host {
             steps_to_drain: 0,
             forecast: None,
             was_cut_off: false,
+            arrivals: Vec::new(),
+            has_met: false,
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }

@@ -109,6 +109,8 @@ impl Logged {
             steps_to_drain: 0,
             forecast: None,
             was_cut_off: false,
+            arrivals: Vec::new(),
+            has_met: false,
         };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }
