@@ -29,6 +29,8 @@ class Training:
     """Positions in some shards' logs. There are none while a trainer of its job may yet come."""
     told: object = None
     """Which cache was last told of them, and of how many."""
+    is_idle: bool = False
+    """Whether so far only other hosts of its job can have had gradients for the table."""
 
 
 class Table:

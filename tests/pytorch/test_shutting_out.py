@@ -512,6 +512,57 @@ def test_a_late_host_that_loads_and_then_steps_by_hand_does_not_shut_its_job_out
     assert values(client) == {12}
 
 
+def is_refused(module, optimizer):
+    """A step that is refused at once is taken without gradients, since the other host waits for it."""
+    try:
+        add_one(module, optimizer)
+    except (embank.UpdatesLost, embank.Conflict) as error:
+        assert "loaded a state dict" in str(error)
+        if isinstance(error, embank.Conflict):
+            module.table.job.step()
+            module.table.job.drain()
+        return True
+    return False
+
+
+@pytest.mark.parametrize("idle_steps", [0, 3])
+def test_a_host_is_shut_out_of_a_table_that_only_another_host_of_its_job_has_trained(client, idle_steps):
+    def train(host, tables):
+        return [is_refused(host[0][table], host[1]) for table in tables]
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        hosts = [start_host(stack, client, number) for number in range(2)]
+        list(pool.map(train, hosts, [[1] * idle_steps + [0], [1] * idle_steps + [1]]))
+        load(counter(client), 10)
+        assert list(pool.map(train, hosts, [[1], [0]])) == [[False], [True]]
+    assert values(client) == {10}
+
+
+def step_after_only_rank_0_has(table, rank):
+    other, cache = counter(table.client), embank.CacheConfig(wire="f32", shared=f"host-{rank}")
+    with embank.connect(table.client.address, cache=cache) as own:
+        optimizer = Optimizer(model := two_counters(own))
+        add_one(model[rank], optimizer)
+        if rank == 0:
+            load(other, 10)
+        dist.barrier()
+        return is_refused(model[1 - rank], optimizer)
+
+
+def test_so_is_a_rank(client, tmp_path):
+    assert on_ranks(2, step_after_only_rank_0_has, client.table("unused", 1), tmp_path) == [False, True]
+    assert values(client) == {10}
+
+
+def test_a_job_saves_after_a_load_of_a_table_that_it_has_not_trained(client, tmp_path):
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        hosts = [start_host(stack, client, number) for number in range(2)]
+        for _ in range(3):
+            list(pool.map(lambda it: add_one(it[0][1], it[1]), hosts))
+        load(counter(client), 10)
+        list(pool.map(lambda n, it: save(tmp_path / str(n), {"model": it[0]}), range(2), hosts))
+
+
 def test_one_that_looked_up_just_before_a_load_trains_all_shards_after_a_first_step_on_one(client):
     loader = counter(client)
     with embank.connect(client.address, cache=EXACT) as own:

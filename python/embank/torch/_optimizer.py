@@ -431,6 +431,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
+        _shutting_out.date_for_other_hosts(it.table for it in self._by_table if self._may_be_trained(it))
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._open_job()
@@ -449,6 +450,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if job and handovers == 1:  # Its second step has waited for all of the job's trainers.
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
+
+    def _may_be_trained(self, it: _TableGradients) -> bool:
+        """Whether it is a small table for which another rank may have a gradient."""
+        is_shared = not self._membership or self._membership.is_shared(it.table)
+        return it.table.name in self._loadable and is_shared and any(one.requires_grad for one in it.anchors)
 
     def _open_job(self) -> Job | None:
         if self._membership:

@@ -47,12 +47,27 @@ def note_arrival(tables: Iterable[Table]) -> None:
             table._open().date_arrival({shard: _last_load(table, shard).latest for shard in shards})
 
 
+def date_for_other_hosts(tables: Iterable[Table]) -> None:
+    """Before a step, for tables that another host of a synchronous job may be training in it.
+
+    The date counts only once this trainer has a gradient for the table too.
+    """
+    for table in tables:
+        job = table.job
+        if not (job and job.synchronous and job.hosts > 1) or _training(table, or_idle=True):
+            continue
+        if not admits_late_trainers(job) or job._native.handovers() >= 2:
+            training = Training(table._open().identity(), is_idle=True)
+            _date_on([0], table, training)
+            table.client._trainings[table.name] = training
+
+
 def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
     """For tables that a state dict can be loaded into."""
     for table, batch in updates:
         past, job = past_of(table), table.job
-        training = _training(table) or Training(table._open().identity())
-        table.client._trainings[table.name] = training
+        training = _training(table, or_idle=True) or Training(table._open().identity())
+        table.client._trainings[table.name], training.is_idle = training, False
         if training.dates and past.may_have_missed_load:
             _refuse_if_loaded(table, training.dates, [min(training.dates)])
         past.may_have_missed_load = False
@@ -140,6 +155,8 @@ def _last_load(table: Table, shard: int) -> _Positions:
     return _Positions(*table.client._connect().last_load(table._open().identity()[0], shard))
 
 
-def _training(table: Table) -> Training | None:
+def _training(table: Table, or_idle: bool = False) -> Training | None:
     training = table.client._trainings.get(table.name)
-    return training if training and training.identity == table._open().identity() else None
+    if not training or training.identity != table._open().identity():
+        return None
+    return training if or_idle or not training.is_idle else None
