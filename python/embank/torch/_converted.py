@@ -31,6 +31,7 @@ from embank.torch._loading import (
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._table_module import MODULES, TableModule, table_modules
+from embank.torch._uncopied import refuse_uncopied
 from embank.torch._weight import Weight, cannot_write
 
 M = TypeVar("M", bound=nn.Module)
@@ -143,6 +144,7 @@ class Converted(TableModule):
             )
         else:
             if _fingerprint.current_check() and rows is not self.weight:
+                refuse_uncopied(self.tables, rows)
                 load_rows(self.weight, rows, errors)
             forget_writes(self.weight)
 
@@ -199,7 +201,13 @@ class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: 
 
 
 def convert_in_place(
-    modules: Sequence[Plain], table: Table, device: torch.device, *, is_small: bool, steps_all_rows: bool
+    modules: Sequence[Plain],
+    table: Table,
+    device: torch.device,
+    *,
+    is_small: bool,
+    steps_all_rows: bool,
+    earlier_tables: int,
 ) -> None:
     """Makes ``modules``, which share one weight, look ``table`` up. ``device`` replaces ``meta``."""
     parameter = modules[0].weight
@@ -208,6 +216,7 @@ def convert_in_place(
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
     first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
+    first._value.note_earlier_tables(earlier_tables)
     _anchor.put_back([first])
     shared = {"_gradients": first._gradients, "_value": first._value}
     weight = Weight.take_over(parameter, table, is_small)
@@ -241,6 +250,7 @@ def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: s
             continue
         weight, state = module.weight, state_dict.get(f"{prefix}{name}._extra_state")
         rows: Any = state_dict.get(f"{prefix}{name}.weight")
+        refuse_uncopied(module.tables, rows if state is None else state)
         if isinstance(state, Tensor):
             check(weight.table, _fingerprint.decode(state, 1)[0])
         elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:
