@@ -180,12 +180,15 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under DDP's bucket views, `zero_grad` left the rows' first gradient](bug-bucket-view-keeps-a-zeroed-gradient.md)
 - [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
 - [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [A kept gradient stood for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
+- [Under `replicate`'s bucket views, `zero_grad` left the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
+- [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
 - [A kept gradient stands for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
 - [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
 - [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
-- [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
+- [Gradients that were scaled before `backward()` had returned missed the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
@@ -349,6 +352,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
+- [Short lapses of the lease stopped a healthy shard's time](bug-lease-lapses-stop-the-time.md)
+- [A cluster and a copy of its folder shared agents](bug-copied-cluster-shares-agents.md)
+- [One run of a timer just before a restore pruned what it was to bring back](bug-timer-prunes-just-before-a-restore.md)
+- [A failed restore's hold made a later import pass for a restore](bug-old-hold-passes-for-a-restore.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)

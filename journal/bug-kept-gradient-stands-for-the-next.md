@@ -1,6 +1,4 @@
-# A kept gradient stands for the next pass's rows
-
-This is open.
+# A kept gradient stood for the next pass's rows
 
 ## How it showed
 
@@ -9,12 +7,19 @@ Found by an independent tester of the fixes to weights and gradients.
 
 ## The cause
 
-`AnchorGradient` passes a call on to whatever gradient its rows have now.
+`AnchorGradient` passed a call on to whatever gradient its rows had then.
 
-## What may fix it
+## The fix
 
-No fix was tried. It could raise if `was_dropped` is set. One that is kept past a step needs that mark too.
+When the rows' gradient is dropped, the `.grad` that stood for it keeps it. Its norm, scaling and clamping then act on that, as in PyTorch.
 
-## The test
+One that was pushed is forgotten as before, since `test_the_rows_of_finished_steps_are_not_kept` rightly failed on a version that kept it. So the norm of a `.grad` that is kept past a step and `zero_grad()` raises,
+and scaling it does nothing. While it is still on the anchor, its norm after the step is zero, as it always was.
 
-`test_scaling_a_kept_gradient_leaves_the_next_one_alone` in `tests/pytorch/test_one_optimizer.py` is expected to fail.
+## What it cost
+
+A dropped gradient of the rows stays in memory for as long as its `.grad` does.
+
+## The tests
+
+`test_scaling_a_kept_gradient_leaves_the_next_one_alone` and the one after it, in `tests/pytorch/test_one_optimizer.py`.
