@@ -199,7 +199,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](bug-read-ahead-decays-twice.md)
-- [A row under a lease can decay twice for one step if hosts prefetch differently](bug-uneven-prefetch-decays-twice.md)
+- [A row under a lease decayed twice for one step if hosts prefetched differently](bug-uneven-prefetch-decays-twice.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
 - [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
@@ -219,6 +219,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
 - [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
 - [On a lossy wire a solo cache kept a row's first rounding error for ever](bug-solo-copy-kept-its-first-rounding.md)
+- [Under `compact`, a lookup gave some young rows three times the promised error](bug-young-rows-served-too-coarsely.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)
@@ -340,6 +341,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [A host that had not yet stepped a table wrote over a load that had shut out the rest of its job](bug-idle-host-writes-over-a-load.md)
 - [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
 - [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
 - [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
