@@ -3,6 +3,7 @@
 They share one launch, because starting the ranks takes far longer than the scripts do.
 """
 
+import inspect
 import itertools
 import traceback
 import warnings
@@ -347,7 +348,8 @@ def load_on_one_rank_and_broadcast(client):
 
 def load_on_one_rank_and_never_broadcast_the_anchors(client):
     results = []
-    for loader, is_sharded in itertools.product((0, 1), (True, False)):
+    has_init_sync = "init_sync" in inspect.signature(DistributedDataParallel).parameters  # 2.6 lacks it.
+    for loader, is_sharded in itertools.product((0, 1), (True, False) if has_init_sync else (True,)):
         model, rank = Model(), dist.get_rank()
         loaded = {key: it + 0.1 for key, it in model.state_dict().items()}
         if client:
