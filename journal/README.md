@@ -360,6 +360,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under FSDP2 an optimizer inside a trainer object could not step after `resume`](bug-resumed-state-stays-whole-under-fsdp2.md)
 - [A compiled `EmbeddingBag` with `padding_idx` was compiled anew for each number of ids](bug-padded-bag-is-compiled-for-each-length.md)
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
+- [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)

@@ -234,3 +234,24 @@ def test_the_rows_gradient_is_forgotten_once_both_kinds_have_stepped(twins, orde
     for _ in range(2):
         train(model, optimizers, steps=1)
         assert model[0].anchor.grad.past.values is None
+
+
+def test_a_step_on_a_nan_leaves_all_weights_alone(twins):
+    model, plain = twins
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0))
+    (loss_of(model(torch.arange(ROWS))) * torch.nan).backward()
+    with pytest.raises(ValueError, match="finite"):
+        optimizer.step()
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_an_optimizers_step_may_be_compiled(twins, order):
+    model, plain = twins
+    torch.compiler.reset()
+    optimizers = in_order(order, model, torch.optim.Adam(model.parameters(), 0.1))
+    for it in optimizers:
+        it.step = torch.compile(it.step, backend="aot_eager")
+    train(model, optimizers)
+    train(plain, [torch.optim.SGD(plain[0].parameters(), 1.0), torch.optim.Adam(plain[1].parameters(), 0.1)])
+    assert_same_weights(model, plain)

@@ -222,6 +222,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if closure is not None:
             with torch.enable_grad():
                 result = closure()
+        self._step()
+        return result
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _step(self) -> None:
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
@@ -232,7 +237,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
             self._finish_step()
             _handed_out.guard()
-            return result
+            return
         check_anchors(self._owners)
         for module in self._owners:
             if isinstance(module, Converted) and module._gradients.is_waiting:
@@ -247,7 +252,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             if self.dense is not None:
                 step_dense(rest_of_dense_step, self._table_modules)
         _handed_out.guard()
-        return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
