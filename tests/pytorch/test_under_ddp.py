@@ -3,6 +3,7 @@
 They share one launch, because starting the ranks takes far longer than the scripts do.
 """
 
+import inspect
 import itertools
 import traceback
 import warnings
@@ -348,6 +349,8 @@ def load_on_one_rank_and_broadcast(client):
 def load_on_one_rank_and_never_broadcast_the_anchors(client):
     results = []
     for loader, is_sharded in itertools.product((0, 1), (True, False)):
+        if not is_sharded and "init_sync" not in inspect.signature(DistributedDataParallel).parameters:
+            continue  # PyTorch 2.6 always broadcasts.
         model, rank = Model(), dist.get_rank()
         loaded = {key: it + 0.1 for key, it in model.state_dict().items()}
         if client:
