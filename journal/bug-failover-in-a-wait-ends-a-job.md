@@ -1,13 +1,13 @@
-# A failover while one host waits for another can end a job that has lost nothing
+# A failover while one host waits for another ended a job that had lost nothing
 
-Found by an independent tester of [the fix for a late host](bug-late-host-ended-a-healthy-job.md). It is open.
+Found by an independent tester of [the fix for a late host](bug-late-host-ended-a-healthy-job.md).
 
-**How it shows.** As that bug, with a primary killed during the wait. The waiting host gets `UpdatesLost`, though none of its rows has expired.
+**How it showed.** As that bug, with a primary killed during the wait. The waiting host got `UpdatesLost`, though none of its rows had expired.
 
-**The cause,** from reading. Any new connection counts as a cut, so the unsent half is dated by when its step was given. The shard has forgotten which ids expired since, and blames a new id.
+**The cause.** Any new connection counted as a cut, so the unsent half was dated by when its step was given. The shard had forgotten which ids expired since, and blamed a new id.
 
-**Why the check stays.** It came with [telling of expiries in a cut](bug-expiry-in-a-cut-went-untold.md). Without it any cut can lose a row in silence, while this error needs a late host, a wave of expiry and a failover at once.
+**The fix.** A host adds up its time without a connection, and only that counts as a delay (`crates/cache/src/shard/dating.rs`). A cut of over a sixteenth of `ttl` [is still told](bug-expiry-in-a-cut-went-untold.md).
 
-**Left to try.** A host could say which of its ids had no row when it read them.
+**What it cost.** A silent cut counts only from when the host gives the connection up.
 
-**The test.** `nor_does_it_if_the_primary_changes_in_that_wait` in `crates/cache/tests/cache/expiry.rs` is expected to fail.
+**The tests.** `nor_does_it_if_the_primary_changes_in_that_wait` and the test after it, in `crates/cache/tests/cache/expiry.rs`.

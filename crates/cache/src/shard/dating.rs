@@ -3,6 +3,8 @@
 //! The clocks of hosts and shards cannot be compared, and a shard's stands still while it is out of service. So a date
 //! is a position in the shard's log, and the time since the host was told of that.
 
+use std::time::Duration;
+
 use embank_wire::{LogIndex, ReadKind, Time};
 
 use super::state::State;
@@ -38,9 +40,11 @@ impl Date {
 pub(super) struct Dating {
     /// Where the shard's log ended in its latest answer, and as of when.
     answered: Option<(LogIndex, Time)>,
-    /// When the trainers gave their latest step, and whether the connection has been lost or replaced since.
+    /// When the trainers gave their latest step.
     given: Date,
-    pub was_cut_off: bool,
+    /// For how long there has been no connection since then, but for the present cut, and when that began.
+    cut_off_for: Duration,
+    cut_off_at: Option<Time>,
     /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
     /// keeps the rows whose updates it holds, or gives its job up as a whole.
     pub step: Date,
@@ -53,13 +57,26 @@ impl Dating {
         self.answered = Some((position.max(known), as_of.max(known_as_of)));
     }
 
-    pub fn note_given_step(&mut self, at: Time, is_connected: bool) {
-        (self.given, self.was_cut_off) = (self.date(at), !is_connected);
+    pub fn note_given_step(&mut self, at: Time) {
+        (self.given, self.cut_off_for) = (self.date(at), Duration::ZERO);
     }
 
-    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job.
+    pub fn note_link(&mut self, now: Time, is_connected: bool) {
+        if !is_connected {
+            self.cut_off_at.get_or_insert(now);
+        } else if let Some(at) = self.cut_off_at.take() {
+            self.cut_off_for += now - at.max(self.given.time());
+        }
+    }
+
+    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job. So only
+    /// its time without a connection counts as a delay, and a failover does not turn the whole wait into one.
     pub fn begin_half(&mut self, now: Time, mode: Mode) {
-        self.step = if mode == Mode::Synchronous && !self.was_cut_off { self.date(now) } else { self.given };
+        let Date(position, later_ms, given_at) = self.given;
+        let waited = (self.cut_off_at.unwrap_or(now) - given_at).saturating_sub(self.cut_off_for);
+        let waited = if mode == Mode::Synchronous { waited } else { Duration::ZERO };
+        let waited_ms = waited.as_millis().try_into().unwrap_or(u32::MAX);
+        self.step = Date(position, later_ms.saturating_add(waited_ms), given_at + waited);
     }
 
     fn date(&self, now: Time) -> Date {

@@ -474,20 +474,32 @@ fn a_late_host_does_not_end_a_job_whose_step_has_a_new_id_while_very_many_other_
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A failover while one host waits for another can end a job that has lost nothing"
-)]
 fn nor_does_it_if_the_primary_changes_in_that_wait() {
     let new_id = (100_000..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
-    let (mut rig, other) = after_wait_to_send(new_id, false);
-    rig.remove([other], RemovalCause::Expired);
-    rig.remove(1000..70_000, RemovalCause::Expired);
+    for cut_s in [0, 3] {
+        let (mut rig, other) = after_wait_to_send(new_id, false);
+        rig.remove([other], RemovalCause::Expired);
+        rig.remove(1000..70_000, RemovalCause::Expired);
+        if cut_s > 0 {
+            rig.workers[0].partition.handle_link(shard_of(ROW), false);
+            rig.pass(cut_s);
+        }
+        rig.holds_pushes = false;
+        rig.workers[0].partition.handle_link(shard_of(ROW), true);
+        assert!(!rig.is_told(), "{cut_s} s");
+    }
+}
+
+#[test]
+fn a_long_cut_in_that_wait_is_still_told_though_the_shard_has_forgotten_which_rows_went() {
+    let (mut rig, _) = after_wait_to_send(ROW.0, false);
+    rig.workers[0].partition.handle_link(shard_of(ROW), false);
+    rig.pass(20);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    rig.flood();
     rig.holds_pushes = false;
     rig.workers[0].partition.handle_link(shard_of(ROW), true);
-    assert!(
-        !rig.is_told(),
-        "known issue: A failover while one host waits for another can end a job that has lost nothing"
-    );
+    assert!(rig.is_told());
 }
 
 #[test]
