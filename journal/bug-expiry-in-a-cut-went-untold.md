@@ -30,7 +30,7 @@ One more lost the row without any cut: it could expire while its update was wait
 which the audit refutes ("updates are lost only to a full server, or with their job"). If it is not, a row went early in silence. Telling after 2 s was tried, and taken out for that reason.
 At 64 s a row waits 4 s, of which 2 s are left for the way.
 
-[A worker without news of its shard](bug-expiry-untold-to-a-worker-without-news.md) was fixed later. [A step that waits to be sent](bug-expiry-untold-under-a-waiting-step.md) is still open.
+[A worker without news of its shard](bug-expiry-untold-to-a-worker-without-news.md) was fixed later, and so was most of [a step that waits to be sent](bug-expiry-untold-under-a-waiting-step.md).
 
 ## What it cost
 

@@ -5,6 +5,6 @@ for 5 of 32 workers. Found by an independent tester of [the check](bug-expiry-in
 
 **The cause.** A step was dated when the cache's thread took it. After a pause, that was the time of waking.
 
-**The fix.** A step carries the time at which its last trainer handed it over. It cost nothing more. For a synchronous job of several hosts [it is still open](bug-expiry-untold-under-a-waiting-step.md).
+**The fix.** A step carries the time at which its last trainer handed it over. It cost nothing more. A synchronous job of several hosts has [a file of its own](bug-expiry-untold-under-a-waiting-step.md).
 
 **The test.** `a_worker_that_is_paused_as_its_step_returns_...` in `crates/cache/tests/cache/expiry.rs`.

@@ -8,6 +8,6 @@ which ids had expired, so it blamed any id without a row. [`spared_through`](bug
 
 **The fix.** That part of the commit is undone. A synchronous host that was not cut off dates each half of a step by when it sends it (`begin_half` in `crates/cache/src/shard/dating.rs`).
 
-**What it cost.** [The bug that the commit fixed](bug-expiry-untold-under-a-waiting-step.md) is open again.
+**What it cost.** [The bug that the commit fixed](bug-expiry-untold-under-a-waiting-step.md) was open again, until a second fix.
 
 **The test.** `a_late_host_does_not_end_a_job_...` in `crates/cache/tests/cache/expiry.rs`.

@@ -7,7 +7,8 @@ use embank_planted::planted;
 use embank_rows::{RowId, TableId};
 use embank_shard::{Admission, Growth, LogEntry, Preview, Round, Shard};
 use embank_wire::{
-    History, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId,
+    History, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, UnsentIds,
+    WriterId,
 };
 
 use crate::caller::Caller;
@@ -36,6 +37,8 @@ pub(crate) struct OpenRound {
     /// How many of those only continue a free-running step that was too large for one.
     continuations: usize,
     members: BTreeMap<u32, Member>,
+    /// The ids that hosts have named for their last parts.
+    unsent: BTreeMap<u32, Vec<UnsentIds>>,
     /// In a synchronous job: each table's rate, and the host that named it first.
     rates: BTreeMap<TableId, (f32, u32)>,
     pub bytes: usize,
@@ -98,7 +101,7 @@ impl OpenRound {
     }
 
     fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
-        let (parts, members, rates) = Default::default();
+        let (parts, members, unsent, rates) = Default::default();
         Self {
             step,
             hosts,
@@ -108,6 +111,7 @@ impl OpenRound {
             parts,
             continuations: 0,
             members,
+            unsent,
             rates,
             bytes: 0,
             max_growth_bytes: 0,
@@ -203,6 +207,14 @@ impl OpenRound {
         self.parts.push(part);
     }
 
+    /// Notes the ids that a member has yet to send, if it names any and they are within its share.
+    pub fn note_unsent(&mut self, host: u32, unsent: Vec<UnsentIds>) {
+        let bytes = unsent.iter().map(UnsentIds::max_bytes).sum();
+        if !self.is_set_aside && (1..=UnsentIds::share_of_round(self.hosts)).contains(&bytes) {
+            self.unsent.insert(host, unsent);
+        }
+    }
+
     /// The most memory that it can come to, counted no further than is needed to exceed the spare memory.
     pub fn count_growth_bytes(&mut self, Budget { shard, admission, tip, spare_bytes }: Budget<'_>) -> u64 {
         let CountedGrowth { growth, parts_seen, .. } = self
@@ -227,7 +239,8 @@ impl OpenRound {
 
     /// The memory that its parts take, and the rows that were stepped for readers.
     pub fn held_bytes(&self) -> u64 {
-        (self.bytes + self.preview.as_ref().map_or(0, |(preview, _)| preview.stepped_bytes())) as u64
+        let unsent: usize = self.unsent.values().flatten().map(UnsentIds::max_bytes).sum();
+        (self.bytes + unsent + self.preview.as_ref().map_or(0, |(preview, _)| preview.stepped_bytes())) as u64
     }
 
     pub fn is_set_aside(&self) -> bool {
@@ -253,12 +266,17 @@ impl OpenRound {
         for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
             self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
         }
+        for (host, unsent) in old.unsent.into_iter().filter(|it| keeps_host(it.0)) {
+            self.note_unsent(host, unsent);
+        }
     }
 
-    /// The ids of a table that its parts update.
+    /// The ids of a table that its parts update, or will.
     pub fn ids(&self, table: TableId) -> impl Iterator<Item = RowId> {
         let blocks = self.parts.iter().flat_map(|part| &part.push.tables);
-        blocks.filter(move |it| it.table == table).flat_map(|it| it.rows.ids())
+        let unsent =
+            self.unsent.values().flatten().filter(move |it| it.table == table).flat_map(UnsentIds::ids);
+        blocks.filter(move |it| it.table == table).flat_map(|it| it.rows.ids()).chain(unsent)
     }
 
     pub fn members(&self) -> &BTreeMap<u32, Member> {

@@ -77,7 +77,7 @@ impl Rounds {
     pub fn stage(
         &mut self,
         caller: Caller,
-        push: Push,
+        mut push: Push,
         logged: Sequence,
         primary: &Primary,
         core: &mut Core,
@@ -85,6 +85,7 @@ impl Rounds {
         let (Caller::Worker { connection, history, .. }, Some(shard)) = (caller, core.state.shard()) else {
             return Err(Refusal::Busy);
         };
+        let unsent = push.tag.as_mut().map(|tag| std::mem::take(&mut tag.unsent)).unwrap_or_default();
         let (writer, tag) = (push.writer, tag_of(&push));
         let (job, host, part) = (tag.job, tag.host, tag.part);
         let place = self.staged.get(&writer).copied();
@@ -93,6 +94,7 @@ impl Rounds {
         if let Some((job, host)) = place.filter(|_| push.sequence <= last) {
             let round = self.open.get_mut(&job).expect("a staged part has a round");
             round.reconnect(host, connection);
+            round.note_unsent(host, unsent);
             core.out.stats.duplicates += 1;
             notify(round, &round.members()[&host], round.missing_hosts(), &mut core.out);
             return Ok(());
@@ -128,6 +130,7 @@ impl Rounds {
             connection,
             step_time,
         });
+        round.note_unsent(host, unsent);
         self.staged.insert(writer, (job, host));
         let ends_first_parts = part == Part::First && round.has_all_first_parts();
         self.progress += u64::from(part == Part::Free || ends_first_parts);

@@ -78,8 +78,15 @@ enum Bound {
 }
 
 impl Shard {
-    /// The shard's time when some updates were made, if they have taken longer than a row waits under a `retention`.
-    fn made_long_ago(&self, rows: &PushedRows, bound: Bound, retention: &Retention) -> Option<u64> {
+    /// The shard's time when some updates were made, plus the `excused_ms`, if they have since taken longer than a row
+    /// waits under a `retention`.
+    fn made_long_ago(
+        &self,
+        rows: &PushedRows,
+        bound: Bound,
+        excused_ms: u32,
+        retention: &Retention,
+    ) -> Option<u64> {
         let (position, later_ms) = rows.made_by?;
         // To err on the early side misses nothing. Workers send so soon that this much of an error does no harm.
         let (earliest, latest) = self.timeline.span_ms(LogIndex(position.0.saturating_add(1)));
@@ -89,6 +96,7 @@ impl Shard {
             Bound::Earliest => rows.made_since_ms.unwrap_or(0).clamp(heard_ms, by_ms),
             Bound::Latest => by_ms,
         };
+        let made_ms = made_ms.saturating_add(excused_ms.into());
         is_long(self.timeline.now_ms().saturating_sub(made_ms), retention).then_some(made_ms)
     }
 
@@ -96,14 +104,21 @@ impl Shard {
     pub fn is_late(&self, TablePush { table, rows }: &TablePush) -> bool {
         self.tables
             .get(table)
-            .is_some_and(|it| self.made_long_ago(rows, Bound::Earliest, &it.retention).is_some())
+            .is_some_and(|it| self.made_long_ago(rows, Bound::Earliest, 0, &it.retention).is_some())
     }
 
     /// Whether some updates may have been made in time for rows that a `spell`'s `entry` has removed.
-    fn was_before(&self, rows: &PushedRows, bound: Bound, spell: &Spell, entry: LogIndex) -> bool {
+    fn was_before(
+        &self,
+        rows: &PushedRows,
+        bound: Bound,
+        excused_ms: u32,
+        spell: &Spell,
+        entry: LogIndex,
+    ) -> bool {
         let retention = Retention { ttl: Some(spell.ttl), ..Retention::default() };
         let hold_ms = retention.longest_hold().map_or(0, millis).max(RACE_MS);
-        let made_ms = self.made_long_ago(rows, bound, &retention);
+        let made_ms = self.made_long_ago(rows, bound, excused_ms, &retention);
         made_ms.is_some_and(|made_ms| self.timeline.span_ms(entry).0 > made_ms.saturating_add(hold_ms))
     }
 
@@ -135,20 +150,26 @@ impl Shard {
     fn check_made_at(&self, block: &TablePush, bound: Bound) -> Result<(), Refusal> {
         let Some((position, _)) = block.rows.made_by else { return Ok(()) };
         let (listed, table) = self.table(block.table)?;
-        let was_before = |spell, entry| self.was_before(&block.rows, bound, spell, entry);
+        let was_before =
+            |excused_ms, spell, entry| self.was_before(&block.rows, bound, excused_ms, spell, entry);
         let recent = table.push_stats.expiries.0.iter().rev().take_while(|it| it.last > position);
-        let spells = Vec::from_iter(recent.filter(|it| was_before(it, it.last)));
+        let spells = Vec::from_iter(recent.filter(|it| was_before(0, it, it.last)));
         if spells.is_empty() {
             return Ok(());
         }
-        let is_since =
-            |entry| spells.iter().any(|it| (it.first..=it.last).contains(&entry) && was_before(it, entry));
+        let is_since = |excused_ms, entry| {
+            Some(entry) > block.rows.spared_through
+                && spells
+                    .iter()
+                    .any(|it| (it.first..=it.last).contains(&entry) && was_before(excused_ms, it, entry))
+        };
         let ids = BTreeSet::from_iter(block.rows.ids());
-        let is_since = |entry| Some(entry) > block.rows.spared_through && is_since(entry);
-        let mut expired = table.removed.expired().filter(|(entry, _)| is_since(*entry));
-        let known_after = table.removed.complete_after();
-        let forgotten =
-            spells.iter().rfind(|it| it.first <= known_after && is_since(it.last.min(known_after)));
+        let mut expired = table.removed.expired().filter(|(entry, _)| is_since(0, *entry));
+        let (known_after, waited_ms) = (table.removed.complete_after(), block.rows.waited_ms);
+        // This is only a suspicion, for which a late host must not end its job.
+        let forgotten = spells
+            .iter()
+            .rfind(|it| it.first <= known_after && is_since(waited_ms, it.last.min(known_after)));
         let (shard, name) = (self.config.shard, &listed.name);
         let finding = if expired.any(|(_, gone)| gone.iter().any(|id| ids.contains(id))) {
             ". They were applied, but some may have started new rows"

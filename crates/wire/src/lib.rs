@@ -51,5 +51,5 @@ pub use staleness::Staleness;
 pub use time::Time;
 pub use worker::{
     Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag, Rows,
-    Sequence, Step, Subject, TablePush, TableRead, TableRows, WriterId,
+    Sequence, Step, Subject, TablePush, TableRead, TableRows, UnsentIds, WriterId,
 };

@@ -1,13 +1,15 @@
 //! How large a request can get on its way to the backup's log. Hosts, connections and shards all count by these, so
 //! that none accepts what the next would refuse.
 
-use crate::worker::{Push, RequestBody};
+use crate::worker::{Push, RequestBody, UnsentIds};
 
 /// The most bytes of rows in one round. Each of a job's hosts may send an equal share of them.
 pub const MAX_ROUND_BYTES: usize = 32 << 20;
 /// The most that a round's parts may come to by [`Push::max_bytes`], which hosts share in the same way. A frame to the
 /// backup holds that, after a batch of earlier entries.
 pub const MAX_ROUND_ENTRY_BYTES: usize = 60 << 20;
+
+const MAX_UNSENT_BYTES: usize = 4 << 20;
 
 /// What surrounds a request, a push in the log, or one table's rows in either.
 const ENVELOPE_BYTES: usize = 48;
@@ -26,6 +28,7 @@ impl Push {
         Self::max_empty_bytes(self.tag.as_ref().map_or(0, |tag| tag.rates.len()))
             + blocks.sum::<usize>()
             + self.forecast().map_or(0, |it| it.bytes())
+            + self.tag.iter().flat_map(|tag| &tag.unsent).map(UnsentIds::max_bytes).sum::<usize>()
     }
 
     /// The same for a push with so many `rates` in its tag, and no rows.
@@ -37,6 +40,23 @@ impl Push {
     #[inline]
     pub fn max_block_bytes(rows: usize, bytes: usize) -> usize {
         ENVELOPE_BYTES + bytes + rows * ADDED_ROW_BYTES
+    }
+}
+
+impl UnsentIds {
+    /// The most that it takes in a frame, and about the memory that it takes.
+    pub fn max_bytes(&self) -> usize {
+        ENVELOPE_BYTES + self.bytes()
+    }
+
+    /// The most that the lists of one of so many `hosts` may come to. They fit in a frame beside any first part.
+    pub fn share_of_round(hosts: u32) -> usize {
+        (MAX_ROUND_BYTES / hosts.max(1) as usize).min(MAX_UNSENT_BYTES)
+    }
+
+    /// How many ids fit in a list of so many `bytes`.
+    pub fn max_ids(bytes: usize) -> usize {
+        bytes.saturating_sub(ENVELOPE_BYTES) / size_of::<u64>()
     }
 }
 

@@ -115,6 +115,9 @@ pub struct PushedRows {
     pub made_since_ms: Option<u64>,
     /// A primary has said that these rows were in an open round at this entry. So no expiry up to it has harmed them.
     pub spared_through: Option<LogIndex>,
+    /// For so long after they were made, their synchronous host waited for others or was paused. An expiry in that time
+    /// counts only if the shard knows that it took one of these rows.
+    pub waited_ms: u32,
 }
 
 impl PushedRows {
@@ -434,6 +437,7 @@ impl PushedRowsBuilder {
             made_by: None,
             made_since_ms: None,
             spared_through: None,
+            waited_ms: 0,
         }
     }
 }

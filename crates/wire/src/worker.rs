@@ -3,7 +3,8 @@
 //! Requests may be lost or repeated, and a host repeats one until it is answered. Some answers wait for the log or
 //! for other hosts, so they may be overtaken.
 
-use embank_rows::{Format, ShardId, TableId, number};
+use bytes::Bytes;
+use embank_rows::{Format, RowId, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, JobId, LogIndex, Routes};
@@ -102,6 +103,35 @@ pub struct RoundTag {
     pub forecast: Option<Forecast>,
     /// Whether a synchronous host has lost its connection while it held updates, and has had no round of its own since.
     pub was_cut_off: bool,
+    /// In a first part that has had to wait: the ids of the last, whose rows must not expire meanwhile. It is not logged.
+    #[serde(deserialize_with = "columns::short_list")]
+    pub unsent: Vec<UnsentIds>,
+}
+
+/// One table's ids for which a host has gradients that it cannot send yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnsentIds {
+    /// Which table.
+    pub table: TableId,
+    /// They have memory of their own, so that they keep no frame alive.
+    ids: Bytes,
+}
+
+impl UnsentIds {
+    /// Lists these `ids`.
+    pub fn new(table: TableId, ids: impl Iterator<Item = RowId>) -> Self {
+        Self { table, ids: ids.flat_map(|id| id.0.to_le_bytes()).collect() }
+    }
+
+    /// The ids.
+    pub fn ids(&self) -> impl Iterator<Item = RowId> + '_ {
+        columns::ids(&self.ids)
+    }
+
+    /// The size of the ids.
+    pub fn bytes(&self) -> usize {
+        self.ids.len()
+    }
 }
 
 /// A host's part in a round.

@@ -206,3 +206,31 @@ fn what_a_round_says_of_sparing_rows_keeps_its_bytes() {
     let notice = embank_wire::ReplyBody::Waiting { writer, staged, hosts: Vec::new(), is_set_aside: true };
     assert_eq!([hex(&encoded(&rows)), hex(&encoded(&notice))], ["0b9001070c", "0b3b0801100220013c0c"]);
 }
+
+#[test]
+fn what_a_host_says_of_its_wait_keeps_its_bytes() {
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let mut rows = PushedRows::default();
+    rows.waited_ms = 7;
+    let tag = embank_wire::RoundTag {
+        job: Default::default(),
+        step: Default::default(),
+        host: 0,
+        hosts: 0,
+        part: embank_wire::Part::First,
+        rates: Vec::new(),
+        is_exact: false,
+        steps_to_drain: 0,
+        forecast: None,
+        was_cut_off: false,
+        unsent: vec![embank_wire::UnsentIds::new(
+            embank_rows::TableId(1),
+            [embank_rows::RowId(2)].into_iter(),
+        )],
+    };
+    assert_eq!(
+        [hex(&encoded(&rows)), hex(&encoded(&tag))],
+        ["0b9801070c", "0b5b0801120802000000000000005c0c"]
+    );
+    survives(tag);
+}

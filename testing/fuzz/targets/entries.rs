@@ -83,6 +83,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         steps_to_drain: 0,
                         forecast: Some(forecast),
                         was_cut_off: false,
+                        unsent: Vec::new(),
                     };
                     Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
                 });

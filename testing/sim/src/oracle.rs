@@ -199,6 +199,8 @@ impl Oracle {
         push.tables.iter_mut().for_each(|block| block.rows.heard = Default::default());
         // Nor is it whether the host has been cut off.
         push.tag.iter_mut().for_each(|tag| tag.was_cut_off = false);
+        // Nor which ids its next part will have, which is never logged.
+        push.tag.iter_mut().for_each(|tag| tag.unsent.clear());
         push.tables.iter_mut().for_each(|block| (block.rows.held_by, block.rows.made_by) = (None, None));
         // Nor what the shard has since said about its age, which like that date decides only whether it is refused.
         for block in &mut push.tables {

@@ -75,6 +75,7 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         steps_to_drain: 0,
         forecast: None,
         was_cut_off: false,
+        unsent: Vec::new(),
     };
     RequestBody::Push(Push { writer, sequence, tag: Some(tag), tables: Vec::new() })
 }

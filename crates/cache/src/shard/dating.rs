@@ -11,6 +11,9 @@ use super::state::State;
 use crate::config::Mode;
 use crate::stream::{Question, ReadNumber};
 
+/// No row's fate turns on a shorter wait, so pushes do not name it.
+const SHORTEST_WAIT: Duration = Duration::from_secs(1);
+
 /// See [`embank_wire::PushedRows::made_by`]. It also has the host's own time. The default is none.
 #[derive(Clone, Copy, Default)]
 #[repr(Rust, packed(4))]
@@ -48,6 +51,8 @@ pub(super) struct Dating {
     /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
     /// keeps the rows whose updates it holds, or gives its job up as a whole.
     pub step: Date,
+    /// See [`embank_wire::PushedRows::waited_ms`].
+    pub waited_ms: u32,
 }
 
 impl Dating {
@@ -69,14 +74,13 @@ impl Dating {
         }
     }
 
-    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job. So only
-    /// its time without a connection counts as a delay, and a failover does not turn the whole wait into one.
+    /// Dates a half of a step by when it was given. A synchronous host may have waited for other hosts since, which is
+    /// all of that time but for its cuts. So a failover does not turn the whole wait into one.
     pub fn begin_half(&mut self, now: Time, mode: Mode) {
-        let Date(position, later_ms, given_at) = self.given;
-        let waited = (self.cut_off_at.unwrap_or(now) - given_at).saturating_sub(self.cut_off_for);
-        let waited = if mode == Mode::Synchronous { waited } else { Duration::ZERO };
-        let waited_ms = waited.as_millis().try_into().unwrap_or(u32::MAX);
-        self.step = Date(position, later_ms.saturating_add(waited_ms), given_at + waited);
+        let waited = (self.cut_off_at.unwrap_or(now) - self.given.time()).saturating_sub(self.cut_off_for);
+        let has_waited = mode == Mode::Synchronous && waited >= SHORTEST_WAIT;
+        self.waited_ms = if has_waited { waited.as_millis().try_into().unwrap_or(u32::MAX) } else { 0 };
+        self.step = self.given;
     }
 
     fn date(&self, now: Time) -> Date {

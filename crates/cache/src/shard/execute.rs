@@ -218,6 +218,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     let mut push = TablePush { table: table.info.id, rows };
     push.rows.trains_since = known.training.since();
     push.rows.made_by = date.known();
+    push.rows.waited_ms = date.known().map_or(0, |_| state.dating.waited_ms);
     Block { handle: table.handle, push, updates: all_updates, made_at: date.time(), entries }
 }
 

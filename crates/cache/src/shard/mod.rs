@@ -193,6 +193,7 @@ impl ShardCache {
                 self.reader.handle_answer(question, &answer.tables, as_of, state)
             }
             Some(News::Waiting(hosts)) => {
+                self.plan.iter().for_each(|plan| writing::name_unsent(plan, state));
                 self.has_reported_wait = true;
                 state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
             }

@@ -1,7 +1,7 @@
 //! Pushes: sending a plan's rows or whatever else is held, and taking in what became of them.
 
 use embank_rows::Format;
-use embank_wire::{Lost, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush};
+use embank_wire::{Lost, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush, UnsentIds};
 
 use super::copies::Flags;
 use super::execute::encode;
@@ -27,6 +27,19 @@ pub(super) fn push_first_part(plan: &mut Plan, state: &mut State) {
         plan.last = [rows, &plan.last].concat();
         plan.last.sort_by_key(|row| row.table);
     }
+}
+
+/// Tells a waiting round which rows its last part will update, so that they do not expire before it can be sent.
+pub(super) fn name_unsent(plan: &Plan, State { config, tables, copies, stream, .. }: &mut State) {
+    let mut room = UnsentIds::share_of_round(config.job.as_ref().map_or(1, |job| job.hosts));
+    let list = |rows: &[Row]| {
+        let known = tables.get(&rows[0].table).filter(|known| known.retention.ttl.is_some())?;
+        let ids = rows.iter().take(UnsentIds::max_ids(room)).map(|row| copies[row.slot].id);
+        let list = UnsentIds::new(known.table.info.id, ids);
+        room = room.checked_sub(list.max_bytes())?;
+        Some(list)
+    };
+    stream.pushes.name_unsent(|| plan.last.chunk_by(|a, b| a.table == b.table).filter_map(list).collect());
 }
 
 /// Sends all else that a step pushes.
@@ -221,6 +234,7 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut
         steps_to_drain: plan.step.steps_to_drain,
         forecast: None,
         was_cut_off: false,
+        unsent: Vec::new(),
     });
     state.stream.pushes.add(state.now, push);
 }

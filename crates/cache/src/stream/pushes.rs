@@ -9,7 +9,7 @@ use std::time::Duration;
 use embank_rows::TableId;
 use embank_wire::{
     Error, Forecast, JobId, LogIndex, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence,
-    Subject, TablePush, Time, WriterId,
+    Subject, TablePush, Time, UnsentIds, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -89,6 +89,8 @@ pub(crate) struct Pushes {
     pub asks_who_is_missing: bool,
     /// Whether that has been done since the parts were last sent.
     has_repeated_part: bool,
+    /// Whether that part has [`RoundTag::unsent`] ids with which it has not been sent.
+    owes_unsent: bool,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
     /// How many of that writer's pushes were acknowledged.
@@ -147,6 +149,15 @@ impl Pushes {
     pub fn add_forecast(&mut self, forecast: Forecast) {
         if let Some(tag) = self.queue.iter_mut().rev().find_map(|push| push.tag.as_mut()) {
             tag.forecast = Some(forecast);
+        }
+    }
+
+    /// Has an open round's first part sent again with the ids of the last, unless it has some or there are none.
+    pub fn name_unsent(&mut self, unsent: impl FnOnce() -> Vec<UnsentIds>) {
+        let tag = self.queue.front_mut().and_then(|push| push.tag.as_mut());
+        if let Some(tag) = tag.filter(|tag| tag.part == Part::First && tag.unsent.is_empty()) {
+            tag.unsent = unsent();
+            self.owes_unsent = !tag.unsent.is_empty();
         }
     }
 
@@ -283,7 +294,7 @@ impl Pushes {
             return Some((RequestBody::Close(*id), false));
         }
         let (may_push, is_retry) = (self.may_push(), self.sent < self.ever_sent);
-        let must_ask = self.asks_who_is_missing && !self.has_repeated_part;
+        let must_ask = (self.asks_who_is_missing && !self.has_repeated_part) || self.owes_unsent;
         let request = match &mut self.state {
             WriterState::Absent if !self.queue.is_empty() => {
                 self.state = WriterState::Opening;
@@ -291,12 +302,13 @@ impl Pushes {
             }
             &mut WriterState::Open(id) if may_push => {
                 self.has_repeated_part = false;
+                self.owes_unsent &= self.sent > 0;
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 self.request(id, self.sent - 1)
             }
             &mut WriterState::Open(id) if must_ask && self.sent > 0 && self.queue[0].tag.is_some() => {
-                self.has_repeated_part = true;
+                (self.has_repeated_part, self.owes_unsent) = (true, false);
                 return Some((self.request(id, 0), true));
             }
             WriterState::Closing { id, is_sent: is_sent @ false, .. } => {

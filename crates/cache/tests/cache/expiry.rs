@@ -429,26 +429,70 @@ fn expect_told_of_expiry_before_sending(is_paused: bool) {
     let (mut rig, _) = after_wait_to_send(ROW.0, is_paused);
     rig.remove([ROW.0], RemovalCause::Expired);
     rig.holds_pushes = false;
-    assert!(
-        rig.is_told(),
-        "known issue: A synchronous job is not told of a row that expired while its step waited"
-    );
+    assert!(rig.is_told());
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A synchronous job is not told of a row that expired while its step waited"
-)]
 fn a_synchronous_host_is_told_of_a_row_that_expired_while_its_step_waited_for_another() {
     expect_told_of_expiry_before_sending(false);
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A synchronous job is not told of a row that expired while its step waited"
-)]
 fn a_synchronous_host_is_told_of_a_row_that_expired_while_it_was_paused_in_its_step() {
     expect_told_of_expiry_before_sending(true);
+}
+
+/// The shard then sees just what it sees of a new id, which must end no job.
+#[test]
+#[should_panic(expected = "known issue: A paused host is not told of an expiry that the shard has forgotten")]
+fn it_is_told_even_if_the_shard_has_forgotten_which_rows_went_in_the_pause() {
+    let (mut rig, _) = after_wait_to_send(ROW.0, true);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    rig.flood();
+    assert!(
+        rig.is_told(),
+        "known issue: A paused host is not told of an expiry that the shard has forgotten"
+    );
+}
+
+#[test]
+fn a_host_that_waits_names_its_unsent_ids_once_on_each_connection() {
+    let (mut rig, shard) = (after_wait_to_send(ROW.0, false).0, shard_of(ROW));
+    let first_part = rig.network.iter().find_map(|packet| match &packet.message {
+        Message::Request(RequestBody::Push(push)) if packet.shard == shard => Some(push.clone()),
+        _ => None,
+    });
+    let Push { writer, sequence: staged, .. } = first_part.unwrap();
+    let named_after_notice = |rig: &mut Rig| {
+        let body = ReplyBody::Waiting { writer, staged, hosts: vec![1], is_set_aside: false };
+        let at = rig.shards[shard.0 as usize].landmark();
+        rig.workers[0].partition.handle_reply(rig.now, Reply { shard, body, at });
+        rig.sent.clear();
+        rig.collect();
+        let tags = rig
+            .sent
+            .iter()
+            .filter_map(|it| if let RequestBody::Push(it) = it { it.tag.as_ref() } else { None });
+        Vec::from_iter(tags.flat_map(|tag| &tag.unsent).flat_map(|it| it.ids()))
+    };
+    assert_eq!(named_after_notice(&mut rig), [ROW]);
+    assert_eq!(named_after_notice(&mut rig), []);
+    rig.workers[0].partition.handle_link(shard, true);
+    assert_eq!(named_after_notice(&mut rig), [ROW]);
+}
+
+/// The shard's time stands still meanwhile, and its restart makes it forget which rows went in the wait.
+#[test]
+fn a_long_outage_of_the_shard_in_such_a_wait_ends_no_job_with_a_new_id() {
+    let new_id = (100_000..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
+    let (mut rig, other) = after_wait_to_send(new_id, false);
+    rig.remove([other], RemovalCause::Expired);
+    rig.flood();
+    rig.workers[0].partition.handle_link(shard_of(ROW), false);
+    rig.wait(Duration::from_secs(60));
+    rig.holds_pushes = false;
+    rig.workers[0].partition.handle_link(shard_of(ROW), true);
+    assert!(!rig.is_told());
 }
 
 #[test]

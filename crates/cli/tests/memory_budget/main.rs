@@ -159,6 +159,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
             steps_to_drain: 0,
             forecast: None,
             was_cut_off: false,
+            unsent: Vec::new(),
         });
         parts.push([request]);
     }

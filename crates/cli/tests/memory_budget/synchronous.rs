@@ -29,6 +29,7 @@ fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2
             steps_to_drain: 0,
             forecast,
             was_cut_off: false,
+            unsent: Vec::new(),
         });
         request
     })

@@ -292,6 +292,7 @@ mod tests {
             steps_to_drain: 62,
             forecast: None,
             was_cut_off: false,
+            unsent: Vec::new(),
         };
         let tables = tables().map(|table| TablePush { table, rows: rows.clone() }).collect();
         let push = Push { writer: WriterId(1 << 40), sequence: Sequence(1 << 40), tag: Some(tag), tables };

@@ -267,6 +267,7 @@ impl Host {
             steps_to_drain: 0,
             forecast: None,
             was_cut_off: false,
+            unsent: Vec::new(),
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }

@@ -10,7 +10,7 @@ use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterSt
 use embank_wire::control::DeletionId;
 use embank_wire::{
     JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestBody, Retention, Sequence,
-    Staleness, TablePush,
+    Staleness, TablePush, UnsentIds,
 };
 
 use crate::{Cluster, Host, SPEC, TABLE, member, refusals, row_in};
@@ -418,6 +418,28 @@ fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
         cluster.wait(50 * SECOND);
     }
     assert_eq!((cluster.rows(), cluster.row()), (1, (2, -5.0)));
+}
+
+#[test]
+fn nor_does_one_that_a_waiting_host_has_named_until_that_host_has_gone() {
+    for is_repeat in [false, true] {
+        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
+        cluster.set_retention(Some(200.0), None);
+        cluster.update(7..10, 1);
+        cluster.wait(190 * SECOND);
+        let [host, passing] = [0, 1].map(|number| cluster.open(JobId(1), number, 3));
+        let mut part = host.part(1, 0, Part::First, 1.0);
+        is_repeat.then(|| cluster.push(host, part.clone()));
+        part.tag.as_mut().unwrap().unsent = vec![UnsentIds::new(TABLE, [RowId(8)].into_iter())];
+        assert_eq!(refusals(cluster.push(host, part)), []);
+        cluster.push(passing, passing.part(1, 0, Part::First, 1.0));
+        cluster.replica().handle_disconnect(passing.connection);
+        cluster.wait(50 * SECOND);
+        assert_eq!(cluster.rows(), 2, "repeat: {is_repeat}");
+        cluster.replica().handle_disconnect(host.connection);
+        cluster.wait(30 * SECOND);
+        assert_eq!(cluster.rows(), 0);
+    }
 }
 
 /// The primary may fail before the next notice is due, and the next one may not know which rows went.

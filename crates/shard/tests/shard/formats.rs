@@ -57,6 +57,7 @@ fn entries() -> Vec<LogEntry> {
         steps_to_drain: 0,
         forecast: None,
         was_cut_off: false,
+        unsent: Vec::new(),
     };
     let part = Push { tag: Some(tag), ..push.clone() };
 
@@ -116,6 +117,7 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
             steps_to_drain: 54,
             forecast: Some(Forecast { pushes, reads, is_compact: true }),
             was_cut_off: false,
+            unsent: Vec::new(),
         };
         Push { writer: WriterId(55), sequence: Sequence(56), tag: Some(tag), tables: Vec::new() }
     };

@@ -109,6 +109,7 @@ impl Logged {
             steps_to_drain: 0,
             forecast: None,
             was_cut_off: false,
+            unsent: Vec::new(),
         };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }

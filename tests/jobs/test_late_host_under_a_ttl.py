@@ -1,0 +1,57 @@
+"""A host that waits for another keeps the rows of its step from expiring, even those that it cannot send yet."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import embank
+from harness import wait_until
+
+LATE_STEP = 20
+OLD_IDS = 10**9 + np.arange(20)
+UNUSED_IDS = 2 * 10**9 + np.arange(200)
+
+
+def ones(ids):
+    return np.ones((len(ids), 1), np.float32)
+
+
+def batch(host, step):
+    """The young rows that come in two steps running are peeked at, and a step's last part waits for that."""
+    young = np.arange(100 + 20 * step, 140 + 20 * step)
+    return np.concatenate([young, OLD_IDS]) if (host, step) == (0, LATE_STEP) else young
+
+
+@pytest.mark.filterwarnings("ignore::embank.StalenessWarning")
+def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(connect, name):
+    retention = embank.Retention(ttl=8)
+    table = connect(bytes=0).table(name, dim=1, optimizer=embank.Adagrad(0.05), retention=retention)
+    clients = [connect(), connect()]
+    tables = [client.table(name) for client in clients]
+    jobs = [clients[host].job(name, [tables[host]], host=host, hosts=2) for host in (0, 1)]
+
+    def train(host, steps):
+        for step in steps:
+            ids = batch(host, step)
+            tables[host].lookup(ids)
+            tables[host].prefetch(batch(host, step + 2), 2)
+            jobs[host].step([(tables[host], ids, ones(ids))])
+
+    def finish(host):
+        train(host, [LATE_STEP])
+        jobs[host].drain()
+
+    def ages(ids):
+        return set(table.read(ids)[1] % 2**36)
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(train, (0, 1), [range(LATE_STEP)] * 2))
+        for ids in (OLD_IDS, UNUSED_IDS):
+            table.update(ids, ones(ids))
+            table.flush()
+        punctual = pool.submit(finish, 0)
+        wait_until(lambda: ages(UNUSED_IDS) == {0}, "the rows that the job does not use have expired")
+        finish(1)
+        punctual.result()
+    assert ages(OLD_IDS) == {2}
