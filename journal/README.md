@@ -233,6 +233,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A young row expired under a synchronous step that was waiting to be sent](bug-expiry-untold-under-a-waiting-step.md)
 - [A worker that was paused as its step returned was not told that its row had expired](bug-expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
+- [So did one that was reset by all servers, and reached a coordinator](bug-reset-by-all-servers-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
 - [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
 - [A late host ended a synchronous job that had lost nothing](bug-late-host-ended-a-healthy-job.md)

@@ -8,8 +8,7 @@ A second reader of [the proof for this known issue](bug-ttl-removes-leased-rows.
 **The fix.** A server whose primary has lost all hosts of such a job asks three other servers every 10 s, in turn, which jobs they hear from (`crates/node/src/server/absent_jobs.rs`). Each answer that names the job
 starts its time to come back anew. A server answers only from its own connections, so two cannot keep a dead job alive between them. Rows still go `ttl` after the job's last step.
 
-**What stays open.** Hosts that reach no other primary, as in a cluster with one, or behind one proxy for all servers. If they reach no node, the proof holds.
-If they reach only a coordinator or a backup, that could pass it on too, but its connections name no job. That has not been built. Nor is a host vouched for that has been silent for two minutes, as one is that holds nothing for the server that is asked.
+[A coordinator vouches for hosts too](bug-reset-by-all-servers-passed-for-a-crash.md), which came later.
 
 **The cost.** A new field in the greeting between servers. After a job's crash under a `ttl`, each server opens three short connections every 10 s until it has given the job up.
 

@@ -233,4 +233,7 @@ fn what_a_host_says_of_its_wait_keeps_its_bytes() {
         ["0b9801070c", "0b5b0801120802000000000000005c0c"]
     );
     survives(tag);
+    let report =
+        embank_wire::activity::WorkerReport { jobs: vec![embank_wire::JobId(3)], ..Default::default() };
+    assert!(hex(&encoded(&report)).ends_with("18030c"), "{}", hex(&encoded(&report)));
 }

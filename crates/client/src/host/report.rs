@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embank_cache::JobSpec;
 use embank_wire::Time;
 use embank_wire::activity::{Activity, Holdings, WorkerReport};
 
@@ -34,6 +35,8 @@ impl Reporter {
         }
         let done = total.since(&self.reported);
         self.reported = total;
-        Some(WorkerReport { done, held })
+        let job = shared.config.job.iter().filter(|job| job.is_synchronous && job.hosts > 1);
+        let jobs = job.filter(|_| held.unacknowledged > 0).map(|job| JobSpec::id_of(&job.name)).collect();
+        Some(WorkerReport { done, held, jobs })
     }
 }

@@ -135,7 +135,7 @@ pub(super) async fn run(
         ));
     }
 
-    server.data_threads.spawn(super::absent_jobs::keep_asking(Arc::downgrade(server)));
+    server.data_threads.spawn(super::absent_jobs::keep_asking(Arc::downgrade(server), coordinators.to_vec()));
 
     let mut is_leaving = false;
     loop {
