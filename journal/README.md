@@ -182,7 +182,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
 - [A kept gradient stands for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
 - [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
-- [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
+- [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
 - [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
@@ -363,5 +363,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Lightning's fine-tuning unfroze a table at its old rate](bug-lightning-unfreezes-at-the-old-rate.md)
 - [Lightning's unfreezing stepped dense weights twice](bug-lightning-unfreezes-twice.md)
 - [`resume` changed what other objects in `state` do](bug-resume-disturbs-other-objects.md)
+- [`save` refused an object that held a model of another cluster](bug-save-refuses-a-teacher.md)
+- [An optimizer that was rolled back without its model stepped from a later state](bug-optimizer-resumed-without-its-model.md)
+- [An optimizer's state that was loaded after `resume` had returned was refused](bug-optimizer-loaded-after-resume-is-refused.md)
+- [A state dict that was not copied loaded after a restore](bug-uncopied-state-dict-loads-after-a-restore.md)
+- [The `parameters()` of a model whose table was replaced passed for the new model's](bug-replaced-models-parameters-pass.md)
 - [A compiled model under a smaller group averaged its rows over all ranks](bug-compiled-model-in-a-smaller-group.md)
-- [Under `BackboneFinetuning` a table keeps its first rate](bug-backbone-table-keeps-its-rate.md)
+- [Under `BackboneFinetuning` a table kept its first rate](bug-backbone-table-keeps-its-rate.md)

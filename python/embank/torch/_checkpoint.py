@@ -26,6 +26,8 @@ from embank import CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
+from embank.torch._optimizer_state import Loaded, await_left_out, naming_save, noting_loads
+from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import between_jobs, find_checkpoint, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, adding_modules_to, table_modules
@@ -64,18 +66,24 @@ def save(
     ranks, path = Ranks(group), Path(folder) / _DENSE_FILE
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
     states: dict[str, Any] = {}
+    save_id = uuid.uuid4().hex
 
     def collect() -> None:
-        with _fingerprint.skipping_fingerprints(not ranks.is_first):
+        with (
+            _fingerprint.skipping_fingerprints(not ranks.is_first),
+            naming_save(save_id if ranks.is_first else None),
+        ):
             states.update({key: it.state_dict() for key, it in stateful.items() if key not in elsewhere})
 
     def write() -> None:
         saved = {
             "stateful": {key: whole[key] for key in stateful},
             "plain": {key: value for key, value in whole.items() if key not in stateful},
-            "id": uuid.uuid4().hex,
+            "id": save_id,
             "tables": reference if tables_url else reference | {"url": None},
         }
+        if len(models) < len(found):
+            saved["cluster"] = tables[0].client.status()["cluster"]
         _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
         if not tables_url:
             _prune_before(reference)
@@ -88,7 +96,8 @@ def save(
             _native.verify_added(reference["url"], reference["checkpoint"])
 
     with ranks.in_step(), ExitStack() as lock:
-        models = _models_of(state, ranks)
+        found = _models_of(state, ranks)
+        models = _without_guests(found, state)
         tables = [table for module in table_modules(models) for table in module.tables]
         timeout = tables[0].client._options["timeout"]
         # Before the lock, which each of their trainers takes in turn.
@@ -159,9 +168,12 @@ def _resume(
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
     if tables == "roll back":
-        ranks.on_all(lambda: refuse_declared_jobs([it for own in table_modules(models) for it in own.tables]))
+        modules = table_modules(_without_guests(models, targets))
+        ranks.on_all(lambda: refuse_declared_jobs([it for own in modules for it in own.tables]))
     restored = _Restored(path.with_name(_RESTORED_FILE), saved["id"])
-    check = _require_in_save if tables == "roll back" else partial(_require_same_or_trained_on, restored)
+    check = partial(_require_same_or_trained_on, restored)
+    if tables == "roll back":
+        check = partial(_require_in_save, _clusters_of(targets), saved.get("cluster"))
     is_checked = ranks.is_first and _fingerprint.current_check() is not None
     for key in targets:
         if key not in saved["stateful"]:
@@ -169,20 +181,28 @@ def _resume(
     with _fingerprint.skipping_fingerprints():
         states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
 
+    optimized: Loaded = {}
+
     def load() -> None:
         # An object may make its model only now.
         with (
             adding_modules_to(models),
             _fingerprint.resuming(),
+            noting_loads(optimized),
             # A state dict that an object takes must have the save's keys, and no rows that are about to go.
             _fingerprint.skipping_fingerprints(False),
             _fingerprint.checking_with(check if is_checked else None),
         ):
             for key, target in targets.items():
                 target.load_state_dict(states[key])
+        resumed = {(it.client.address, it.name) for module in table_modules(models) for it in module.tables}
+        for table, rows in optimized.items() if _fingerprint.current_check() else ():
+            if (table.client.address, table.name) not in resumed:
+                await_left_out(table, rows, may_be_ahead=tables == "keep going")
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)
+    models = _without_guests(models, targets)
     modules = table_modules(models)
     if tables == "roll back":
         restore_tables(
@@ -192,6 +212,8 @@ def _resume(
     else:
         with between_jobs(modules):
             ranks.on_all(lambda: reopen(modules, saved["tables"]))
+    for table in (it for module in modules for it in module.tables):
+        past_of(table).resumed = saved["id"]
     return dict(saved["plain"])
 
 
@@ -235,8 +257,39 @@ def _models_of(state: Mapping[str, Any], ranks: Ranks) -> nn.ModuleList:
     return models
 
 
-def _require_in_save(table: Table, saved: Fingerprint) -> None:
-    if (table.name, table.dim) != (saved.name, saved.dim):
+def _clusters_of(state: Mapping[str, Any]) -> set[str]:
+    """The addresses of the models that are themselves in ``state``, and not inside other objects."""
+    modules = nn.ModuleList(it for it in state.values() if isinstance(it, nn.Module)).modules()
+    return {table.client.address for it in modules if isinstance(it, TableModule) for table in it.tables}
+
+
+def _without_guests(models: nn.ModuleList, state: Mapping[str, Any]) -> nn.ModuleList:
+    """Leaves out what an object holds on another cluster and does not train, such as a teacher."""
+    own = _clusters_of(state)
+
+    def is_guest(it: nn.Module) -> bool:
+        if not own or not isinstance(it, TableModule) or it._gradients.has_optimizer:
+            return False
+        return all(table.client.address not in own for table in it.tables)
+
+    return nn.ModuleList(it for it in models if not is_guest(it))
+
+
+def _require_in_save(own: set[str], saved_cluster: int | None, table: Table, saved: Fingerprint) -> None:
+    """Or else, of a table on another cluster than the ``own`` one, that it has not changed."""
+    if own and table.client.address not in own:
+        if not _fingerprint.is_same(saved, now := _fingerprint.take_afresh(table, saved)):
+            raise RowsMismatch(
+                f"the save belongs with {saved}, but the model has {now}. That is on another cluster than "
+                "the save's, and so is not rolled back. Bring its rows back first. To take them as they are, "
+                "resume inside `with embank.torch.accept_current_rows():`."
+            )
+    elif saved_cluster is not None and (not saved.origin or saved.origin[0] != saved_cluster):
+        raise RowsMismatch(
+            f"the save lacks the rows of {saved}, which was on another cluster. Resume it together with the "
+            "model that was saved, and keep the two on different clusters."
+        )
+    elif (table.name, table.dim) != (saved.name, saved.dim):
         raise RowsMismatch(
             f"the model has the table {table.name!r} of width {table.dim} where the save has {saved.name!r} "
             f"of width {saved.dim}, so rolling back would not bring its rows back. "

@@ -8,7 +8,9 @@ load, since ``torch.distributed.checkpoint`` loads the optimizer before the tabl
 from __future__ import annotations
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import asdict
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +23,12 @@ from embank.torch._past import past_of
 
 if TYPE_CHECKING:
     from embank.torch._optimizer import Optimizer
+
+Loaded = dict[Table, tuple[Fingerprint, bool]]
+"""The rows that an optimizer's state in a save belongs with, and whether they had taken no step."""
+
+_SAVE: ContextVar[str | None] = ContextVar("save", default=None)
+_LOADED: ContextVar[Loaded | None] = ContextVar("loaded", default=None)
 
 
 def state_of(optimizer: Optimizer) -> dict[str, Any]:
@@ -60,9 +68,12 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
         ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
         past, (_, _, rows) = past_of(table), theirs["table"].partition(" ")
         past.last_loaded = None
-        if rows and _fingerprint.current_check():
-            fields, is_fresh = json.loads(rows)
-            past.last_loaded = Fingerprint(**fields), is_fresh
+        if rows:
+            fields, is_fresh, *save = json.loads(rows)
+            if save and (loaded := _LOADED.get()) is not None:
+                loaded[table] = Fingerprint(**fields), is_fresh
+            elif _fingerprint.current_check() and save != [past.resumed]:
+                past.last_loaded = Fingerprint(**fields), is_fresh
         elif _fingerprint.current_check() and _is_labelled(table):
             past.last_loaded = Fingerprint(table.name, 0), _has_not_stepped(state, others)
         past.await_loaded()
@@ -70,6 +81,35 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
             _look_for_awaited(table)
     for after in optimizer._optimizer_load_state_dict_post_hooks.values():
         after(optimizer)
+
+
+@contextmanager
+def naming_save(save_id: str | None) -> Iterator[None]:
+    """The state dicts of the block say which save they are of, so that they load after it was resumed."""
+    token = _SAVE.set(save_id)
+    try:
+        yield
+    finally:
+        _SAVE.reset(token)
+
+
+@contextmanager
+def noting_loads(loaded: Loaded) -> Iterator[None]:
+    """Leaves the states of a save that the block loads to the caller, who knows which tables are resumed."""
+    token = _LOADED.set(loaded)
+    try:
+        yield
+    finally:
+        _LOADED.reset(token)
+
+
+def await_left_out(table: Table, saved: tuple[Fingerprint, bool], *, may_be_ahead: bool) -> None:
+    """For a table whose optimizer was resumed without its model. That may be yet to come, by another call."""
+    if saved[0].name != table.name:  # It is the first rank's own table.
+        return
+    if not (may_be_ahead and table.client._connect().is_trained(table.name)):
+        past_of(table).last_loaded = saved
+        past_of(table).await_loaded()
 
 
 def before_push(tables: Sequence[Table]) -> None:
@@ -81,11 +121,11 @@ def before_push(tables: Sequence[Table]) -> None:
                 f"the optimizer's state dict does not hold the rows' {type(table.optimizer).__name__} state, "
                 f"which is on the cluster. It belongs with {past.awaited[0]}, but the model has {now}, so "
                 "training would not go on from where it was saved. Resume with embank.torch.save and resume, "
-                "or with save_tables and restore_tables, which Lightning takes in on_save_checkpoint and "
-                "on_load_checkpoint. To go on with the state that the rows have now, load the optimizer "
-                "inside `with embank.torch.accept_current_rows():`."
+                "with this table's model in `state`, or with save_tables and restore_tables, which Lightning "
+                "takes in on_save_checkpoint and on_load_checkpoint. To go on with the state that the rows "
+                "have now, load the optimizer inside `with embank.torch.accept_current_rows():`."
             )
-        past.note_step()
+        past.note_step(table)
 
 
 def _labels(optimizer: Optimizer) -> list[str]:
@@ -101,18 +141,23 @@ def _labels(optimizer: Optimizer) -> list[str]:
     }
 
     def label(table: Table) -> str:
-        if not _is_labelled(table):
+        save = [it] if (it := _SAVE.get()) and _has_state(table) else []
+        if not save and not _is_labelled(table):
             return table.name
         now = _fingerprint.take_if_readable(table, recent[table.name])
         rows, is_fresh = past_of(table).awaited or (now, _is_fresh(table, now))
         past_of(table).described.add(now.moment)
-        return f"{table.name} {json.dumps([asdict(rows), is_fresh])}"
+        return f"{table.name} {json.dumps([asdict(rows), is_fresh, *save])}"
 
     return [label(table) for table in optimizer.tables]
 
 
 def _is_labelled(table: Table) -> bool:
-    return not (isinstance(table.optimizer, embank.Sgd) or _fingerprint.are_rows_loaded_apart())
+    return _has_state(table) and not _fingerprint.are_rows_loaded_apart()
+
+
+def _has_state(table: Table) -> bool:
+    return not isinstance(table.optimizer, embank.Sgd)
 
 
 def _has_not_stepped(state: dict[str, Any], dense_groups: list[dict[str, Any]]) -> bool:
