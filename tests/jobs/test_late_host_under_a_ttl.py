@@ -1,4 +1,4 @@
-"""A host that waits for another keeps the rows of its step from expiring, even those that it cannot send yet."""
+"""A host that waits for another keeps the rows of its step from expiring, even the unsent ones."""
 
 from concurrent.futures import ThreadPoolExecutor
 
