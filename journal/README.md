@@ -180,12 +180,15 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under DDP's bucket views, `zero_grad` left the rows' first gradient](bug-bucket-view-keeps-a-zeroed-gradient.md)
 - [A step that raised had moved the tables of one of two clients](bug-step-on-two-clients-is-half-taken.md)
 - [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
+- [A kept gradient stood for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
+- [Under `replicate`'s bucket views, `zero_grad` left the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
+- [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
 - [A kept gradient stands for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
 - [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
 - [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
-- [Gradients that are scaled before `backward()` has returned miss the rows](bug-scaling-inside-backward-misses-the-rows.md)
+- [Gradients that were scaled before `backward()` had returned missed the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
 - [A paused agent made calls outlive their timeout, and was misreported](bug-paused-agent-outlasts-the-timeout.md)
@@ -196,7 +199,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](bug-prune-keeps-damaged-checkpoints.md)
 - [A push on a slow link started again for ever](bug-push-never-ends-on-a-slow-link.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](bug-read-ahead-decays-twice.md)
-- [A row under a lease can decay twice for one step if hosts prefetch differently](bug-uneven-prefetch-decays-twice.md)
+- [A row under a lease decayed twice for one step if hosts prefetched differently](bug-uneven-prefetch-decays-twice.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](bug-read-hangs-when-bounds-change.md)
 - [`client.job` could not be repeated after a timeout or Ctrl-C](bug-repeated-declaration-is-refused.md)
 - [Pushes resent after a failover made a frame that no server took](bug-resent-pushes-overflow-a-frame.md)
@@ -216,6 +219,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A power cut could take the folder of a finished save](bug-save-folder-lost-in-power-cut.md)
 - [A second, identical trial in the same processes gave other bits](bug-second-trial-gives-other-bits.md)
 - [On a lossy wire a solo cache kept a row's first rounding error for ever](bug-solo-copy-kept-its-first-rounding.md)
+- [Under `compact`, a lookup gave some young rows three times the promised error](bug-young-rows-served-too-coarsely.md)
 - [A second `update` in a step forgot a batch's counts](bug-second-update-in-a-step-forgets-counts.md)
 - [A slow eviction took recent rows and left older ones](bug-slow-eviction-takes-recent-rows.md)
 - [An export on S3 could not be opened if one part took over 30 s](bug-slow-s3-transfers-fail.md)
@@ -338,6 +342,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [A host that had not yet stepped a table wrote over a load that had shut out the rest of its job](bug-idle-host-writes-over-a-load.md)
 - [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
 - [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
 - [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
@@ -348,6 +353,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [The refusal of a table that is too large for `step_all_rows` did not name it](bug-refusal-of-all-rows-names-no-table.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
+- [Short lapses of the lease stopped a healthy shard's time](bug-lease-lapses-stop-the-time.md)
+- [A cluster and a copy of its folder shared agents](bug-copied-cluster-shares-agents.md)
+- [One run of a timer just before a restore pruned what it was to bring back](bug-timer-prunes-just-before-a-restore.md)
+- [A failed restore's hold made a later import pass for a restore](bug-old-hold-passes-for-a-restore.md)
+- [`resume(tables="keep going")` checked only the tables that rank 0 loaded](bug-keep-going-skips-other-ranks-tables.md)
+- [Under FSDP2 an optimizer inside a trainer object could not step after `resume`](bug-resumed-state-stays-whole-under-fsdp2.md)
+- [A compiled `EmbeddingBag` with `padding_idx` was compiled anew for each number of ids](bug-padded-bag-is-compiled-for-each-length.md)
+- [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)

@@ -208,29 +208,32 @@ fn what_a_round_says_of_sparing_rows_keeps_its_bytes() {
 }
 
 #[test]
+fn the_arrivals_of_hosts_keep_their_bytes() {
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let arrivals = vec![(TableId(1), LogIndex(2))];
+    let empty: embank_wire::RoundTag = frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap();
+    let tag = embank_wire::RoundTag { arrivals: arrivals.clone(), has_met: true, ..empty };
+    assert_eq!(
+        [hex(&encoded(&tag)), hex(&encoded(&Refusal::Met(arrivals)))],
+        ["0b5b080110025c60010c", "0b7b0b080110020c7c0c"]
+    );
+}
+
+#[test]
 fn what_a_host_says_of_its_wait_keeps_its_bytes() {
     let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     let mut rows = PushedRows::default();
     rows.waited_ms = 7;
     let tag = embank_wire::RoundTag {
-        job: Default::default(),
-        step: Default::default(),
-        host: 0,
-        hosts: 0,
-        part: embank_wire::Part::First,
-        rates: Vec::new(),
-        is_exact: false,
-        steps_to_drain: 0,
-        forecast: None,
-        was_cut_off: false,
         unsent: vec![embank_wire::UnsentIds::new(
             embank_rows::TableId(1),
             [embank_rows::RowId(2)].into_iter(),
         )],
+        ..frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap()
     };
     assert_eq!(
         [hex(&encoded(&rows)), hex(&encoded(&tag))],
-        ["0b9801070c", "0b5b0801120802000000000000005c0c"]
+        ["0b9801070c", "0b6b0801120802000000000000006c0c"]
     );
     survives(tag);
     let report =

@@ -12,17 +12,20 @@ the rows, or raise. A parameter can be handled in four ways, and each is watched
 
 from __future__ import annotations
 
+import inspect
 import math
 import threading
+import traceback
 import zlib
 from collections.abc import Callable, Sequence
 from functools import cache
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 from weakref import ref
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.nn.utils import clip_grad
 
 import embank
 from embank.torch._device import to_device
@@ -226,7 +229,7 @@ def refuse_hooks(module: Any) -> None:
 
 
 def own_hook(hook: Any) -> Any:
-    """Exempts a hook that runs after accumulation from :func:`refuse_hooks`."""
+    """Marks a hook as not the user's, as for :func:`refuse_hooks`."""
     hook.is_embanks = True
     return hook
 
@@ -335,12 +338,33 @@ _LAYOUT = {
 }
 
 
+class Past:
+    """Gets a gradient of the rows when that is pushed or dropped, for the ``.grad`` that stood for it."""
+
+    def __init__(self) -> None:
+        self.values: list[Tensor] | None = []
+        """None once its step is over, since rows may take much memory."""
+        self.passes = 0
+        """How many backward passes had ended by then."""
+        self.awaits_dense = False
+        """Whether it was pushed, and an optimizer that holds the anchor may have yet to take that step."""
+        self.was_changed = False
+        """Whether it was scaled or clamped meanwhile."""
+
+
 class Rows(Protocol):
     """What :class:`AnchorGradient` needs of the gradients that it stands for."""
 
     names: list[str]
+    is_under_ddp: bool
+
+    def is_alone(self) -> bool: ...
 
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]: ...
+
+    def past_of(self, gradient: AnchorGradient) -> Past | None: ...
+
+    def is_stale(self, gradient: AnchorGradient) -> bool: ...
 
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None: ...
 
@@ -348,23 +372,28 @@ class Rows(Protocol):
 
 
 class AnchorGradient(Tensor):
-    """The class of an anchor's ``grad`` between ``backward()`` and a step.
+    """The class of an anchor's ``grad``, from when a backward pass has added to it until a step.
 
     Its norm is that of the rows' gradient, and scaling or clamping it scales or clamps theirs. So PyTorch's
-    own clipping and ``GradScaler`` work unchanged. Any other use of its value raises.
+    own clipping and ``GradScaler`` work unchanged. Any other use of its value raises. Once the rows' gradient
+    is pushed or dropped, it stands for what that was, and never for a later one.
     """
 
     _rows: ref[Rows]
     _plain_class: type[Tensor] = Tensor
+    past: Past | None = None
     was_zeroed = False
     """Whether that has happened since the last backward pass."""
     was_dropped = False
     """Whether the rows' gradient was dropped when this was taken from its anchor, and is lacking from it."""
+    is_in_step = False
+    """Whether this is given to the user's code inside a dense optimizer's step."""
+    alias_of: Tensor | None = None
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
         if not isinstance(gradient, AnchorGradient):
-            gradient.__class__ = _watched_class(type(gradient))
+            gradient.__class__ = watched_class(AnchorGradient, type(gradient))
         gradient._rows = ref(rows)  # type: ignore[attr-defined]
 
     @staticmethod
@@ -375,52 +404,131 @@ class AnchorGradient(Tensor):
         gradient.__class__ = gradient._plain_class  # type: ignore[assignment]
         return gradient
 
+    @staticmethod
+    def alias_in_step(unwatched: Any) -> Tensor:
+        alias = unwatched.detach()
+        plain: Any = type(unwatched)
+        alias.__class__ = watched_class(AnchorGradient, plain)
+        vars(alias).update(vars(unwatched), is_in_step=True, alias_of=unwatched)
+        return alias  # type: ignore[no-any-return]
+
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        name, kwargs = name_of(function), kwargs or {}
-        if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
-            lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
-            return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
-        if name == "zero_":
-            args[0].was_zeroed, args[0].was_dropped = True, False
-        with torch._C.DisableTorchFunctionSubclass():
-            # FSDP moves gradients about during the backward pass.
-            if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name) or is_in_backward():
-                return function(*args, **kwargs)
-            if name == "_amp_foreach_non_finite_check_and_unscale_":
-                return _unscale(*args)
-            if args and isinstance(args[0], AnchorGradient) and (rows := args[0]._rows()):
-                result = _pass_on(rows, function, name, args, kwargs)
-                if result is not None:
-                    return result
-        watched = [
-            it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, AnchorGradient)
-        ]
-        names = [name for it in watched if (rows := it._rows()) for name in rows.names]
-        raise WeightError(
-            f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the "
-            "weight's shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and "
-            f"only embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
-        )
+        name = name_of(function)
+        answer = _in_backward if is_in_backward() and not name.endswith("zero_") else _strictly
+        return answer(function, name, args, kwargs or {})
+
+
+class InHook(AnchorGradient):
+    """In a hook before a dense optimizer's step."""
+
+    is_in_step = True
+
+    @classmethod
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return _leniently(function, name_of(function), args, kwargs or {})
+
+
+def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
+        lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
+        return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
+    if name == "zero_":
+        args[0].was_zeroed, args[0].was_dropped = True, False
+    with torch._C.DisableTorchFunctionSubclass():
+        if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name):
+            return function(*args, **kwargs)
+        if name == "_amp_foreach_non_finite_check_and_unscale_":
+            return _unscale(*args)
+        if args and isinstance(args[0], AnchorGradient) and (rows := args[0]._rows()):
+            result = _pass_on(rows, function, name, args, kwargs)
+            if result is not None:
+                return result
+    watched = [it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, AnchorGradient)]
+    names = [name for it in watched if (rows := it._rows()) for name in rows.names]
+    raise WeightError(
+        f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the "
+        "weight's shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and "
+        f"only embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
+    )
+
+
+def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    """What only reads the gradient is not refused, since hooks log."""
+    if _writes(name) and _targets(args):
+        return _strictly(function, name, args, kwargs)
+    if name in _READING or (name == "_foreach_norm" and not kwargs):
+        try:
+            return _strictly(function, name, args, kwargs)
+        except WeightError:
+            if is_clipping():
+                raise
+    with torch._C.DisableTorchFunctionSubclass():
+        return function(*args, **kwargs)
+
+
+def _in_backward(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    """DDP, FSDP and ranks that average by hand move gradients about then, which is not meant for the rows."""
+    targets = [(it, rows) for it in _targets(args) if (rows := it._rows())]
+    if targets and all(rows.is_alone() for _, rows in targets):
+        return _leniently(function, name, args, kwargs)
+    if name.removeprefix("_foreach_") in _SCALING | _CLAMPING:
+        for gradient, rows in targets:
+            if rows.is_under_ddp or is_sharded(gradient):
+                raise WeightError(
+                    f"`{name}` cannot reach the gradient of the rows of {rows.names} during a backward pass "
+                    f"under DDP or FSDP. Scale or clip after backward() has returned. {LEAVE_IT_OUT}"
+                )
+    with torch._C.DisableTorchFunctionSubclass():
+        return function(*args, **kwargs)
+
+
+def _targets(args: Any) -> list[AnchorGradient]:
+    """The watched gradients that a function's first argument is, or lists."""
+    first = args[0] if args and isinstance(args[0], list | tuple) else args[:1]
+    return [it for it in first if isinstance(it, AnchorGradient)]
+
+
+def _writes(name: str) -> bool:
+    """A step refuses a NaN in the rows' gradient, so ``nan_to_num_`` cannot miss one in silence."""
+    is_in_place = name.endswith("_") and not name.endswith("__") and name != "nan_to_num_"
+    return is_in_place or name in _SCALING or name in ("data=", "__setitem__", "__iadd__", "__isub__")
+
+
+def is_clipping() -> bool:
+    """Whether one of PyTorch's functions for that is among the callers."""
+    callers = (it for it, _ in traceback.walk_stack(inspect.currentframe()))
+    return any(it.f_globals is vars(clip_grad) and "clip_" in it.f_code.co_name for it in callers)
+
+
+def too_late(names: list[str]) -> WeightError:
+    return WeightError(
+        f"the dense optimizer's step, or a hook of it, clips or scales the gradient of the rows of {names}, "
+        "but they had already taken this one step with all of it. Clip or scale between backward() and the "
+        f"first step(), and turn it off in the optimizer. {LEAVE_IT_OUT}"
+    )
 
 
 @cache
-def _watched_class(plain: type[Tensor]) -> type[AnchorGradient]:
+def watched_class(kind: Any, plain: Any) -> type[AnchorGradient]:
     """Under FSDP the gradient is a ``DTensor``, and has to stay one."""
     if plain is Tensor:
-        return AnchorGradient
-    return type("AnchorGradient", (AnchorGradient, plain), {"_plain_class": plain})
+        return cast(type[AnchorGradient], kind)
+    return type("AnchorGradient", (kind, plain), {"_plain_class": plain})
 
 
 # The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}
 _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
+_READING = {"data", "detach", "to", "float", "cpu", "contiguous", "norm", "linalg_vector_norm"}
+# Clipping a second time to the same norm scales by a little less than 1.
+_SAME = 1e-3
 
 
 def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Tensor | None:
     """Does to the rows' gradient what was asked of ``args[0]``, or else returns ``None``."""
-    gradient: Tensor = args[0]
+    gradient: AnchorGradient = args[0]
     others = [*args[1:], *kwargs.values()]
     if name in ("data", "detach") or (name == "data=" and args[1] is gradient):
         return gradient
@@ -430,13 +538,31 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if any(isinstance(it, Tensor) and (it.numel() != 1 or isinstance(it, AnchorGradient)) for it in others):
         return None
     if name in _SCALING or name in _CLAMPING:
-        for tensor in rows.tensors(name, whole=name in _CLAMPING):
+        tensors = rows.tensors(name, whole=name in _CLAMPING)
+        if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
+            old = past.values or []
+            new = [function(it.clone(), *args[1:], **kwargs) for it in old]
+            pairs = zip(new, old, strict=True)
+            if past.awaits_dense and not all(torch.allclose(*it, rtol=_SAME, atol=0) for it in pairs):
+                if gradient.is_in_step:
+                    raise too_late(rows.names)
+                past.was_changed = True
+            past.values = past.values and new
+        for tensor in () if past else tensors:
             function(tensor, *args[1:], **kwargs)
-        if name in _SCALING:
+        if name in _SCALING and not rows.is_stale(gradient):
             rows.scale_size(gradient, lambda it: function(it, *args[1:], **kwargs))
         return gradient
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
-        parts = [it.flatten() for it in rows.tensors(name, whole=True)]
+        tensors = rows.tensors(name, whole=True)
+        if past := rows.past_of(gradient):
+            if past.values is None and rows.is_stale(gradient):
+                raise WeightError(
+                    f"this .grad was kept past a step, but the gradient of the rows of {rows.names} is "
+                    f"forgotten once they have taken it. Take its norm before step(). {LEAVE_IT_OUT}"
+                )
+            tensors = past.values or []
+        parts = [it.flatten() for it in tensors]
         values = torch.cat([torch.zeros(1, dtype=torch.float32, device=gradient.device), *parts])
         norm: Tensor = function(values, *args[1:], **kwargs)
         return norm.to(kwargs.get("dtype") or gradient.dtype)

@@ -292,6 +292,8 @@ mod tests {
             steps_to_drain: 62,
             forecast: None,
             was_cut_off: false,
+            arrivals: Vec::new(),
+            has_met: false,
             unsent: Vec::new(),
         };
         let tables = tables().map(|table| TablePush { table, rows: rows.clone() }).collect();
