@@ -85,6 +85,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         was_cut_off: false,
                         arrivals: Vec::new(),
                         has_met: false,
+                        unsent: Vec::new(),
                     };
                     Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
                 });

@@ -77,6 +77,7 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         was_cut_off: false,
         arrivals: Vec::new(),
         has_met: false,
+        unsent: Vec::new(),
     };
     RequestBody::Push(Push { writer, sequence, tag: Some(tag), tables: Vec::new() })
 }

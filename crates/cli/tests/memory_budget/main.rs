@@ -161,6 +161,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
             was_cut_off: false,
             arrivals: Vec::new(),
             has_met: false,
+            unsent: Vec::new(),
         });
         parts.push([request]);
     }

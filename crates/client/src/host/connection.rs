@@ -294,6 +294,7 @@ mod tests {
             was_cut_off: false,
             arrivals: Vec::new(),
             has_met: false,
+            unsent: Vec::new(),
         };
         let tables = tables().map(|table| TablePush { table, rows: rows.clone() }).collect();
         let push = Push { writer: WriterId(1 << 40), sequence: Sequence(1 << 40), tag: Some(tag), tables };

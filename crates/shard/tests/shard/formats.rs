@@ -59,6 +59,7 @@ fn entries() -> Vec<LogEntry> {
         was_cut_off: false,
         arrivals: Vec::new(),
         has_met: false,
+        unsent: Vec::new(),
     };
     let part = Push { tag: Some(tag), ..push.clone() };
 
@@ -120,6 +121,7 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
             was_cut_off: false,
             arrivals: Vec::new(),
             has_met: false,
+            unsent: Vec::new(),
         };
         Push { writer: WriterId(55), sequence: Sequence(56), tag: Some(tag), tables: Vec::new() }
     };

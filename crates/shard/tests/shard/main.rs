@@ -111,6 +111,7 @@ impl Logged {
             was_cut_off: false,
             arrivals: Vec::new(),
             has_met: false,
+            unsent: Vec::new(),
         };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }
