@@ -237,6 +237,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A young row expired under a synchronous step that was waiting to be sent](bug-expiry-untold-under-a-waiting-step.md)
 - [A worker that was paused as its step returned was not told that its row had expired](bug-expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A job that was reset by one server passed for crashed there, and lost rows](bug-reset-by-one-server-passed-for-a-crash.md)
+- [So did one that was reset by all servers, and reached a coordinator](bug-reset-by-all-servers-passed-for-a-crash.md)
 - [A shard that had forgotten which ids expired misjudged late updates](bug-forgotten-expiries-misjudged-late-updates.md)
 - [A failover ended a synchronous job that had lost nothing](bug-failover-blamed-a-waiting-step.md)
 - [A late host ended a synchronous job that had lost nothing](bug-late-host-ended-a-healthy-job.md)
@@ -318,7 +319,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [An import kept the other tables from being saved](bug-import-kept-others-from-being-saved.md)
 - [An object that filters its keys kept going on other rows](bug-filtered-load-kept-going-on-other-rows.md)
-- [A failover while one host waits for another can end a job](bug-failover-in-a-wait-ends-a-job.md)
+- [A failover while one host waits for another ended a job](bug-failover-in-a-wait-ends-a-job.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)

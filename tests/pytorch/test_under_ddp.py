@@ -348,8 +348,9 @@ def load_on_one_rank_and_broadcast(client):
 
 def load_on_one_rank_and_never_broadcast_the_anchors(client):
     results = []
-    has_init_sync = "init_sync" in inspect.signature(DistributedDataParallel).parameters  # 2.6 lacks it.
-    for loader, is_sharded in itertools.product((0, 1), (True, False) if has_init_sync else (True,)):
+    for loader, is_sharded in itertools.product((0, 1), (True, False)):
+        if not is_sharded and "init_sync" not in inspect.signature(DistributedDataParallel).parameters:
+            continue  # PyTorch 2.6 always broadcasts.
         model, rank = Model(), dist.get_rank()
         loaded = {key: it + 0.1 for key, it in model.state_dict().items()}
         if client:

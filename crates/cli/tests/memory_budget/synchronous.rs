@@ -31,6 +31,7 @@ fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2
             was_cut_off: false,
             arrivals: Vec::new(),
             has_met: false,
+            unsent: Vec::new(),
         });
         request
     })

@@ -269,6 +269,7 @@ impl Host {
             was_cut_off: false,
             arrivals: Vec::new(),
             has_met: false,
+            unsent: Vec::new(),
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }
