@@ -325,13 +325,15 @@ class Client:
         self,
         url: Url,
         needed: Sequence[tuple[str, int, int]] | None,
+        replaces_earlier: bool = False,
         *,
         full: bool = False,
         progress: bool = True,
     ) -> Checkpoint:
         """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
-        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full, needed))
+        transfers = self._transfers(progress)
+        return _checkpoints.parse(transfers.checkpoint(os.fspath(url), full, needed, replaces_earlier))
 
     def restore(
         self,

@@ -83,7 +83,9 @@ class Advances:
 @final
 class Transfers:
     def __init__(self, client: Client, progress: bool) -> None: ...
-    def checkpoint(self, url: str, full: bool, needed: Sequence[tuple[str, int, int]] | None) -> str: ...
+    def checkpoint(
+        self, url: str, full: bool, needed: Sequence[tuple[str, int, int]] | None, replaces_earlier: bool
+    ) -> str: ...
     def restore(
         self,
         url: str,

@@ -259,3 +259,21 @@ def test_a_prune_spares_a_checkpoint_that_is_newer_than_the_clusters_disks(
         assert embank.prune_checkpoints(url, keep=1) == [3]
         client.restore(url, checkpoint=2, overwrite=True)
         assert contents(client) == expected
+
+
+@pytest.mark.parametrize(("way", "kept"), [("a timer", 2), ("save", 1)])
+def test_checkpoints_do_not_pile_up_while_a_table_is_replaced_again_and_again(
+    client: embank.Client, tmp_path: Path, way: str, kept: int
+) -> None:
+    model = embank.torch.Embedding(client.table("ads"))
+    for _ in range(5):
+        client.import_table("other", [[1.0]], optimizer=embank.Sgd(lr=1.0), overwrite=True)
+        if way == "save":
+            embank.torch.save(tmp_path, {"model": model})
+        else:
+            client.checkpoint(tmp_path / "tables")
+            embank.prune_checkpoints(tmp_path / "tables", keep=1)
+    assert len(embank.list_checkpoints(tmp_path / "tables")) == kept
+    client.drop_table("other")
+    client.checkpoint(tmp_path / "tables")
+    assert embank.prune_checkpoints(tmp_path / "tables", keep=1) == []

@@ -217,7 +217,10 @@ impl Bench {
     fn checkpoint(&self, full: bool) -> Result<u64> {
         Ok(self
             .cluster
-            .checkpoint(&self.location()?, SaveOptions { full, relay: self.args.relay })?
+            .checkpoint(
+                &self.location()?,
+                SaveOptions { full, relay: self.args.relay, replaces_earlier: false },
+            )?
             .bytes_written)
     }
 

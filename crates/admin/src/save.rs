@@ -12,7 +12,7 @@ use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
-use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo};
+use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo, frame};
 
 use crate::staging::name_to_be;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
@@ -41,6 +41,8 @@ pub struct SaveOptions {
     // Journal: journal/checkpoints.md, "Who writes".
     /// Pass the rows through the caller even if the servers could write them.
     pub relay: bool,
+    /// The caller is about to discard the checkpoint before, so that is not held for what this one lacks.
+    pub replaces_earlier: bool,
 }
 
 /// The tables that a job has open, each with its id and the history in which it was opened.
@@ -122,7 +124,7 @@ impl Transfers {
         lock: &WriteLock<'_>,
         latest: Option<u64>,
         at_first: &Catalog,
-        SaveOptions { full, relay }: SaveOptions,
+        SaveOptions { full, relay, replaces_earlier }: SaveOptions,
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -159,7 +161,8 @@ impl Transfers {
         let (base, needed) = (base.filter(|base| can_add_to(base, &catalog)), needed.map(Needed::names));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
-        let (earlier, is_behind) = (earlier.as_ref().filter(|it| !is_apart(it)), AtomicBool::default());
+        let (earlier, is_behind) =
+            (earlier.as_ref().filter(|it| !is_apart(it) && !replaces_earlier), AtomicBool::default());
         let mut save = Save {
             transfers: self,
             location,
@@ -317,7 +320,7 @@ struct Save<'a> {
     id: u64,
     catalog: Catalog,
     base: Option<Checkpoint>,
-    /// The latest checkpoint so far, unless that is held already.
+    /// The latest checkpoint so far, unless that is held already or is to go.
     earlier: Option<&'a Checkpoint>,
     /// Whether some shard's log lacks what `earlier` has of it.
     is_behind: AtomicBool,
@@ -340,24 +343,31 @@ impl Save<'_> {
     /// Whoever has dropped a table, or has brought old disks back, may be about to restore what `new` lacks.
     fn hold_unless_superseded(&self, new: &Checkpoint) -> Result<()> {
         let Some(earlier) = self.earlier else { return Ok(()) };
+        let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
         // A restore of all tables gives them new ids.
-        let is_kept = |old: &SavedTable| {
-            new.tables
-                .iter()
-                .any(|it| it.name == old.name && (it.id == old.id || new.history > earlier.history))
+        let is_replaced = |old: &&SavedTable| {
+            new.history == earlier.history && successor(old).is_some_and(|it| it.id != old.id)
         };
+        let replaced = BTreeSet::from_iter(earlier.tables.iter().filter(is_replaced).map(|it| &it.name));
+        let id = earlier.id;
         let why = if self.is_behind.load(Relaxed) || new.history < earlier.history {
+            self.location.hold(id)?;
             "it has updates that the cluster lacks".to_owned()
-        } else if let Some(table) = earlier.tables.iter().find(|old| !is_kept(old)) {
-            format!("its table {:?} has been dropped or replaced", table.name)
+        } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
+            self.location.hold(id)?;
+            format!("its table {:?} has been dropped", table.name)
+        } else if let Some(name) = replaced.first()
+            // Tables that are imported afresh every hour must not keep a day's checkpoints.
+            && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?}").as_bytes()))?
+        {
+            format!("its table {name:?} has been replaced")
         } else {
             return Ok(());
         };
-        let id = earlier.id;
         tracing::warn!(
             "no prune removes checkpoint {id} for a day, as {why}. If you want its rows, restore with `--checkpoint {id}`"
         );
-        self.location.hold(id)
+        Ok(())
     }
 
     fn write_passes(&mut self, created: u64, needed: Option<&[String]>) -> Result<Checkpoint> {

@@ -22,6 +22,15 @@ impl Location {
         self.add_hold(&stem(id, 0))
     }
 
+    /// Holds checkpoint `id` for a day, unless any is held under this `key`. Returns whether it did.
+    pub fn hold_once(&self, id: u64, key: u32) -> Result<bool> {
+        let is_first = !self.hold_keys()?.contains(&key);
+        if is_first {
+            self.add_hold(&stem(id, key))?;
+        }
+        Ok(is_first)
+    }
+
     /// Runs `restore` while checkpoint `id` is held. Its success also ends the holds of earlier tries with this `key`.
     ///
     /// A restore needs no right to write, so one that cannot add its hold goes on without.
@@ -65,7 +74,7 @@ impl Location {
         Ok(held)
     }
 
-    /// The keys of the restores that are running, or have failed.
+    /// The keys of the holds in force, among them those of the restores that are running or have failed.
     pub fn hold_keys(&self) -> Result<BTreeSet<u32>> {
         Ok(self.list("")?.iter().filter(|file| !has_expired(file)).filter_map(key_of).collect())
     }

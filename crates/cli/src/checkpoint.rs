@@ -102,7 +102,10 @@ impl TransferArgs {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.transfer.run_at(&args.url, |transfers, location| {
-        let saved = transfers.checkpoint(location, SaveOptions { full: args.full, relay: args.relay })?;
+        let saved = transfers.checkpoint(
+            location,
+            SaveOptions { full: args.full, relay: args.relay, replaces_earlier: false },
+        )?;
         if let Some(keep) = args.keep {
             transfers.prune(location, keep as usize)?;
         }

@@ -39,8 +39,9 @@ impl Transfers {
         url: &str,
         full: bool,
         needed: Option<Vec<(String, u32, u64)>>,
+        replaces_earlier: bool,
     ) -> PyResult<String> {
-        let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false });
+        let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false, replaces_earlier });
         let typed = |(name, id, history)| (name, TableId(id), History(history));
         let needed = needed.map(|tables| Needed(tables.into_iter().map(typed).collect()));
         with_warnings(py, || {

@@ -36,7 +36,7 @@ from embank.torch._table_checkpoint import (
     names_on_any_rank,
     reopen,
     restore_tables,
-    save_tables,
+    save_rows,
 )
 from embank.torch._table_module import TableModule, adding_modules_to, table_modules
 
@@ -117,7 +117,9 @@ def save(
         if ranks.size == 1 and is_in_step_with_others(tables):
             lock.enter_context(_save_folder.leaving_together(Path(folder), timeout))
         ranks.on_first(lambda: lock.enter_context(_save_folder.locked(Path(folder), timeout)))
-        reference = save_tables(models, tables_url or _own_tables(folder), group=group)
+        reference = save_rows(
+            models, tables_url or _own_tables(folder), group, replaces_earlier=not tables_url
+        )
         on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
         elsewhere = [] if ranks.is_first else on_first
         ranks.on_all(collect)

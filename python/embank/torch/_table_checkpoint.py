@@ -42,6 +42,13 @@ def save_tables(
         A few strings and numbers that name the checkpoint and its step. Keep them with the dense state,
         for :func:`restore_tables`.
     """
+    return save_rows(model, url, group, replaces_earlier=False)
+
+
+def save_rows(
+    model: nn.Module, url: str | os.PathLike[str], group: dist.ProcessGroup | None, *, replaces_earlier: bool
+) -> dict[str, Any]:
+    """:func:`save_tables`, also for a place whose earlier checkpoint is about to be pruned."""
     modules, ranks = table_modules(model), Ranks(group)
     tables = _tables_of(modules)
     client, location = tables[0].client, os.fspath(url)
@@ -56,7 +63,7 @@ def save_tables(
         needed = sorted(set().union(*ranks.gather(own)))
         with between_jobs(modules):
             ranks.on_all(lambda: client.flush(tables), is_long=True)
-            checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed))
+            checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
             ranks.on_all(lambda: refuse_if_shut_out(tables))
         assert checkpoint is not None
         # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
