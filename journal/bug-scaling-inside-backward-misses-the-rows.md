@@ -15,6 +15,14 @@ In one process, scaling, clamping and norms then reach the rows. Other reads are
 
 Under DDP and FSDP2 the effect depends on whether a callback runs before or after theirs, so scaling and clamping raise. Their own work is not seen: DDP's is in C++, and FSDP scales other tensors.
 
+## What the fix broke
+
+An independent tester found two regressions, and an older bug beside them. All three are fixed.
+
+- The compiler traced the new hook. `backward()` in a compiled function crashed, and on older versions a compiled `clip_grad_norm_` missed the rows. The hook and the gradient's class are now kept from it.
+- A pass that failed after a callback had taken a norm left the rows a gradient that `zero_grad()` missed. A norm now hands nothing over, and after a write `zero_grad()` is noticed.
+- `zero_grad()` in a callback missed the rows. In one process the end of the pass now drops their gradient, unless a dense optimizer has stepped first.
+
 ## What it cost
 
 One Python call for each table in each backward pass.
@@ -26,4 +34,4 @@ Assigning `.grad` during the pass is not seen, since DDP does that too. The READ
 
 ## The tests
 
-`test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows` and the one after it in `tests/pytorch/test_one_optimizer.py`, and `scale_in_a_callback` in `test_under_ddp.py`.
+`test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows` and the five after it in `tests/pytorch/test_one_optimizer.py`, and `scale_in_a_callback` in `test_under_ddp.py`.

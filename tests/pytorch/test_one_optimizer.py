@@ -188,6 +188,72 @@ def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows(client, way
     assert_same_weights(model, plain)
 
 
+def backward_with(model, callback):
+    loss = loss_of(model(torch.arange(ROWS)))
+    loss.register_hook(lambda _: torch.autograd.Variable._execution_engine.queue_callback(callback))
+    loss.backward()
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+@pytest.mark.parametrize("action", [clip, log])
+def test_zero_grad_drops_a_failed_pass_whose_gradient_a_callback_had_used(client, action, set_to_none):
+    model, plain = small_twins(client)
+    for it in model, plain:
+        dense = torch.optim.SGD(it.parameters(), 1.0)
+        optimizer = Optimizer(it, dense=dense) if it is model else dense
+        for _ in range(2):
+            with pytest.raises(ZeroDivisionError):
+                backward_with(it, lambda it=it: (action(it), 1 / 0))
+            it.zero_grad(set_to_none)
+            take_step(it, optimizer)
+            it.zero_grad(set_to_none)
+    assert_same_weights(model, plain)
+
+
+def test_a_failed_pass_adds_nothing_to_the_rows_though_a_callback_has_read_their_norm(client):
+    model, plain = small_twins(client)
+    optimizer = Optimizer(model)
+    with pytest.raises(ZeroDivisionError):
+        backward_with(model, lambda: (log(model), 1 / 0))
+    optimizer.step()
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+@pytest.mark.parametrize("first", ["nothing", "clip", "dense step"])
+def test_zero_grad_in_a_callback_of_the_backward_pass_reaches_the_rows(client, first, set_to_none):
+    model, plain = small_twins(client)
+    for it in model, plain:
+        dense = torch.optim.SGD(it.parameters(), 1.0)
+        optimizers = [dense, Optimizer(it)] if it is model else [dense]
+        action = {"nothing": lambda: None, "clip": lambda it=it: clip(it), "dense step": dense.step}[first]
+        for _ in range(2):
+            backward_with(it, lambda it=it, action=action: (action(), it.zero_grad(set_to_none)))
+            for optimizer in optimizers[first == "dense step" :]:
+                optimizer.step()
+            take_step(it, *optimizers)
+            it.zero_grad(set_to_none)
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("part", ["backward", "clipping", "all"])
+def test_the_rest_of_a_training_step_may_be_compiled_too(client, part):
+    model, plain = small_twins(client)
+
+    def train(it, optimizer, wrap):
+        backward = wrap(lambda: loss_of(it(torch.arange(ROWS))).backward(), "backward")
+        clipping = wrap(lambda: clip(it), "clipping")
+        step = wrap(lambda: (optimizer.zero_grad(), backward(), clipping(), optimizer.step()), "all")
+        for _ in range(3):
+            step()
+
+    torch.compiler.reset()
+    train(plain, torch.optim.SGD(plain.parameters(), 1.0), lambda it, _: it)
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0))
+    train(model, optimizer, lambda it, name: torch.compile(it, backend="aot_eager") if name == part else it)
+    assert_same_weights(model, plain)
+
+
 def test_scaling_early_in_a_backward_pass_reaches_only_the_earlier_passes(client):
     model, plain = small_twins(client)
     for it in model, plain:

@@ -360,7 +360,7 @@ class Rows(Protocol):
 
     def is_alone(self) -> bool: ...
 
-    def tensors(self, action: str, *, whole: bool) -> list[Tensor]: ...
+    def tensors(self, action: str, *, whole: bool, only_reads: bool = False) -> list[Tensor]: ...
 
     def past_of(self, gradient: AnchorGradient) -> Past | None: ...
 
@@ -413,6 +413,7 @@ class AnchorGradient(Tensor):
         return alias  # type: ignore[no-any-return]
 
     @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name = name_of(function)
         answer = _in_backward if is_in_backward() and not name.endswith("zero_") else _strictly
@@ -425,6 +426,7 @@ class InHook(AnchorGradient):
     is_in_step = True
 
     @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
         return _leniently(function, name_of(function), args, kwargs or {})
 
@@ -554,7 +556,7 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
             rows.scale_size(gradient, lambda it: function(it, *args[1:], **kwargs))
         return gradient
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
-        tensors = rows.tensors(name, whole=True)
+        tensors = rows.tensors(name, whole=True, only_reads=True)
         if past := rows.past_of(gradient):
             if past.values is None and rows.is_stale(gradient):
                 raise WeightError(

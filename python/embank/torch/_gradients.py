@@ -102,18 +102,35 @@ class BackwardPass:
             found._hand_over()
 
     @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def note_accumulated(cls, pending: ref[PendingGradients], anchor: Tensor) -> None:
         """The anchor's hook. Other hooks and callbacks may use its gradient before the pass is over."""
         found, gradients = cls._running.get(torch._C._current_graph_task_id()), pending()
         if found and gradients and gradients in found._modules and anchor.grad is not None:
             found._complete.add(gradients)
             gradients.attach(anchor, anchor.grad)
+            anchor.grad.was_zeroed = gradients.has_dense_stepped = False  # type: ignore[attr-defined]
 
     @classmethod
     def catch_up(cls, pending: PendingGradients) -> None:
         """Hands over this pass's part of these gradients, if the anchor's gradient has its own."""
         if (found := cls._running.get(torch._C._current_graph_task_id())) and pending in found._complete:
             found._hand_over(only=pending)
+            anchor = found._modules[pending].anchor
+            if anchor.grad is not None:  # The pass may yet fail, and `zero_grad()` must then be noticed.
+                pending.leave_pass(_AsLeft(anchor, anchor.grad, None, 0))
+
+    @classmethod
+    def preview(cls, pending: PendingGradients) -> list[Tensor] | None:
+        """What :meth:`catch_up` would make of these gradients, if it has anything to do."""
+        found = cls._running.get(torch._C._current_graph_task_id())
+        if not found or pending not in found._complete:
+            return None
+        by_table = [[] if it.values is None else [(it.batch, it.values)] for it in pending.by_table]
+        for owner, index, batch, gradient in found._parts:
+            if owner is pending:
+                by_table[index].append((batch, gradient))
+        return [merge(parts)[1] for parts in by_table if parts]
 
     def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
         """Adds to the gradient for ``module.tables[index]``."""
@@ -135,6 +152,7 @@ class BackwardPass:
             for pending, index, batch, gradient in parts:
                 pending.add(index, batch, gradient)
 
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self) -> None:
         anchors = [module.anchor for module in self._modules.values()]
         with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
@@ -142,8 +160,17 @@ class BackwardPass:
                 function(items)
             with _LOCK:
                 self._hand_over()
+                self._follow_zero_grad()
                 self._leave(anchors)
                 BackwardPass.ended += 1
+
+    def _follow_zero_grad(self) -> None:
+        """Of a hook or callback. If a dense optimizer has stepped first, the rows have yet to."""
+        for pending in self._complete:
+            gradient = self._modules[pending].anchor.grad
+            is_cleared = gradient is None or getattr(gradient, "was_zeroed", False)
+            if is_cleared and pending.is_alone() and not pending.has_dense_stepped:
+                pending.clear()
 
     def _leave(self, anchors: list[Tensor]) -> None:
         gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
@@ -183,6 +210,8 @@ class PendingGradients:
         """The optimizer of the other weights that last stepped the anchor."""
         self.is_due = False
         """Whether that optimizer has stepped since the last backward pass."""
+        self.has_dense_stepped = False
+        """The same since the anchor last got a gradient, for a pass that is not over."""
         self.found_inf: Tensor | None = None
         """Set by a ``GradScaler`` if any gradient of the optimizer that holds the anchor has overflowed."""
         self.size = 0.0
@@ -223,6 +252,7 @@ class PendingGradients:
 
     def note_dense_step(self) -> None:
         """Hears that an optimizer which holds the anchor has stepped."""
+        self.has_dense_stepped = True
         if self._pushed and (past := self._pushed()):
             past.awaits_dense, past.values = False, None
 
@@ -306,7 +336,7 @@ class PendingGradients:
         if self._anchor and not self.is_due and self._anchor.was_cleared():
             self.discard()
 
-    def tensors(self, action: str, *, whole: bool) -> list[Tensor]:
+    def tensors(self, action: str, *, whole: bool, only_reads: bool = False) -> list[Tensor]:
         """The gradients, for an ``action``. A norm or a clamp needs each table's ``whole`` gradient."""
         if self.early_push:
             raise WeightError(
@@ -319,6 +349,8 @@ class PendingGradients:
                 "have parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
+        if only_reads and (so_far := BackwardPass.preview(self)) is not None:
+            return so_far
         BackwardPass.catch_up(self)
         self.before_use()
         return self.values()
