@@ -219,15 +219,17 @@ def test_an_import_after_a_drop_keeps_no_other_table_from_being_saved(
     assert embank.prune_checkpoints(URL, keep=1) == []
 
 
-@pytest.mark.parametrize("then", ["stays away", "is made anew"])
+@pytest.mark.parametrize("then", ["stays away", "is made anew", "is made anew after a restore"])
 def test_a_prune_spares_the_last_checkpoint_of_a_table_that_was_dropped_for_its_restore(
     client: embank.Client, tmp_path: Path, then: str
 ) -> None:
     train(client, 1, IDS[:100], name="other")
     url, expected = tmp_path / "saved", contents(client)
     client.checkpoint(url)
+    if then.endswith("a restore"):
+        client.restore(url, overwrite=True)
     client.drop_table("ads")
-    if then == "is made anew":
+    if then.startswith("is made anew"):
         open_table(client)
     client.checkpoint(url)
     client.checkpoint(url)

@@ -345,9 +345,10 @@ impl Save<'_> {
         let Some(earlier) = self.earlier else { return Ok(()) };
         let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
         // A restore of all tables gives them new ids.
-        let is_replaced = |old: &&SavedTable| {
-            new.history == earlier.history && successor(old).is_some_and(|it| it.id != old.id)
-        };
+        let is_restored =
+            |id| new.history > earlier.history && self.catalog.table(id).is_some_and(|it| it.is_imported);
+        let is_replaced =
+            |old: &&SavedTable| successor(old).is_some_and(|it| it.id != old.id && !is_restored(it.id));
         let replaced = BTreeSet::from_iter(earlier.tables.iter().filter(is_replaced).map(|it| &it.name));
         let id = earlier.id;
         let why = if self.is_behind.load(Relaxed) || new.history < earlier.history {
