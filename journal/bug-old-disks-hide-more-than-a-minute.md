@@ -24,13 +24,7 @@ Three messages have a new field, which older builds skip, and a data folder has 
 Every disk and memory that the coordinator can reach is then exactly as it would be had all power failed at that moment, after which the shard must serve. So no rule can tell the two apart.
 The ways out each break a promise: to stop training a minute into the outage, or to keep a shard with two sound copies down until a dead third server returns.
 
-Two sources of later state are not used. A coordinator with etcd has no disk, and a standby's memory is not asked if the leader has restarted and leads again.
-And a witness that returns after the shard has gone on says nothing about it. Neither has been tried. Neither can close the issue, since the case above may have no standby and no witness, but each could narrow it:
+A witness that returns after the shard has gone on, or a standby coordinator that outlived the leader, now [has the loss reported](bug-late-word-of-old-disks-was-ignored.md).
 
-- A standby hears every report, so one that stayed up knows the later position. It could give that to the servers as a mark, in its answer to a report. The leader would then have to hold a cold shard back until its holders
-  had heard from every coordinator or given up on it, or it would decide first.
-- A late witness cannot stop the old rows from being served: until it returns, the run is that of a power failure. It could only have the loss reported afterwards. Comparing its mark with the shard's position is no use,
-  since a later epoch is beyond every mark. That takes a record of where the mark's epoch ended and who held it, which outlasts later epochs.
-
-**The tests.** `disks_that_are_a_minute_old_are_noticed_whatever_the_failure_timeout` in `testing/sim/tests/scenarios.rs`, and the five after it, of which the last is expected to fail.
+**The tests.** `disks_that_are_a_minute_old_are_noticed_whatever_the_failure_timeout` in `testing/sim/tests/scenarios.rs`, and those after it, of which the last is expected to fail.
 On real processes, `test_a_third_server_notices_two_disks_from_the_coordinators_outage` in `tests/cluster/test_lost_map.py`.

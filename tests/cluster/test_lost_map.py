@@ -239,6 +239,62 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
         assert read(cluster.address, "ads") == [2 + rounds]
 
 
+def test_a_witness_that_returns_after_the_shard_has_gone_on_reports_the_loss(tmp_path: Path) -> None:
+    first_mark_due = time.monotonic() + 10
+    with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
+        [coordinator], holders = cluster.coordinators, cluster.holders()
+        (witness,) = (server for server in cluster.servers if server not in holders)
+        marks = witness.data / "marks"
+        for server in holders:
+            wait_until(partial(has_saved, server, witness.address), "they know where the witness listens")
+        with embank.connect(cluster.address) as client:
+            table = open_table(client, "ads")
+
+            def add_one() -> None:
+                table.update([7], -np.ones((1, 1), np.float32))
+                table.flush()
+
+            add_one()
+            coordinator.kill()
+            for number, server in enumerate(holders):
+                server.pause()
+                shutil.copytree(server.data, tmp_path / f"old-{number}")
+                server.resume()
+            add_one()
+            # On a slow machine, a mark from before that update may be on its way.
+            rounds = 1 if time.monotonic() < first_mark_due - 1 else 2
+            for _ in range(rounds):
+                marks.unlink(missing_ok=True)
+                add_one()
+                wait_until(marks.exists, "the witness has saved a mark")
+
+        def restart_with(disks: str) -> None:
+            cluster.kill_all()
+            coordinator.start()
+            for number, server in enumerate(holders):
+                server.data.rename(tmp_path / f"before-{disks}-{number}")
+                (tmp_path / f"{disks}-{number}").rename(server.data)
+                server.start()
+            for server in holders:
+                cluster.id_of(server)
+
+        restart_with("old")
+        with embank.connect(cluster.address) as client:
+            table = client.table("ads")
+            assert table.read([7])[0].item() == 1
+            witness.start()
+            wait_until(lambda: cluster.status()["history"] == 1, "the loss is known")
+            with pytest.raises(embank.HistoryChanged):
+                wait_until(lambda: table.read([7]) is None, "the trainer is told")
+        assert "Shard 0 went on from old disks" in cluster.run("status")
+
+        # The runbook's way back.
+        restart_with("before-old")
+        wait_until(lambda: run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        assert read(cluster.address, "ads") == [2 + rounds]
+        assert "old disks" not in cluster.run("status")
+
+
 def test_a_server_whose_map_conflicts_is_refused_with_its_folder_untouched(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=3, shards=1) as cluster:
         write(cluster.address, first=5)

@@ -7,7 +7,7 @@ use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
 use crate::map::{
-    ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
+    ClusterMap, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
 };
 use crate::monitor::{Monitor, is_replaced};
 use crate::report::RowsHeld;
@@ -321,10 +321,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     placement.forming = Some(Pair { epoch, primary, backup });
     (placement.from_scratch, placement.from_former) = (best.is_none() && former.is_none(), former.is_some());
     let salvaged = former.map_or(best_tip, |(tip, _)| tip);
-    let after = map.given_up.get(&shard).map_or(salvaged, |earlier| earlier.after.min(salvaged));
-    map.given_up.insert(shard, GivenUp { after, before: epoch });
-    map.catalog.history = map.catalog.history.next();
-    map.catalog.last_loss = map.catalog.history;
-    map.catalog.revision += 1;
+    map.give_up(shard, salvaged, epoch);
+    map.begin_history_after_loss();
     Ok(())
 }

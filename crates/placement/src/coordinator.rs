@@ -26,7 +26,7 @@ use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::slow_disks::SlowDisk;
 use crate::spare_copies::SpareCopies;
-use crate::{balance, lost_epochs, repair};
+use crate::{balance, cold_starts, lost_epochs, repair};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
 const MINORITY_TIMEOUTS: u32 = 10;
@@ -198,7 +198,16 @@ impl Coordinator {
     /// The map that should replace [`Self::map`], if any.
     pub fn decide(&mut self, now: Time) -> Option<ClusterMap> {
         self.tick(now);
-        if self.is_behind() || !self.should_lead(now) {
+        if self.is_behind() {
+            return None;
+        }
+        // A standby does this too, since it may be the only one that knows.
+        if let Some(next) = cold_starts::own_up(&self.map, &self.monitor)
+            && self.confirm(&next)
+        {
+            return self.propose(next);
+        }
+        if !self.should_lead(now) {
             return None;
         }
         let mut next = ClusterMap::clone(&self.map);

@@ -11,6 +11,7 @@
 
 mod balance;
 mod change;
+mod cold_starts;
 mod coordinator;
 pub mod eligibility;
 mod free_space;
@@ -31,6 +32,7 @@ mod spare_copies;
 mod twins;
 
 pub use change::Change;
+pub use cold_starts::ColdStart;
 pub use coordinator::{Coordinator, Decision};
 pub use intents::{Intent, NotedIntent};
 pub use lineage::{Lineage, MapVersion, Relation};

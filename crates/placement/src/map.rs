@@ -9,6 +9,7 @@ use embank_wire::control::AcceptedLoss;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::cold_starts::ColdStart;
 use crate::intents::NotedIntent;
 use crate::lineage::{Lineage, MapVersion, Relation};
 use crate::report::{ReplicaReport, RowsHeld};
@@ -54,6 +55,8 @@ pub struct ClusterMap {
     pub given_up: BTreeMap<ShardId, GivenUp>,
     /// What callers are about to change, newest first.
     pub intents: Vec<NotedIntent>,
+    /// Where shards have lately gone on from their disks, newest first.
+    pub cold_starts: Vec<ColdStart>,
 }
 
 /// The part of a shard's log that accepted losses went on without. A server that was away may turn up with it.
@@ -288,6 +291,7 @@ impl ClusterMap {
             rewritten_by: 0,
             given_up: BTreeMap::new(),
             intents: Vec::new(),
+            cold_starts: Vec::new(),
         }
     }
 
@@ -323,6 +327,12 @@ impl ClusterMap {
     /// What the call with this `token` was answered, if it has accepted a loss.
     pub fn accepted_loss(&self, token: u64) -> Option<AcceptedLoss> {
         self.accepted_losses.iter().find(|(its, _)| token != 0 && *its == token).map(|&(_, loss)| loss)
+    }
+
+    /// The shards that were found to have gone on from old disks, if that is what began the present history.
+    pub fn late_losses(&self) -> impl Iterator<Item = (ColdStart, LogIndex)> {
+        let starts = self.cold_starts.iter().filter(|start| start.history == self.catalog.history);
+        starts.filter_map(|start| Some((*start, start.lost_through?)))
     }
 
     /// Whether that run of a server is still going, as far as the map knows.
@@ -482,6 +492,19 @@ impl ClusterMap {
                 None => assert!(!from_scratch, "only a forming primary starts shard {shard} from scratch"),
             }
         }
+    }
+
+    /// Notes that `shard` goes on without what was logged `after` that position and `before` that epoch.
+    pub(crate) fn give_up(&mut self, shard: ShardId, after: Position, before: Epoch) {
+        let all = self.given_up.entry(shard).or_insert(GivenUp { after, before });
+        (all.after, all.before) = (all.after.min(after), all.before.max(before));
+    }
+
+    /// Makes workers drop their caches, and tell their trainers.
+    pub(crate) fn begin_history_after_loss(&mut self) {
+        self.catalog.history = self.catalog.history.next();
+        self.catalog.last_loss = self.catalog.history;
+        self.catalog.revision += 1;
     }
 
     /// Whether the two differ in anything that rows depend on.

@@ -13,7 +13,7 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::map::{ClusterMap, Member, Position, ServerState};
+use crate::map::{ClusterMap, Member, Pair, Position, ServerState};
 use crate::report::ReplicaReport;
 
 /// How many servers a primary tells. A shard's backup may be among them, and is then not told of that shard.
@@ -34,6 +34,14 @@ pub struct Mark {
     pub committed: Position,
 }
 
+impl Mark {
+    /// Only a holder is believed: after an old map was put back, another run may have been in an epoch whose number was
+    /// given out again.
+    pub fn is_from(&self, pair: Pair) -> bool {
+        pair.members().any(|it| it == self.holder) && self.committed.epoch <= pair.epoch
+    }
+}
+
 /// The highest mark of each shard.
 #[derive(Debug, Default)]
 pub struct Marks(BTreeMap<ShardId, Mark>);
@@ -51,12 +59,14 @@ impl Marks {
         has_news
     }
 
-    /// The position that `shard` is known to have committed. Only a holder of the active epoch is believed: after an old
-    /// map was put back, another run may have been in an epoch whose number was given out again.
+    /// The position that `shard` is known to have committed. Only a holder of the active epoch is believed.
     pub fn committed(&self, map: &ClusterMap, shard: ShardId) -> Option<Position> {
         let (mark, active) = (self.0.get(&shard)?, map.placement(shard).active?);
-        let is_holder = active.members().any(|it| it == mark.holder);
-        (is_holder && mark.committed.epoch <= active.epoch).then_some(mark.committed)
+        mark.is_from(active).then_some(mark.committed)
+    }
+
+    pub(crate) fn of(&self, shard: ShardId) -> Option<&Mark> {
+        self.0.get(&shard)
     }
 
     /// Those that say more than `map` does.
@@ -97,6 +107,7 @@ impl MarkSender {
 
 fn is_beyond(mark: &Mark, map: &ClusterMap) -> bool {
     map.committed.get(mark.shard.0 as usize).is_some_and(|&recorded| recorded < mark.committed)
+        || map.cold_starts.iter().any(|start| start.is_refuted_by(mark, map))
 }
 
 /// The next servers by id, on as many machines as can be: the disks of one machine are put back together.

@@ -48,6 +48,8 @@ pub(crate) struct Monitor {
     known_committed: BTreeMap<ShardId, Position>,
     /// And the highest that a witness has passed on.
     marks: Marks,
+    /// And what holders last reported before they restarted. A leader that is younger than we are has not heard that.
+    last_words: Marks,
     slow_disks: SlowDisks,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
@@ -89,6 +91,7 @@ impl Monitor {
             broken_links,
             known_committed,
             marks: Marks::default(),
+            last_words: Marks::default(),
             slow_disks: SlowDisks::new(timeout),
             listening_since: now,
             stood_by: now,
@@ -130,6 +133,15 @@ impl Monitor {
             return;
         }
         self.starting.remove(&report.member);
+        if let Some(ended) = self.servers.get(&report.member.server).filter(|_| previous.is_none()) {
+            let Report { member: holder, ref replicas, .. } = ended.report;
+            let marks = replicas.iter().map(|it| Mark { shard: it.shard, holder, committed: it.committed });
+            let held = |mark: &Mark| {
+                let active = map.shards.get(mark.shard.0 as usize).and_then(|placement| placement.active);
+                active.is_some_and(|pair| mark.is_from(pair))
+            };
+            self.last_words.add(&Vec::from_iter(marks.filter(held)));
+        }
         let pinged = previous.map(|heard| heard.pinged).unwrap_or_default();
         let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
         let is_stuck =
@@ -341,6 +353,11 @@ impl Monitor {
     pub fn known_committed(&self, map: &ClusterMap, shard: ShardId) -> Position {
         let heard = self.known_committed.get(&shard).copied().into_iter();
         heard.chain(self.marks.committed(map, shard)).fold(map.committed[shard.0 as usize], Position::max)
+    }
+
+    /// The most that we have heard of `shard` from a holder that has restarted since.
+    pub fn last_word(&self, shard: ShardId) -> Option<&Mark> {
+        self.last_words.of(shard)
     }
 
     /// The servers that may be the next primary of `shard`.

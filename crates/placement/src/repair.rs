@@ -6,6 +6,7 @@
 use embank_rows::ShardId;
 
 use crate::balance::Load;
+use crate::cold_starts;
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::Monitor;
@@ -35,6 +36,7 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
             && (primary, backup) != (pair.primary, pair.backup)
         {
             let lacks_room = backup.is_some_and(|backup| !space.has_room(map, shard, backup));
+            cold_starts::note(map, monitor, shard, primary);
             map.shards[index].form(primary, backup);
             map.shards[index].lacks_room = lacks_room;
         }

@@ -389,6 +389,62 @@ fn and_if_the_holders_machines_have_many_servers_which_all_lose_their_marks() {
     }));
 }
 
+/// Starts the holders, and lets the shard serve. Returns whether a loss is then reported, given what happens `next`.
+fn is_loss_reported_late(world: &mut World, next: impl Fn(&mut World)) -> bool {
+    let (history, epoch) = (world.map().catalog.history, world.map().shards[0].epoch());
+    world.holders(0).into_iter().for_each(|server| world.inject(Fault::Start(Server(server))));
+    wait(world, |world| world.map().shards[0].active.is_some_and(|pair| pair.epoch > epoch));
+    next(world);
+    world.run_for(seconds(15.0));
+    let reported = world.map().late_losses().count() as u64;
+    assert_eq!(world.map().catalog.history.0, history.0 + reported, "it is reported once");
+    reported > 0
+}
+
+#[test]
+fn a_witness_that_returns_late_reports_old_disks_and_no_sound_ones() {
+    for (are_sound, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let outage = Some(Fault::Kill(Coordinator(0)));
+        let is_lost = is_lost_after(Plan::calm(0, 3, 1), outage, are_sound, |world, others| {
+            let (witness, host) = (others[0], Server(others[0]));
+            world.inject(if restarts { Fault::Stop(witness, Stop::PowerCut) } else { Fault::Pause(host) });
+            world.inject(Fault::Start(Coordinator(0)));
+            let is_reported = is_loss_reported_late(world, |world| {
+                // Neither a later restart of the holders nor a new coordinator makes it forgotten.
+                world.run_for(seconds(3.0));
+                let holders = world.holders(0);
+                holders.iter().for_each(|&server| world.inject(Fault::Stop(server, Stop::PowerCut)));
+                new_coordinator(world, &[]);
+                assert!(!is_loss_reported_late(world, |_| ()));
+                world.inject(if restarts { Fault::Start(host) } else { Fault::Resume(host) });
+            });
+            assert_eq!(is_reported, !are_sound);
+        });
+        assert!(!is_lost);
+    }
+}
+
+#[test]
+fn a_standby_that_outlived_the_leader_reports_old_disks_and_no_sound_ones() {
+    for are_sound in [false, true] {
+        let mut plan = Plan::calm(0, 2, 1);
+        plan.coordinators = 2;
+        let links = Vec::from_iter((0..2).map(|it| (Coordinator(it), Etcd)));
+        let is_lost = is_lost_after(plan, Some(Fault::Cut(links.clone())), are_sound, |world, _| {
+            // Until the servers' complaints are stale, the standby would take over and keep the shard down.
+            world.run_for(seconds(3.0));
+            let leader = world.map().leader.unwrap();
+            let host = Coordinator(leader.0 as usize);
+            [Fault::Kill(host), Fault::Mend(links.clone()), Fault::Start(host)]
+                .into_iter()
+                .for_each(|fault| world.inject(fault));
+            assert_eq!(is_loss_reported_late(world, |_| ()), !are_sound);
+            assert_eq!(world.map().leader, Some(leader));
+        });
+        assert!(!is_lost);
+    }
+}
+
 #[test]
 #[should_panic(
     expected = "known issue: With no third server to ask, two old disks can hide the loss of a whole outage's updates"

@@ -37,6 +37,7 @@ impl Coordinator {
             redundant: shards.iter().all(|shard| shard.state <= ShardCondition::Moving) && map.is_redundant(),
             trouble: self.readiness().err(),
             warnings: [
+                Vec::from_iter(loss_warnings(&map)),
                 self.refusals.recent(),
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
@@ -136,6 +137,16 @@ impl Coordinator {
             round_times: round_times.flatten(),
         }
     }
+}
+
+fn loss_warnings(map: &ClusterMap) -> impl Iterator<Item = String> {
+    map.late_losses().map(|(start, last)| {
+        format!(
+            "Shard {} went on from old disks, whose log ended at entry {}, though entry {last} had been acknowledged. \
+             Those updates are lost, and other shards may have lost some too: see \"Old disks were noticed late\" in the runbook.",
+            start.shard, start.tip.index
+        )
+    })
 }
 
 fn shard_status(
@@ -246,6 +257,9 @@ pub(super) fn log_changes(before: &ClusterMap, map: &ClusterMap) {
             fully_replicated = new.fully_replicated,
             "a shard changed"
         );
+    }
+    if before.catalog.history != map.catalog.history {
+        loss_warnings(map).for_each(|warning| tracing::error!(revision, "{warning}"));
     }
     if before.catalog != map.catalog {
         let (tables, history) = (map.catalog.tables.len(), map.catalog.history.0);
