@@ -10,6 +10,7 @@ import pytest
 import embank
 from harness import NO_CACHE, Cluster, Node, run_embank, wait_until
 from harness.disk import FaultyDisk
+from known_issues import within
 
 IDS, DIM = np.arange(100), 256
 SLOW_COPIES = ["--copy-rate", "256KiB"]
@@ -117,6 +118,55 @@ def test_an_accepted_loss_wipes_no_sound_copy_for_old_rows_that_are_spoilt(
         assert f"from the copy on server {oldest_id}," in "".join(answers)
         assert "run accept-loss again" in stale.log.read_text()
         assert fault == "no folder" or (stale.data / "orphan-0" / log.name).exists()
+
+
+@pytest.mark.parametrize("given_up_by", ["accept-loss", "forget"])
+@pytest.mark.parametrize("is_damaged", [True, False])
+def test_no_sound_copy_gives_way_to_one_that_is_still_being_read(
+    tmp_path: Path, given_up_by: str, is_damaged: bool
+) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        add(cluster, 1)
+        primary, oldest = cluster.holders()
+        primary_id, oldest_id = cluster.id_of(primary), cluster.id_of(oldest)
+        oldest.kill()
+        newer = cluster.new_server()
+        disk = FaultyDisk(newer)
+        newer_id = cluster.id_of(newer.start())
+        cluster.wait_until_redundant(without=[oldest])
+        add(cluster, 1)
+        logs = [*(newer.data / "shard-0").glob("log-*")]
+
+        def is_log_trimmed() -> bool:
+            add(cluster, 1, len(IDS) + np.arange(25_000))
+            return not any(map(Path.exists, logs))
+
+        wait_until(is_log_trimmed, "the old copy could not catch up")
+        newer.kill()
+        primary.destroy()
+        extents = sorted((newer.data / "shard-0").glob("extent-*"))
+        disk.hold_reads_of(extents[0])
+        for extent in extents if is_damaged else []:
+            spoil(extent)
+        oldest.args += ["--disk-reserve", str(shutil.disk_usage(tmp_path).free * 3 // 4)]
+        for server in oldest, newer:
+            cluster.id_of(server.start())
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "it is lost")
+
+        if given_up_by == "forget":
+            wait_until(lambda: not run_embank("forget", cluster.address, primary_id).returncode, "it is dead")
+        else:
+            early = run_embank("accept-loss", cluster.address, 0, "--timeout", 2)
+            assert early.returncode == 1, early.stdout
+        # Time for the harm, which a slow machine can only hide.
+        within(1, (oldest.data / "former-0").exists)
+        disk.release_reads()
+
+        if is_damaged or given_up_by == "accept-loss":
+            assert f"from the copy on server {oldest_id if is_damaged else newer_id}," in accept_loss(cluster)
+        assert counts(cluster) == {1 if is_damaged else 2}
+        if is_damaged:
+            assert "keeping a replica's old rows" not in oldest.log.read_text()
 
 
 def test_old_rows_that_were_chosen_outlast_a_restart_and_a_loss_of_long_ago(tmp_path: Path) -> None:

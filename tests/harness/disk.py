@@ -18,6 +18,10 @@ _SOURCE = r"""
 
 ssize_t read(int fd, void *to, size_t bytes) {
     struct stat file, bad;
+    while (!stat(getenv("STUCK_FILE"), &bad) && !fstat(fd, &file)
+        && file.st_ino == bad.st_ino && file.st_dev == bad.st_dev) {
+        usleep(10000);
+    }
     if (!stat(getenv("UNREADABLE_FILE"), &bad) && !fstat(fd, &file)
         && file.st_ino == bad.st_ino && file.st_dev == bad.st_dev) {
         errno = EIO;
@@ -68,10 +72,19 @@ class FaultyDisk:
         server.env |= {"UNREADABLE_FILE": str(self._unreadable), "SLOW_FLAG": str(self._slow)}
         self._no_room, self._refused = map(server.data.with_suffix, [".no-room", ".refused"])
         server.env |= {"NO_ROOM_FOR": str(self._no_room), "REFUSED_FLAG": str(self._refused)}
+        self._stuck = server.data.with_suffix(".stuck")
+        server.env |= {"STUCK_FILE": str(self._stuck)}
 
     def lose_sectors_of(self, file: Path) -> None:
         """Fail every read of `file` with EIO. A new file of the same name is sound."""
         self._unreadable.hardlink_to(file)
+
+    def hold_reads_of(self, file: Path) -> None:
+        """Make every read of `file` wait for `release_reads`."""
+        self._stuck.hardlink_to(file)
+
+    def release_reads(self) -> None:
+        self._stuck.unlink()
 
     def slow_down(self) -> None:
         """Make every sync take `slow_sync_ms`."""

@@ -66,7 +66,8 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
         Change::Forget { server } => forget(map, monitor, *server),
         Change::AcceptLoss { shard } => {
             check_lost(map, monitor, *shard)?;
-            accept_loss(map, monitor, *shard)
+            accept_loss(map, monitor, *shard)?;
+            Ok(())
         }
     };
     made?;
@@ -279,7 +280,7 @@ fn has_rows_for(
     }
 }
 
-fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Cause> {
+fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Error> {
     let copy = |member: &Member| monitor.replica(*member, shard);
     let mut members: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
@@ -312,6 +313,14 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     ensure(backup.is_some() || map.settings.min_copies < 2, || {
         "the shard needs servers on two machines: start another".to_owned()
     })?;
+
+    // Its backup may have to give up sound rows for these, which could yet prove damaged.
+    if copy(&primary).is_some_and(|copy| copy.rows == RowsHeld::Loading) {
+        let server = primary.server;
+        return Err(Error::unavailable(format!(
+            "server {server} has the best copy of shard {shard}, and is still reading it: wait for it, or stop it"
+        )));
+    }
 
     // The logs' epochs count too, in case the map was restored from a backup.
     let seen = members.iter().filter_map(copy).map(|copy| copy.tip.epoch.max(copy.epoch));

@@ -196,5 +196,7 @@ fn cheapest_pair(
     pairs
         .filter_map(|(primary, backup)| Some((cost(primary, backup)?, (primary, backup))))
         .min()
+        // Rows that are still being read could yet prove damaged, so no others are given up for them.
+        .filter(|(cost, _)| !(cost.primary_loading && cost.backup_needs == Needs::Overwriting))
         .map(|best| best.1)
 }
