@@ -349,6 +349,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](bug-defaults-miss-the-aim-at-a-low-rate.md)
 - [Two old disks could hide the loss of more than a minute's updates](bug-old-disks-hide-more-than-a-minute.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
+- [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)

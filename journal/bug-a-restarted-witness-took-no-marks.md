@@ -11,6 +11,6 @@ If it takes any free port, it listens for them on the one that its saved map nam
 
 **What it cost.** Such a server hangs up on all other callers at that port, who dial again. They used to wait on an open connection, or be refused. The file `marks` can change before a coordinator has accepted the folder.
 
-**What stays.** A witness that cannot be reached at the map's address counts as away: one that has moved to another host or fixed port, or for as long as its former port is taken. It tries that every second.
+A witness that has moved to another host or fixed port [asks for its marks](bug-a-moved-witness-got-no-marks.md).
 
 **The test.** `test_a_third_server_notices_two_disks_from_the_coordinators_outage` in `tests/cluster/test_lost_map.py`.

@@ -177,7 +177,7 @@ def has_saved(server: Node, address: str) -> bool:
     return saved_map.exists() and address.encode() in saved_map.read_bytes()
 
 
-@pytest.mark.parametrize("restarts", ["never", "on a fixed port", "on any port"])
+@pytest.mark.parametrize("restarts", ["never", "on a fixed port", "on any port", "at a new address"])
 def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path: Path, restarts: str) -> None:
     first_mark_due = time.monotonic() + 10
     with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
@@ -204,6 +204,8 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
                 witness.kill()
                 if restarts == "on any port":
                     witness.args[-1] = "127.0.0.1:0"
+                if restarts == "at a new address":
+                    witness.args[-1] = f"127.0.0.1:{free_port()}"
                 witness.start()
             for number, server in enumerate(holders):
                 server.pause()
@@ -237,6 +239,25 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
             server.kill()
         restart_with("before-old")
         assert read(cluster.address, "ads") == [2 + rounds]
+
+
+def test_a_witness_that_moves_while_etcd_is_down_gets_its_marks(tmp_path: Path) -> None:
+    """The coordinator admits it, but cannot put its new address into the map."""
+    with Etcd(tmp_path / "etcd") as etcd, Cluster(tmp_path / "cluster", 3, 1, etcd=etcd) as cluster:
+        holders = cluster.holders()
+        (witness,) = (server for server in cluster.servers if server not in holders)
+        with embank.connect(cluster.address) as client:
+            table = open_table(client, "ads")
+            for server in cluster.servers:
+                wait_until(partial(has_saved, server, "ads"), "all have saved the map")
+            etcd.kill()
+            witness.kill()
+            (witness.data / "marks").unlink(missing_ok=True)
+            witness.args += ["--listen", f"127.0.0.1:{free_port()}"]
+            witness.start()
+            table.update([7], -np.ones((1, 1), np.float32))
+            table.flush()
+            wait_until((witness.data / "marks").exists, "the witness has saved a mark")
 
 
 def test_a_witness_that_returns_after_the_shard_has_gone_on_reports_the_loss(tmp_path: Path) -> None:

@@ -81,4 +81,6 @@ pub(crate) struct PeerHello {
     pub marks: Vec<Mark>,
     /// The link is only for asking which synchronous jobs have live hosts. The answer is a list of their ids.
     pub asks_for_jobs: bool,
+    /// The link is only for a witness to ask for its marks, since the map may not have its address. They are the answer.
+    pub asks_for_marks: bool,
 }

@@ -35,6 +35,28 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// How often a witness is told.
+    pub fn interval(map: &ClusterMap) -> Duration {
+        (map.settings.failure_timeout * INTERVAL_TIMEOUTS).min(MAX_INTERVAL)
+    }
+
+    /// What a `holder` with these `replicas` has to tell a `witness`.
+    pub fn for_witness(
+        witness: ServerId,
+        map: &ClusterMap,
+        holder: Member,
+        replicas: &[ReplicaReport],
+    ) -> Vec<Mark> {
+        let primaries = replicas.iter().filter(|replica| replica.backup.is_some());
+        let marks = primaries.map(|it| Mark { shard: it.shard, holder, committed: it.committed });
+        marks.filter(|mark| is_beyond(mark, map) && !map.names(mark.shard, witness)).collect()
+    }
+
+    /// The servers that tell `witness`.
+    pub fn senders(witness: ServerId, map: &ClusterMap) -> impl Iterator<Item = ServerId> {
+        map.servers.keys().copied().filter(move |&server| witnesses(map, server).any(|it| it == witness))
+    }
+
     /// Only a holder is believed: after an old map was put back, another run may have been in an epoch whose number was
     /// given out again.
     pub fn is_from(&self, pair: Pair) -> bool {
@@ -89,16 +111,12 @@ impl MarkSender {
         me: Member,
         replicas: &[ReplicaReport],
     ) -> Vec<(ServerId, Vec<Mark>)> {
-        let interval = (map.settings.failure_timeout * INTERVAL_TIMEOUTS).min(MAX_INTERVAL);
-        if now < *self.sent.get_or_insert(now) + interval {
+        if now < *self.sent.get_or_insert(now) + Mark::interval(map) {
             return Vec::new();
         }
         self.sent = Some(now);
-        let primaries = replicas.iter().filter(|replica| replica.backup.is_some());
-        let marks = primaries.map(|it| Mark { shard: it.shard, holder: me, committed: it.committed });
-        let marks = Vec::from_iter(marks.filter(|mark| is_beyond(mark, map)));
         let for_witness = |server| {
-            let its = Vec::from_iter(marks.iter().filter(|mark| !map.names(mark.shard, server)).copied());
+            let its = Mark::for_witness(server, map, me, replicas);
             (!its.is_empty()).then_some((server, its))
         };
         witnesses(map, me.server).filter_map(for_witness).collect()

@@ -46,7 +46,15 @@ pub(super) async fn keep_asking(server: Weak<Server>) {
 
 async fn ask(server: Arc<Server>, to: ServerId, address: String) -> Result<(), Error> {
     let (from, to) = (server.identity.server, Identity { server: to, ..server.identity });
-    let hello = PeerHello { from, to, shard: ShardId(0), map: None, marks: Vec::new(), asks_for_jobs: true };
+    let hello = PeerHello {
+        from,
+        to,
+        shard: ShardId(0),
+        map: None,
+        marks: Vec::new(),
+        asks_for_jobs: true,
+        asks_for_marks: false,
+    };
     let mut link = dial(&address, &server.security).await?;
     link.sender.send(&hello).await?;
     let jobs: Vec<JobId> = link.receiver.receive().await?;

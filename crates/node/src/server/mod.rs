@@ -180,8 +180,12 @@ pub async fn run(
         is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
         marks: Vec::new(),
     };
+    let (from_primaries, mut marks) = mpsc::channel(16);
+    let asking = join.identity.zip(saved_map.clone()).map(|(me, saved)| {
+        runtime.spawn(witness::keep_asking(me, saved, settings.security.clone(), from_primaries.clone()))
+    });
     let (links, listen) = (&mut listeners.links, &settings.addresses.listen);
-    let witnessing = witness::take_marks(links, listen, &settings.security, &data_dir, &starting);
+    let witnessing = witness::take_marks(links, listen, &settings.security, &data_dir, &starting, &mut marks);
     let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         never = witnessing => match never {},
@@ -211,7 +215,6 @@ pub async fn run(
 
     let buffers = Arc::new(Buffers::new(settings.memory_budget_bytes));
     let (from_coordinators, told) = mpsc::channel(16);
-    let (from_primaries, marks) = mpsc::channel(16);
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
@@ -245,6 +248,12 @@ pub async fn run(
     endpoints.show(server.clone());
     capacity::watch(server.clone())?;
     runtime.spawn(accept(server.clone(), listeners.links));
+    let mut maps = server.map.subscribe();
+    runtime.spawn(async move {
+        // A coordinator that cannot store the map admits this run, but tells nobody where it listens.
+        let _ = maps.wait_for(Option::is_some).await;
+        asking.inspect(|task| task.abort());
+    });
 
     let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
     if join.identity == Some(identity) {

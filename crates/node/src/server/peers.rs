@@ -69,6 +69,7 @@ impl Peer {
             map: None,
             marks: Vec::new(),
             asks_for_jobs: false,
+            asks_for_marks: false,
         };
         let messages = Arc::new(Mailbox::new());
         let send_loop = send_loop(server.clone(), entry.contact.address, hello, messages.clone());
@@ -139,8 +140,15 @@ pub(super) async fn pass_on(
     let address_in = |map: Arc<ClusterMap>| Some(map.servers.get(&to)?.contact.address.clone());
     let Some(address) = map.clone().or_else(|| server.map()).and_then(address_in) else { return };
     let to = Identity { server: to, ..server.identity };
-    let hello =
-        PeerHello { from: server.identity.server, to, shard: ShardId(0), map, marks, asks_for_jobs: false };
+    let hello = PeerHello {
+        from: server.identity.server,
+        to,
+        shard: ShardId(0),
+        map,
+        marks,
+        asks_for_jobs: false,
+        asks_for_marks: false,
+    };
     let pass = async {
         let mut link = dial(&address, &server.security).await?;
         link.sender.send(&hello).await?;
@@ -159,7 +167,8 @@ pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Res
 
 /// Takes the messages of one peer's replica.
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
-    let PeerHello { from, to, shard, map, marks, asks_for_jobs } = link.receiver.receive().await?;
+    let PeerHello { from, to, shard, map, marks, asks_for_jobs, asks_for_marks } =
+        link.receiver.receive().await?;
     if to != server.identity {
         return Err(Error::Denied("the peer meant another server".into()));
     }
@@ -171,6 +180,9 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
     }
     if asks_for_jobs {
         return super::absent_jobs::answer(server, link).await;
+    }
+    if asks_for_marks {
+        return super::witness::answer(server, from, link).await;
     }
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
     let mut expander = PeerExpander::default();

@@ -1,16 +1,21 @@
 //! A server that starts while no coordinator answers cannot serve, but it is still a witness for the others' shards.
+//! Until a map has its new address, it also asks for its marks.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use embank_link::{Listener, Security};
-use embank_placement::Marks;
-use embank_wire::Role;
-use tokio::sync::watch;
+use embank_link::{Error, Link, Listener, Security};
+use embank_placement::{ClusterMap, Mark, Marks};
+use embank_rows::ShardId;
+use embank_wire::{Role, ServerId};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use super::Server;
 use super::data_dir::DataDir;
-use crate::messages::{Join, PeerHello};
+use super::peers::dial;
+use crate::messages::{Identity, Join, PeerHello};
 
 /// An ordinary start is over by then, and its callers have waited to be served.
 const GRACE: Duration = Duration::from_secs(2);
@@ -28,6 +33,7 @@ pub(super) async fn take_marks(
     security: &Security,
     data_dir: &DataDir,
     starting: &watch::Sender<Join>,
+    answers: &mut mpsc::Receiver<Vec<Mark>>,
 ) -> Infallible {
     let Some(identity) = data_dir.identity() else { return std::future::pending().await };
     sleep(GRACE).await;
@@ -43,18 +49,75 @@ pub(super) async fn take_marks(
             }
         }
         let caller = former.as_mut().unwrap_or(&mut *listener).accept();
-        let Ok(mut link) = timeout(BIND_INTERVAL, caller).await else { continue };
-        if link.role == Role::Node
-            && let Ok(Ok(PeerHello { to, marks, .. })) = timeout(HELLO_TIMEOUT, link.receiver.receive()).await
-            && to == identity
-            && known.add(&marks)
-        {
+        let marks = tokio::select! {
+            mut link = caller => match link.role {
+                Role::Node => match timeout(HELLO_TIMEOUT, link.receiver.receive()).await {
+                    Ok(Ok(PeerHello { to, marks, .. })) if to == identity => marks,
+                    _ => continue,
+                },
+                _ => continue,
+            },
+            Some(marks) = answers.recv() => marks,
+            () = sleep(BIND_INTERVAL) => continue,
+        };
+        if known.add(&marks) {
             starting.send_modify(|join| join.marks = known.beyond(None));
             if let Err(error) = data_dir.save_marks(identity, known.beyond(None)) {
                 tracing::debug!("cannot save the marks of other servers' shards: {error:#}");
             }
         }
     }
+}
+
+/// Asks for the marks that the servers of the `saved` map would send to its former address, as often as they would.
+pub(super) async fn keep_asking(
+    me: Identity,
+    saved: Arc<ClusterMap>,
+    security: Security,
+    answers: mpsc::Sender<Vec<Mark>>,
+) {
+    let interval = Mark::interval(&saved);
+    loop {
+        sleep(interval).await;
+        for server in Mark::senders(me.server, &saved) {
+            let asking = ask(me, server, saved.clone(), security.clone(), answers.clone());
+            tokio::spawn(timeout(interval, asking));
+        }
+    }
+}
+
+async fn ask(
+    me: Identity,
+    server: ServerId,
+    saved: Arc<ClusterMap>,
+    security: Security,
+    answers: mpsc::Sender<Vec<Mark>>,
+) -> Result<(), Error> {
+    let (from, to, marks) = (me.server, Identity { server, ..me }, Vec::new());
+    let hello = PeerHello {
+        from,
+        to,
+        shard: ShardId(0),
+        map: None,
+        marks,
+        asks_for_jobs: false,
+        asks_for_marks: true,
+    };
+    let mut link = dial(&saved.servers[&server].contact.address, &security).await?;
+    link.sender.send(&hello).await?;
+    let mut marks: Vec<Mark> = link.receiver.receive().await?;
+    // If a shard has gone on without us, the mark that we have may be the only proof that its disks were old.
+    marks.retain(|mark| {
+        let newest = saved.shards.get(mark.shard.0 as usize).and_then(|placement| placement.newest());
+        newest.is_some_and(|pair| mark.is_from(pair))
+    });
+    answers.send(marks).await.map_err(|_| Error::Closed)
+}
+
+pub(super) async fn answer(server: &Server, witness: ServerId, mut link: Link) -> Result<(), Error> {
+    let replicas = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary().report));
+    let marks = server.map().map(|map| Mark::for_witness(witness, &map, server.member, &replicas));
+    link.sender.send(&marks.unwrap_or_default()).await
 }
 
 /// A server that takes any free port has a new one now, and the others know only the one in the map.
