@@ -16,6 +16,6 @@ Never holding a step of an id that has no row needs no clock. But then every new
 
 **What it cost.** Setting a `min_count` on a table that was read in the last 3 s takes up to 3 s. So does any change of retention on a server that cannot save its map. A cache that steps after 3 s without news
 pushes its newest rows early and reads them again. No message, log or arithmetic changes.
-Drops and changes of retention of [all other tables wait too](bug-new-min-count-holds-up-other-tables.md), and each further `min_count` begins the wait anew: 10.7 s beside five of them.
+At first, drops and changes of retention of [all other tables waited too](bug-new-min-count-holds-up-other-tables.md).
 
 **The tests.** `tests/client/test_new_min_count.py`. The race of the first lookups is a matter of luck without the fix, and is lost in about one table of five on a busy machine.

@@ -9,7 +9,7 @@ import pytest
 import embank
 from harness import Cluster
 from harness.process import PATIENCE_S
-from known_issues import expect, known_issue, within
+from known_issues import within
 
 IDS = np.arange(16)
 
@@ -69,8 +69,8 @@ def test_it_allows_for_the_answers_of_a_primary_that_has_died(tmp_path):
         assert saved(table) == [-1] * len(IDS)
 
 
-@known_issue("A new `min_count` holds up drops and changes of retention of other tables")
-def test_it_holds_up_no_change_of_another_table(connect, name):
+@pytest.mark.parametrize("change", ["ttl", "drop", "the same min_count"])
+def test_it_holds_up_no_change_of_another_table(connect, name, change):
     """The bug holds every attempt until 3 s after its lookup. Without it, one quick attempt will do."""
     rival, client = connect(), connect()
 
@@ -78,15 +78,22 @@ def test_it_holds_up_no_change_of_another_table(connect, name):
         return any(it.name == table.name and it.retention.min_count == 2 for it in client.tables())
 
     def seconds_from_lookup(attempt):
-        theirs, mine = rival.table(f"{name}-theirs-{attempt}", 2), client.table(f"{name}-{attempt}", 2)
+        admitting = embank.Retention(min_count=2)
+        theirs = rival.table(f"{name}-theirs-{attempt}", 2)
+        mine = client.table(f"{name}-{attempt}", 2, retention=admitting if "min_count" in change else None)
         began = time.monotonic()
         theirs.lookup(IDS)
         with ThreadPoolExecutor(1) as pool:
-            change = pool.submit(rival.table, theirs.name, retention=embank.Retention(min_count=2))
+            setting = pool.submit(rival.table, theirs.name, retention=admitting)
             assert within(PATIENCE_S, lambda: has_min_count(theirs))
-            client.table(mine.name, retention=embank.Retention(ttl=3600))
+            if change == "drop":
+                client.drop_table(mine.name)
+            else:
+                client.table(
+                    mine.name, retention=embank.Retention(ttl=3600) if change == "ttl" else admitting
+                )
             took = time.monotonic() - began
-            change.result()
+            setting.result()
         return took
 
-    expect(any(seconds_from_lookup(attempt) < 2 for attempt in range(3)), "it waited for the other table")
+    assert any(seconds_from_lookup(attempt) < 2 for attempt in range(3)), "it waited for the other table"

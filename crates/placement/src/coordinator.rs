@@ -14,7 +14,7 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Error, Retention, ServerId, Time};
+use embank_wire::{Error, Retention, ServerId, TableInfo, Time};
 
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
@@ -23,7 +23,7 @@ use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Incarnation, Member, Pair, Placement, ServerState};
 use crate::marks::Mark;
 use crate::monitor::Monitor;
-use crate::report::{HeartbeatAck, ReplicaReport, Report};
+use crate::report::{HeartbeatAck, ReplicaReport, Report, SomeTables};
 use crate::slow_disks::SlowDisk;
 use crate::spare_copies::SpareCopies;
 use crate::{balance, cold_starts, lost_epochs, repair};
@@ -341,8 +341,13 @@ impl Coordinator {
     ///
     /// One whose primary is gone for certain does not count, since the next needs a later map. It is not enough that
     /// the backup is gone: the primary would go on logging, and a later epoch would commit all of that.
-    /// If any table has a `min_count`, hosts may act on the last answers of such a primary for a while yet.
     pub fn shard_with_old_retention(&self) -> Option<ShardId> {
+        self.shard_with_old_retention_of(&self.map.catalog.tables)
+    }
+
+    /// The same, for a caller who has set that of these `tables`. Only if one of them has a `min_count` does it matter
+    /// that hosts may act on a primary's earlier answers for a while yet, even if that primary is gone.
+    pub fn shard_with_old_retention_of(&self, tables: &[TableInfo]) -> Option<ShardId> {
         let change = Some(self.map.retention_change).filter(|change| change.is_pending)?;
         // The same goes for one that is handing over, and has not heard of that.
         let has_outgoing_primary = |&(shard, placement): &(ShardId, &Placement)| {
@@ -353,8 +358,10 @@ impl Coordinator {
                 })
             })
         };
-        let has_admission = self.map.catalog.tables.iter().any(|it| it.retention.has_admission());
-        self.shard_behind(change.catalog, |shard, pair| {
+        let admitting =
+            SomeTables::from_iter(tables.iter().filter(|it| it.retention.has_admission()).map(|it| it.id));
+        let has_admission = admitting != SomeTables::default();
+        self.shard_behind(change.catalog, admitting, |shard, pair| {
             !self.monitor.has_left(&self.map, shard, pair, pair.primary)
                 || (has_admission && self.left.get(&shard).is_none_or(|&(.., is_long_ago)| !is_long_ago))
         })
@@ -364,7 +371,7 @@ impl Coordinator {
     /// A shard that may be serving, or is about to, and whose active primary does not go by this `revision` of the
     /// catalog yet. The servers in `stopped` are known not to run.
     pub fn shard_without_catalog(&self, revision: u64, stopped: &[ServerId]) -> Option<ShardId> {
-        self.shard_behind(revision, |shard, pair| {
+        self.shard_behind(revision, SomeTables::default(), |shard, pair| {
             let newest = self.map.placement(shard).newest();
             let runs = newest.iter().flat_map(Pair::members).all(|it| self.map.is_running(it));
             (runs || pair.members().all(|it| !stopped.contains(&it.server)))
@@ -525,11 +532,19 @@ impl Coordinator {
         !self.is_behind() && change::is_lost(&self.map, &self.monitor, shard)
     }
 
-    /// A shard that `counts`, given its active pair, and whose primary has not reported that `revision` of the catalog.
-    fn shard_behind(&self, revision: u64, counts: impl Fn(ShardId, Pair) -> bool) -> Option<ShardId> {
+    /// A shard that `counts`, given its active pair, and whose primary has not reported that `revision` of the catalog,
+    /// or has yet to end its notice of one of these `tables`.
+    fn shard_behind(
+        &self,
+        revision: u64,
+        tables: SomeTables,
+        counts: impl Fn(ShardId, Pair) -> bool,
+    ) -> Option<ShardId> {
         self.map.placements().map(|(shard, _)| shard).find(|&shard| {
             let has_it = |pair: &Pair| {
-                self.monitor.replica(pair.primary, shard).is_some_and(|it| it.catalog >= revision)
+                self.monitor
+                    .replica(pair.primary, shard)
+                    .is_some_and(|it| it.catalog >= revision && !it.notices.meets(tables))
             };
             self.map.placement(shard).active.is_some_and(|pair| !has_it(&pair) && counts(shard, pair))
         })

@@ -41,7 +41,7 @@ pub use map::{
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use marks::{Mark, Marks};
-pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
+pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space};
 pub use reporter::Reporter;
 pub use slow_disks::SlowDisk;
 pub use twins::Twin;

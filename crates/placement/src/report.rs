@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_rows::ShardId;
+use embank_rows::{ShardId, TableId};
 use embank_wire::status::Rebuild;
 use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,25 @@ pub struct ReplicaReport {
     pub catalog: u64,
     /// Where the log ends of the older rows that its server keeps until this copy is whole.
     pub former: Option<Position>,
+    /// From a primary: the tables of that catalog whose `min_count` some host may still be ignoring.
+    pub notices: SomeTables,
+}
+
+/// A set of tables that may have too many: those whose ids are a multiple of 64 apart are one to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SomeTables(u64);
+
+impl SomeTables {
+    /// Whether it has any of the `others`.
+    pub fn meets(self, others: Self) -> bool {
+        self.0 & others.0 != 0
+    }
+}
+
+impl FromIterator<TableId> for SomeTables {
+    fn from_iter<I: IntoIterator<Item = TableId>>(tables: I) -> Self {
+        Self(tables.into_iter().fold(0, |bits, table| bits | 1 << (table.0 % 64)))
+    }
 }
 
 /// How much of a shard's rows a replica has.
@@ -144,5 +163,5 @@ impl ReplicaReport {
 pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, catalog, .. } =
         *report;
-    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some(), catalog)
+    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some(), catalog, report.notices)
 }

@@ -89,6 +89,7 @@ impl Cluster {
                 rows: if has_rows { RowsHeld::Ready } else { RowsHeld::Missing },
                 memory_bytes: if has_rows { SHARD_BYTES } else { 0 },
                 former: None,
+                notices: Default::default(),
                 disk_stalled: self.stalled.contains(&server),
                 rebuild: None,
                 ran_at: self.now,

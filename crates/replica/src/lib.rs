@@ -441,6 +441,10 @@ impl Replica {
         } else {
             None
         };
+        let (catalog, notices) = match &self.role {
+            Role::Primary(_, service) => service.catalog_in_force(&self.core),
+            _ => Default::default(),
+        };
         ReplicaReport {
             shard: self.core.out.shard,
             epoch: self.epoch,
@@ -457,11 +461,8 @@ impl Replica {
             ran_at: *now,
             former: self.core.former,
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
-            catalog: if let Role::Primary(_, service) = &self.role {
-                service.catalog_in_force(&self.core)
-            } else {
-                0
-            },
+            catalog,
+            notices,
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -1,11 +1,11 @@
 //! Until when solo hosts may act on an answer which said that a table has no `min_count`. See [`Retention::NOTICE`].
 //!
 //! Such a host merges its steps on an id that has no row, and nobody could part them again. So a new `min_count` is not
-//! reported as in force before then. The shard itself applies it at once, and training does not wait. But a shard reports
-//! one revision for all tables, so their drops and changes of retention wait too, until the latest notice is over.
+//! reported as in force before then. The shard itself applies it at once, and neither training nor other tables wait.
 
 use std::collections::BTreeMap;
 
+use embank_placement::SomeTables;
 use embank_rows::TableId;
 use embank_wire::{Catalog, Read, ReadKind, Retention, Rows, TableRows, Time};
 
@@ -43,12 +43,16 @@ impl Notices {
         self.change_noticed = now + Retention::NOTICE;
     }
 
-    /// When no host will ignore a `min_count` of this `catalog` any more. Without one, any table may have been given one.
-    pub fn end(&self, catalog: Option<&Catalog>) -> Time {
-        let Some(catalog) = catalog else { return self.change_noticed.max(self.inherited_until) };
+    /// When no host will ignore a `min_count` any more, whichever table the change that the shard lacks has given one.
+    pub fn end_of_all(&self) -> Time {
+        self.change_noticed.max(self.inherited_until)
+    }
+
+    /// The tables of this `catalog` whose `min_count` some host may be ignoring `now`.
+    pub fn running(&self, catalog: &Catalog, now: Time) -> SomeTables {
         let until = |table| self.until.get(&table).copied().unwrap_or_default().max(self.inherited_until);
         let admitting = catalog.tables.iter().filter(|it| it.retention.has_admission());
-        admitting.map(|it| until(it.id)).max().unwrap_or_default()
+        admitting.map(|it| it.id).filter(|&table| now < until(table)).collect()
     }
 
     pub fn forget_dropped(&mut self, catalog: &Catalog) {

@@ -3,7 +3,7 @@
 //! A request that cannot be handled yet is held rather than refused, so a change of epoch that takes
 //! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
 
-use embank_placement::ClusterMap;
+use embank_placement::{ClusterMap, SomeTables};
 use embank_rows::TableId;
 use embank_shard::LogEntry;
 use embank_wire::{Catalog, ClusterId, JobId, Read, ReadKind, Refusal, Request, RequestBody, Time};
@@ -73,17 +73,22 @@ impl WorkerService {
         self.catalog.revision.max(self.retention_changed)
     }
 
-    /// The same, but short of a change of retention for as long as some host may be ignoring it.
-    pub fn catalog_in_force(&self, core: &Core) -> u64 {
+    /// The same, and the tables whose `min_count` some host may be ignoring. While the shard has yet to apply a change of
+    /// retention, that may be any table, so the revision stays short of it instead.
+    pub fn catalog_in_force(&self, core: &Core) -> (u64, SomeTables) {
         let known = core
             .state
             .shard()
             .map(|shard| shard.catalog())
             .filter(|it| it.revision >= self.retention_changed);
-        if self.is_change_pending && core.now < self.reads.notices.end(known) {
-            return self.retention_changed.saturating_sub(1);
+        let notices = &self.reads.notices;
+        match (self.is_change_pending, known) {
+            (true, Some(catalog)) => (self.oldest_catalog(), notices.running(catalog, core.now)),
+            (true, None) if core.now < notices.end_of_all() => {
+                (self.retention_changed.saturating_sub(1), SomeTables::default())
+            }
+            _ => (self.oldest_catalog(), SomeTables::default()),
         }
-        self.oldest_catalog()
     }
 
     /// Sends everyone who waits to the next primary.

@@ -194,7 +194,9 @@ async fn change(
             }
             if retention.is_some() {
                 let what = "the table's retention is stored";
-                await_shards(coordinator, what, |placement| placement.shard_with_old_retention()).await?;
+                let tables = std::slice::from_ref(table);
+                await_shards(coordinator, what, |placement| placement.shard_with_old_retention_of(tables))
+                    .await?;
             }
             let answer = if is_old { Answer::OldTable } else { Answer::Table };
             Ok(answer(table.clone().into(), map.routes()))
