@@ -11,7 +11,7 @@ import pytest
 
 import embank
 from harness import Cluster, Node, free_port, run_embank, wait_until
-from known_issues import STEADY, expect, in_own_process, known_issue, many_tables, running
+from known_issues import STEADY, in_own_process, many_tables, running
 
 
 def fill(disk: Path) -> None:
@@ -72,7 +72,6 @@ def test_a_program_that_keeps_writing_does_not_take_the_room_for_the_map(tmp_pat
             assert [it.name for it in client.tables()] == names[:1]
 
 
-@known_issue("A coordinator that is killed during a drop on a full disk may not start again")
 @in_own_process("unshare", "--map-root-user", "--mount")
 def test_a_coordinator_starts_with_a_spare_that_was_cut_short(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path / "cluster", servers=1, shards=1, coordinator_flags=STEADY)
@@ -93,4 +92,9 @@ def test_a_coordinator_starts_with_a_spare_that_was_cut_short(tmp_path: Path) ->
         ),
         "it serves or exits",
     )
-    expect(coordinator.running, "it has exited")
+    assert coordinator.running, "it has exited"
+    with embank.connect(cluster.address) as client:
+        assert client.table("t0").read([1])[0].item() == 0
+        (disk / "clutter").unlink()
+        client.drop_table("t0")
+        assert len(client.tables()) == 199

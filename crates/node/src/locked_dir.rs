@@ -129,6 +129,13 @@ impl LockedDir {
         Ok(self.read(name)? == Some(sealed_twice(contents)))
     }
 
+    /// Makes the file called `name` durable as it is.
+    pub(crate) fn sync(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
+        let synced = [&path, &self.path].into_iter().try_for_each(|it| File::open(it)?.sync_all());
+        synced.with_context(|| format!("cannot sync {path:?}"))
+    }
+
     /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
         let draft = self.path.join(draft_of(name));

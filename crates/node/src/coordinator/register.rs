@@ -57,7 +57,13 @@ impl Register for FileRegister {
         }
         let Some(value) = self.folder.read_either(FILE)? else { return Ok(Found::Nothing) };
         // A swap that failed, or a process that died, may have left the file visible but not durable.
-        self.folder.replace_twice(FILE, &value)?;
+        match self.folder.replace_twice(FILE, &value) {
+            // Writing it anew also mends a damaged half, and outdoes a sync that once failed. But it takes room.
+            Err(error) if error.downcast_ref().is_some_and(embank_store::is_full) => {
+                self.folder.sync(FILE)?
+            }
+            written => written?,
+        }
         Ok(Found::Value(self.revision, value))
     }
 
