@@ -28,3 +28,4 @@ A copy that is only cut short is not used for the entries that it still has. The
 ## The test
 
 `test_an_accepted_loss_wipes_no_sound_copy_for_old_rows_that_are_spoilt` in `tests/cluster/test_former_copies.py`, with seven kinds of damage.
+`test_a_server_goes_on_if_its_old_rows_are_deleted_by_hand` covers a folder that is gone when the new copy is whole. No test covers the sync before the renaming.

@@ -32,8 +32,23 @@ def accept_loss(cluster: Cluster) -> str:
     return wait_until(lambda: run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
 
 
-def lose_in_mid_copy(cluster: Cluster, stale: Node) -> None:
-    """Bring back `stale` when it cannot catch up, and lose both holders while it is given a copy."""
+def nearly_full(folder: Path) -> list[str]:
+    """The flags under which a server takes its disk for nearly full, but not for full."""
+    return ["--disk-reserve", str(shutil.disk_usage(folder).free * 2 // 3)]
+
+
+def make_stale(cluster: Cluster) -> tuple[Node, int]:
+    """Kill a backup that has a count of 1. Returns it and its id, once it is replaced."""
+    add(cluster, 1)
+    stale = cluster.holders()[1]
+    stale_id = cluster.id_of(stale)
+    stale.kill()
+    cluster.wait_until_redundant(without=[stale])
+    return stale, stale_id
+
+
+def begin_copy(cluster: Cluster, stale: Node) -> Node:
+    """Bring back `stale` when it cannot catch up, in the place of the backup. Returns the primary."""
     primary, backup = cluster.holders()
     logs = [*(primary.data / "shard-0").glob("log-*")]
 
@@ -45,6 +60,12 @@ def lose_in_mid_copy(cluster: Cluster, stale: Node) -> None:
     backup.destroy()
     stale.start()
     wait_until(lambda: "keeping a replica's old rows" in stale.log.read_text(), "a copy has begun")
+    return primary
+
+
+def lose_in_mid_copy(cluster: Cluster, stale: Node) -> None:
+    """Lose both holders while `stale` is given a copy."""
+    primary = begin_copy(cluster, stale)
     add(cluster, 1)
     primary.destroy()
 
@@ -148,7 +169,7 @@ def test_no_sound_copy_gives_way_to_one_that_is_still_being_read(
         disk.hold_reads_of(extents[0])
         for extent in extents if is_damaged else []:
             spoil(extent)
-        oldest.args += ["--disk-reserve", str(shutil.disk_usage(tmp_path).free * 3 // 4)]
+        oldest.args += nearly_full(tmp_path)
         for server in oldest, newer:
             cluster.id_of(server.start())
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "it is lost")
@@ -198,3 +219,42 @@ def test_old_rows_that_were_chosen_outlast_a_restart_and_a_loss_of_long_ago(tmp_
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "it is lost again")
         assert f"from the copy on server {stale_id}," in accept_loss(cluster)
         assert counts(cluster) == {1}
+
+
+def test_old_rows_that_were_chosen_outlast_a_restart_on_a_nearly_full_disk(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=3, shards=1, server_flags=SLOW_COPIES)
+    disks = {node: FaultyDisk(node, slow_sync_ms=200) for node in cluster.servers + cluster.coordinators}
+    with cluster:
+        stale, stale_id = make_stale(cluster)
+        backup = cluster.holders()[1]
+        lose_in_mid_copy(cluster, stale)
+        cluster.id_of(backup.start())
+
+        disks[stale].refuse_new_names("orphan-0")
+        assert f"from the copy on server {stale_id}," in accept_loss(cluster)
+        wait_until(disks[stale].has_refused, "it is about to go back")
+        with embank.connect(cluster.address) as client:
+            client.table("later-table", dim=1)
+        wait_until(lambda: b"later-table" in (stale.data / "map").read_bytes(), "it has saved the choice")
+        stale.kill()
+        disks[stale].make_room()
+        stale.args += nearly_full(tmp_path)
+        # So the server goes without a map for a while.
+        disks[cluster.coordinators[0]].slow_down()
+        cluster.id_of(stale.start())
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "it is lost again")
+        assert f"from the copy on server {stale_id}," in accept_loss(cluster)
+        assert counts(cluster) == {1}
+
+
+def test_a_server_goes_on_if_its_old_rows_are_deleted_by_hand(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1, server_flags=SLOW_COPIES) as cluster:
+        stale, _ = make_stale(cluster)
+        begin_copy(cluster, stale)
+        shutil.rmtree(stale.data / "former-0")
+        with embank.connect(cluster.address) as client:
+            client.drop_table("ads")  # Which ends the copy.
+        cluster.wait_until_redundant()
+        # This needs its disk thread, which has ended the former copy by then.
+        add(cluster, 1, times=2)
+        assert stale.running and stale in cluster.holders()

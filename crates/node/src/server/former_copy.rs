@@ -7,9 +7,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use embank_placement::{Position, RowsHeld};
+use embank_placement::{ClusterMap, Position, RowsHeld};
 use embank_rows::ShardId;
 use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
+use embank_wire::ServerId;
 
 use super::Server;
 use super::hosted::HostedReplica;
@@ -23,6 +24,8 @@ pub(super) struct FormerCopy {
     /// Where its log ends, unless the run that left it could not note that.
     tip: Option<Position>,
     bytes: u64,
+    /// Whose former copy the shard was to start from, by the saved map. That holds until this run has a map.
+    chosen_before: Option<ServerId>,
 }
 
 impl FormerCopy {
@@ -42,7 +45,8 @@ impl FormerCopy {
         server.capacity.count_reclaimable(0, bytes);
         hosted.drive(|replica, _| replica.note_former(tip));
         tracing::info!(shard = shard.0, bytes, "keeping a replica's old rows until the new ones are here");
-        Ok(Some(Self { shard, tip, bytes }))
+        let chosen_before = server.data_dir.saved_map().and_then(|map| chosen(&map, shard));
+        Ok(Some(Self { shard, tip, bytes, chosen_before }))
     }
 
     /// Whether it is time to [`Self::end`] it.
@@ -50,10 +54,7 @@ impl FormerCopy {
         let report = hosted.drive(|replica, _| replica.report());
         let has_rows = report.is_some_and(|it| it.rows == RowsHeld::Ready && it.tip.index.0 > 0);
         // Until a shard has started from a former copy, its loss may have to be accepted again, from this one or another.
-        let chosen = server.map().and_then(|map| {
-            let placement = map.shards.get(self.shard.0 as usize).filter(|it| it.from_former)?;
-            Some(placement.forming?.primary.server)
-        });
+        let chosen = server.map().map_or(self.chosen_before, |map| chosen(&map, self.shard));
         has_rows
             || (server.capacity.is_disk_nearly_full() && chosen != Some(server.member.server))
             || (self.was_given_up(server) && chosen.is_none())
@@ -142,6 +143,12 @@ impl FormerCopy {
         let given_up = server.map().and_then(|map| map.given_up.get(&self.shard).copied());
         given_up.is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
     }
+}
+
+/// The server whose former copy `shard` is yet to start from.
+fn chosen(map: &ClusterMap, shard: ShardId) -> Option<ServerId> {
+    let placement = map.shards.get(shard.0 as usize).filter(|it| it.from_former)?;
+    Some(placement.forming?.primary.server)
 }
 
 fn note_tip(folder: &Path, tip: Position) -> io::Result<()> {
