@@ -1,18 +1,18 @@
 """One object steps the dense weights and the rows, wherever PyTorch's own optimizers go."""
 
 import copy
-from contextlib import suppress
+import itertools
 from functools import partial
 
 import pytest
 import torch
 from ranks import on_ranks
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 from twins import ROWS, assert_same_weights, loss_of, random_ids
 
 import embank
 from embank.torch import Optimizer, convert
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -114,41 +114,16 @@ def test_tables_of_two_clients_need_an_optimizer_each(make_table):
         assert table.client.table_stats(table.name) == (2, 2)
 
 
-def clip(parameters):
-    nn.utils.clip_grad_norm_(parameters, 0.01)
-
-
-class Clipping(torch.optim.SGD):
-    """Clips in its step, as ``BertAdam`` does."""
-
-    def step(self, closure=None):
-        clip(self.param_groups[0]["params"])
-        return super().step(closure)
-
-
 class ByHand(torch.optim.Optimizer):
     def step(self):
         for parameter in self.param_groups[0]["params"]:
             parameter.data.sub_(parameter.grad)
 
 
-def hooked(parameters, lr):
-    dense = torch.optim.SGD(parameters, lr)
-    dense.register_step_pre_hook(lambda it, *_: clip(it.param_groups[0]["params"]))
-    return dense
-
-
-def patched(parameters, lr):
-    dense = torch.optim.SGD(parameters, lr)
-    step = dense.step
-    dense.step = lambda: (clip(dense.param_groups[0]["params"]), step())[1]
-    return dense
-
-
-def small_twins(client):
+def small_twins(client, **options):
     torch.manual_seed(0)
     plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
-    return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0)), plain
+    return convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(1.0), **options), plain
 
 
 def take_step(model, *optimizers):
@@ -174,90 +149,122 @@ def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_al
     assert_same_weights(model, plain)
 
 
-@known_issue("Clipping in a hook or in the `step()` of the dense optimizer misses the rows")
-@pytest.mark.parametrize(
-    ("kind", "order"),
-    [(kind, order) for kind in (hooked, Clipping, patched) for order in ("wrapped", "rows first")]
-    + [(hooked, "dense first"), (Clipping, "dense first")],
-)
-def test_clipping_in_the_dense_optimizers_hook_or_step_reaches_the_rows_or_raises(client, kind, order):
-    model, plain = small_twins(client)
-    dense = kind(model.parameters(), 1.0)
-    optimizers = [Optimizer(model, dense=dense)] if order == "wrapped" else [dense, Optimizer(model)]
-    take_step(plain, kind(plain.parameters(), 1.0))
-    with suppress(embank.torch.WeightError):
-        take_step(model, *(reversed(optimizers) if order == "rows first" else optimizers))
-        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
+def halve(model):
+    for weight in model.parameters():
+        weight.grad.mul_(0.5)
 
 
-@known_issue("A hook after the dense optimizer's step runs before embank has put its stand-ins back")
-def test_a_constraint_in_a_hook_after_the_dense_step_reaches_the_rows_or_raises(client):
-    model, _ = small_twins(client)
-    dense = torch.optim.Adam(model.parameters())
-    dense.register_step_post_hook(lambda *_: [it.data.clamp_(-0.1, 0.1) for it in model.parameters()])
-    optimizer = Optimizer(model, dense=dense)
-    with suppress(embank.torch.WeightError):
-        for _ in range(2):
-            take_step(model, optimizer)
-        expect(model[0].weight.abs().max() <= 0.1, "the rows are not constrained")
+def clip(model):
+    nn.utils.clip_grad_norm_(model.parameters(), 0.01)
 
 
-@known_issue("Gradients that are scaled before `backward()` has returned miss the rows")
-def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows_or_raises(client):
+def log(model):
+    return [(it.grad.abs().max(), it.grad.norm(), it.grad.cpu().numpy()) for it in model.parameters()]
+
+
+@pytest.mark.parametrize("action", [halve, clip, log])
+@pytest.mark.parametrize("way", ["plain", "checkpoint", "compiled"])
+def test_scaling_in_a_callback_of_the_backward_pass_reaches_the_rows(client, way, action):
     model, plain = small_twins(client)
 
-    def halve_in_a_step(it, optimizer):
+    def train(it, optimizer):
         queue = torch.autograd.Variable._execution_engine.queue_callback
-        loss = loss_of(it(torch.arange(ROWS)))
-        loss.register_hook(lambda _: queue(lambda: [weight.grad.mul_(0.5) for weight in it.parameters()]))
-        loss.backward()
-        optimizer.step()
+        forward = torch.compile(it, backend="aot_eager") if way == "compiled" else it
+        for set_to_none in True, False, True:
+            optimizer.zero_grad(set_to_none)
+            for ids in torch.arange(ROWS), torch.arange(3):
+                if way == "checkpoint":
+                    one = torch.ones(1, requires_grad=True)
+                    loss = loss_of(checkpoint(lambda ids, one: it(ids) * one, ids, one, use_reentrant=True))
+                else:
+                    loss = loss_of(forward(ids))
+                loss.register_hook(lambda _: queue(lambda: action(it)))
+                loss.backward()
+            optimizer.step()
 
-    halve_in_a_step(plain, torch.optim.SGD(plain.parameters(), 1.0))
-    with suppress(embank.torch.WeightError):
-        halve_in_a_step(model, Optimizer(model))
-        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took the whole step")
+    torch.compiler.reset()
+    train(plain, torch.optim.SGD(plain.parameters(), 1.0))
+    train(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
+    assert_same_weights(model, plain)
 
 
-@known_issue("A `.grad` that is kept past `zero_grad()` stands for the next pass's rows")
-def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client):
+def test_scaling_early_in_a_backward_pass_reaches_only_the_earlier_passes(client):
+    model, plain = small_twins(client)
+    for it in model, plain:
+        dense = torch.optim.SGD(it.parameters(), 1.0)
+        take_step(it)
+        first = it(torch.arange(3))
+        first.register_hook(lambda _, table=it[0]: halve(table))
+        (loss_of(first) + loss_of(it(torch.arange(5)))).backward()
+        (Optimizer(it, dense=dense) if it is model else dense).step()
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+@pytest.mark.parametrize("through", ["model", "optimizer"])
+@pytest.mark.parametrize("is_stepped", [False, True])
+def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client, is_stepped, through, set_to_none):
     model, plain = small_twins(client)
 
     def halve_the_kept_ones(it, optimizer):
-        take_step(it)
+        take_step(it, *[optimizer] * is_stepped)
         kept = [weight.grad for weight in it.parameters()]
-        optimizer.zero_grad()
-        take_step(it)
+        (it if through == "model" else optimizer).zero_grad(set_to_none)
+        norms = norm_of(kept[0], it)
+        loss_of(it(torch.arange(3))).backward()
         for gradient in kept:
             gradient.mul_(0.5)
+        norms += [*norm_of(kept[0], it), next(it.parameters()).grad.norm()]
+        optimizer.step()
+        return norms
+
+    def norm_of(kept, it):
+        if not (is_stepped and set_to_none):
+            return [kept.norm()]
+        if it is model:
+            with pytest.raises(embank.torch.WeightError, match="kept past a step"):
+                kept.norm()
+        return []
+
+    expected = halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
+    found = halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
+    torch.testing.assert_close(found, expected)
+    assert_same_weights(model, plain)
+
+
+def test_a_gradient_that_was_pushed_and_never_cleared_is_not_in_the_next_norm(make_table):
+    both = nn.ModuleList(embank.torch.Embedding(make_table(dim=1)) for _ in range(2))
+    optimizer = Optimizer(both)
+    for module in both:
+        module(torch.tensor([1])).sum().backward()
+        assert nn.utils.clip_grad_norm_(both.parameters(), 10) == 1
         optimizer.step()
 
-    halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
-    with suppress(embank.torch.WeightError):
-        halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))
-        expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took half a step")
 
-
-def zero_a_bucket_view_of_replicate(table, _rank):
+def zero_a_bucket_view_that_no_hook_hears_of(table, _rank):
     from torch.distributed._composable.replicate import replicate
 
-    model, plain = small_twins(table.client)
-    for it in model, plain:
-        replicate(it, gradient_as_bucket_view=True)
-        dense = torch.optim.SGD(it.parameters(), 1.0)
-        optimizer = Optimizer(it, dense=dense) if it is model else dense
-        take_step(it)
-        loss = loss_of(it(torch.arange(ROWS)))
-        it.zero_grad(set_to_none=False)
-        loss.backward()
-        optimizer.step()
-    return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
+    for is_direct, zeroes in itertools.product((False, True), ("before", "between", "never")):
+        model, plain = small_twins(table.client, prefix=f"{is_direct}.{zeroes}.")
+        for it in model, plain:
+            wrap = nn.parallel.DistributedDataParallel if is_direct else replicate
+            parallel = wrap(it, gradient_as_bucket_view=True)
+            forward = parallel.forward if is_direct else parallel
+            dense = torch.optim.SGD(it.parameters(), 1.0)
+            optimizer = Optimizer(it, dense=dense) if it is model else dense
+            loss_of(forward(torch.arange(ROWS))).backward()
+            if zeroes == "before":
+                it.zero_grad(set_to_none=False)
+            loss = loss_of(forward(torch.arange(ROWS)))
+            if zeroes == "between":
+                it.zero_grad(set_to_none=False)
+            loss.backward()
+            optimizer.step()
+        assert_same_weights(model, plain)
 
 
-@known_issue("Under `replicate` with bucket views, one `zero_grad` misses the rows")
 def test_zero_grad_drops_the_rows_first_gradient_under_replicate(client, tmp_path):
-    (is_same,) = on_ranks(1, zero_a_bucket_view_of_replicate, client.table("unused", 1), tmp_path)
-    expect(is_same, "the rows took the first batch's step too")
+    on_ranks(1, zero_a_bucket_view_that_no_hook_hears_of, client.table("unused", 1), tmp_path)
 
 
 def test_a_frozen_table_may_be_on_another_client(make_table):

@@ -22,6 +22,15 @@ impl Location {
         self.add_hold(&stem(id, 0))
     }
 
+    /// Holds checkpoint `id` for a day, unless any is held under this `key`. Returns whether it did.
+    pub fn hold_once(&self, id: u64, key: u32) -> Result<bool> {
+        let is_first = !self.hold_keys()?.contains(&key);
+        if is_first {
+            self.add_hold(&stem(id, key))?;
+        }
+        Ok(is_first)
+    }
+
     /// Runs `restore` while checkpoint `id` is held. Its success also ends the holds of earlier tries with this `key`.
     ///
     /// A restore needs no right to write, so one that cannot add its hold goes on without.
@@ -42,8 +51,12 @@ impl Location {
             restore()
         })?;
         // Whatever cannot be removed expires.
-        for file in self.list("").unwrap_or_default().iter().filter(|file| file.name.starts_with(stem)) {
-            let _ = self.remove(&file.name);
+        for file in self.list("").unwrap_or_default().iter().filter(|file| key_of(file) == Some(key)) {
+            // A try at another checkpoint still holds that one, but no longer passes for a restore under way.
+            let other = checkpoint_of(file).filter(|&its| its != id && !has_expired(file));
+            if other.is_none_or(|its| self.hold(its).is_ok()) {
+                let _ = self.remove(&file.name);
+            }
         }
         Ok(restored)
     }
@@ -52,7 +65,7 @@ impl Location {
     pub fn held_checkpoints(&self) -> Result<BTreeSet<u64>> {
         let mut held = BTreeSet::new();
         for (file, id) in self.list("")?.iter().filter_map(|file| Some((file, checkpoint_of(file)?))) {
-            if file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER) {
+            if has_expired(file) {
                 self.remove(&file.name)?;
             } else {
                 held.insert(id);
@@ -61,13 +74,9 @@ impl Location {
         Ok(held)
     }
 
-    /// The keys of the restores that are running, or have failed.
+    /// The keys of the holds in force, among them those of the restores that are running or have failed.
     pub fn hold_keys(&self) -> Result<BTreeSet<u32>> {
-        let key_of = |file: &FileInfo| {
-            let (key, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?.1.split_once('.')?;
-            u32::from_str_radix(key, 16).ok()
-        };
-        Ok(self.list("")?.iter().filter_map(key_of).collect())
+        Ok(self.list("")?.iter().filter(|file| !has_expired(file)).filter_map(key_of).collect())
     }
 
     fn add_hold(&self, stem: &str) -> Result<()> {
@@ -82,4 +91,13 @@ fn stem(id: u64, key: u32) -> String {
 fn checkpoint_of(file: &FileInfo) -> Option<u64> {
     let (id, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?;
     id.parse().ok().filter(|_| file.bytes == 0)
+}
+
+fn key_of(file: &FileInfo) -> Option<u32> {
+    let (key, _) = file.name.strip_prefix(PREFIX)?.split_once('-')?.1.split_once('.')?;
+    u32::from_str_radix(key, 16).ok().filter(|_| checkpoint_of(file).is_some())
+}
+
+fn has_expired(file: &FileInfo) -> bool {
+    file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)
 }

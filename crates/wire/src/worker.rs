@@ -3,7 +3,8 @@
 //! Requests may be lost or repeated, and a host repeats one until it is answered. Some answers wait for the log or
 //! for other hosts, so they may be overtaken.
 
-use embank_rows::{Format, ShardId, TableId, number};
+use bytes::Bytes;
+use embank_rows::{Format, RowId, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, JobId, LogIndex, Routes};
@@ -102,6 +103,41 @@ pub struct RoundTag {
     pub forecast: Option<Forecast>,
     /// Whether a synchronous host has lost its connection while it held updates, and has had no round of its own since.
     pub was_cut_off: bool,
+    /// Where the log was when a synchronous host came to tables that it has yet to date. Its job began to train one when
+    /// the last host came, whose own load may lie before that.
+    #[serde(deserialize_with = "columns::short_list")]
+    pub arrivals: Vec<(TableId, LogIndex)>,
+    /// Whether the host has had [`Refusal::Met`] for those. The round is not logged before.
+    pub has_met: bool,
+    /// In a first part that has had to wait: the ids of the last, whose rows must not expire meanwhile. It is not logged.
+    #[serde(deserialize_with = "columns::short_list")]
+    pub unsent: Vec<UnsentIds>,
+}
+
+/// One table's ids for which a host has gradients that it cannot send yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnsentIds {
+    /// Which table.
+    pub table: TableId,
+    /// They have memory of their own, so that they keep no frame alive.
+    ids: Bytes,
+}
+
+impl UnsentIds {
+    /// Lists these `ids`.
+    pub fn new(table: TableId, ids: impl Iterator<Item = RowId>) -> Self {
+        Self { table, ids: ids.flat_map(|id| id.0.to_le_bytes()).collect() }
+    }
+
+    /// The ids.
+    pub fn ids(&self) -> impl Iterator<Item = RowId> + '_ {
+        columns::ids(&self.ids)
+    }
+
+    /// The size of the ids.
+    pub fn bytes(&self) -> usize {
+        self.ids.len()
+    }
 }
 
 /// A host's part in a round.
@@ -407,6 +443,10 @@ pub enum Refusal {
     #[error("the shard has yet to learn how old some updates are")]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     Undated { now_ms: u64 },
+    /// All hosts have come. This is the latest of their [`RoundTag::arrivals`] for each table that all of them name and
+    /// some host trains. Send the parts again, with it as their [`PushedRows::trains_since`].
+    #[error("the job's hosts have yet to learn when their training began")]
+    Met(Vec<(TableId, LogIndex)>),
 }
 
 impl Refusal {
@@ -414,9 +454,12 @@ impl Refusal {
     pub fn into_error(self, table: Option<&str>) -> Error {
         let table = table.map(String::from);
         match self {
-            Self::NotPrimary | Self::Busy | Self::Gap | Self::UnknownWriter | Self::Undated { .. } => {
-                Error::unavailable(self.to_string())
-            }
+            Self::NotPrimary
+            | Self::Busy
+            | Self::Gap
+            | Self::UnknownWriter
+            | Self::Undated { .. }
+            | Self::Met(_) => Error::unavailable(self.to_string()),
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,

@@ -206,3 +206,37 @@ fn what_a_round_says_of_sparing_rows_keeps_its_bytes() {
     let notice = embank_wire::ReplyBody::Waiting { writer, staged, hosts: Vec::new(), is_set_aside: true };
     assert_eq!([hex(&encoded(&rows)), hex(&encoded(&notice))], ["0b9001070c", "0b3b0801100220013c0c"]);
 }
+
+#[test]
+fn the_arrivals_of_hosts_keep_their_bytes() {
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let arrivals = vec![(TableId(1), LogIndex(2))];
+    let empty: embank_wire::RoundTag = frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap();
+    let tag = embank_wire::RoundTag { arrivals: arrivals.clone(), has_met: true, ..empty };
+    assert_eq!(
+        [hex(&encoded(&tag)), hex(&encoded(&Refusal::Met(arrivals)))],
+        ["0b5b080110025c60010c", "0b7b0b080110020c7c0c"]
+    );
+}
+
+#[test]
+fn what_a_host_says_of_its_wait_keeps_its_bytes() {
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let mut rows = PushedRows::default();
+    rows.waited_ms = 7;
+    let tag = embank_wire::RoundTag {
+        unsent: vec![embank_wire::UnsentIds::new(
+            embank_rows::TableId(1),
+            [embank_rows::RowId(2)].into_iter(),
+        )],
+        ..frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap()
+    };
+    assert_eq!(
+        [hex(&encoded(&rows)), hex(&encoded(&tag))],
+        ["0b9801070c", "0b6b0801120802000000000000006c0c"]
+    );
+    survives(tag);
+    let report =
+        embank_wire::activity::WorkerReport { jobs: vec![embank_wire::JobId(3)], ..Default::default() };
+    assert!(hex(&encoded(&report)).ends_with("18030c"), "{}", hex(&encoded(&report)));
+}

@@ -31,6 +31,7 @@ from embank.torch._join import EmptySteps
 from embank.torch._optimizer_state import before_push, load_state, state_of
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
+from embank.torch._step_hooks import EarlyHooks
 from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import identity, table_modules
 from embank.torch._vote import Vote
@@ -136,7 +137,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
         self._groups.complete(dense)
         Joinable.__init__(self)
-        self.dense = dense
+        self.dense, self._early_hooks = dense, EarlyHooks()
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
             # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
@@ -221,6 +222,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if closure is not None:
             with torch.enable_grad():
                 result = closure()
+        self._step()
+        return result
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _step(self) -> None:
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
@@ -231,21 +237,21 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
             self._finish_step()
             _handed_out.guard()
-            return result
+            return
         check_anchors(self._owners)
         for module in self._owners:
             if isinstance(module, Converted) and module._gradients.is_waiting:
                 _handed_out.refuse_writes(module.weight)
         self._refuse_for_any_rank(has_pushed)
-        self._check_settings(has_pushed)
-        if not has_pushed:
-            unscale_as_asked(self, self._owners)
-            self._push(self._divisor())
-        self._finish_step()
-        if self.dense is not None:
-            step_dense(self.dense, self._table_modules)
+        with self._early_hooks.before_push(self.dense, self._owners) as rest_of_dense_step:
+            self._check_settings(has_pushed)
+            if not has_pushed:
+                unscale_as_asked(self, self._owners)
+                self._push(self._divisor())
+            self._finish_step()
+            if self.dense is not None:
+                step_dense(rest_of_dense_step, self._table_modules)
         _handed_out.guard()
-        return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
@@ -442,6 +448,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
+        _shutting_out.date_for_other_hosts(it.table for it in self._by_table if self._may_be_trained(it))
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(self._client)
@@ -461,6 +468,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
 
+    def _may_be_trained(self, it: _TableGradients) -> bool:
+        """Whether it is a small table for which another rank may have a gradient."""
+        is_shared = not self._membership or self._membership.is_shared(it.table)
+        return it.table.name in self._loadable and is_shared and any(one.requires_grad for one in it.anchors)
+
     def _job_on(self, client: Client) -> Job | None:
         if self._membership:
             return self._membership.open_job()
@@ -468,7 +480,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _forget_gradients(self) -> None:
         for module in self._table_modules:
-            module._gradients.clear()
+            module._gradients.note_push(has_dense=self.dense is not None)
 
 
 def _only_client(tables: Iterable[Table]) -> Client | None:

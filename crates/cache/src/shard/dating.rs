@@ -3,11 +3,16 @@
 //! The clocks of hosts and shards cannot be compared, and a shard's stands still while it is out of service. So a date
 //! is a position in the shard's log, and the time since the host was told of that.
 
+use std::time::Duration;
+
 use embank_wire::{LogIndex, ReadKind, Time};
 
 use super::state::State;
 use crate::config::Mode;
 use crate::stream::{Question, ReadNumber};
+
+/// No row's fate turns on a shorter wait, so pushes do not name it.
+const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 
 /// See [`embank_wire::PushedRows::made_by`]. It also has the host's own time. The default is none.
 #[derive(Clone, Copy, Default)]
@@ -38,12 +43,16 @@ impl Date {
 pub(super) struct Dating {
     /// Where the shard's log ended in its latest answer, and as of when.
     answered: Option<(LogIndex, Time)>,
-    /// When the trainers gave their latest step, and whether the connection has been lost or replaced since.
+    /// When the trainers gave their latest step.
     given: Date,
-    pub was_cut_off: bool,
+    /// For how long there has been no connection since then, but for the present cut, and when that began.
+    cut_off_for: Duration,
+    cut_off_at: Option<Time>,
     /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
     /// keeps the rows whose updates it holds, or gives its job up as a whole.
     pub step: Date,
+    /// See [`embank_wire::PushedRows::waited_ms`].
+    pub waited_ms: u32,
 }
 
 impl Dating {
@@ -53,13 +62,25 @@ impl Dating {
         self.answered = Some((position.max(known), as_of.max(known_as_of)));
     }
 
-    pub fn note_given_step(&mut self, at: Time, is_connected: bool) {
-        (self.given, self.was_cut_off) = (self.date(at), !is_connected);
+    pub fn note_given_step(&mut self, at: Time) {
+        (self.given, self.cut_off_for) = (self.date(at), Duration::ZERO);
     }
 
-    /// Dates a half of a step. A synchronous host may have waited for other hosts, which must not end its job.
+    pub fn note_link(&mut self, now: Time, is_connected: bool) {
+        if !is_connected {
+            self.cut_off_at.get_or_insert(now);
+        } else if let Some(at) = self.cut_off_at.take() {
+            self.cut_off_for += now - at.max(self.given.time());
+        }
+    }
+
+    /// Dates a half of a step by when it was given. A synchronous host may have waited for other hosts since, which is
+    /// all of that time but for its cuts. So a failover does not turn the whole wait into one.
     pub fn begin_half(&mut self, now: Time, mode: Mode) {
-        self.step = if mode == Mode::Synchronous && !self.was_cut_off { self.date(now) } else { self.given };
+        let waited = (self.cut_off_at.unwrap_or(now) - self.given.time()).saturating_sub(self.cut_off_for);
+        let has_waited = mode == Mode::Synchronous && waited >= SHORTEST_WAIT;
+        self.waited_ms = if has_waited { waited.as_millis().try_into().unwrap_or(u32::MAX) } else { 0 };
+        self.step = self.given;
     }
 
     fn date(&self, now: Time) -> Date {

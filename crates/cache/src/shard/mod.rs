@@ -129,7 +129,7 @@ impl ShardCache {
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
             Order::Step(ref step) => {
-                dating.note_given_step(step.given_at, stream.is_connected);
+                dating.note_given_step(step.given_at);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -155,6 +155,7 @@ impl ShardCache {
         }
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
+        training::note_meeting(state);
         if std::mem::take(&mut state.stream.pushes.has_closed_round) {
             state.tables.values_mut().for_each(|known| known.training.note_position(state.position));
             state.dating.step = Date::default();
@@ -193,6 +194,7 @@ impl ShardCache {
                 self.reader.handle_answer(question, &answer.tables, as_of, state)
             }
             Some(News::Waiting(hosts)) => {
+                self.plan.iter().for_each(|plan| writing::name_unsent(plan, state));
                 self.has_reported_wait = true;
                 state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
             }
@@ -217,7 +219,6 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
-        self.state.dating.was_cut_off = true;
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -238,6 +239,7 @@ impl ShardCache {
     pub fn advance(&mut self, now: Time) {
         self.state.now = now;
         self.state.stream.pushes.heard.note_time(now);
+        self.state.dating.note_link(now, self.state.stream.is_connected);
         self.leave_if_due();
         self.drop_spoiled_copies();
         if self.has_reported_wait && !self.is_in_round() {
@@ -357,7 +359,10 @@ impl ShardCache {
         state.stream.pushes.heard.note_round_begun();
         match state.mode {
             Mode::Solo => execute::hold(&mut plan, state),
-            Mode::Synchronous => writing::push_first_part(&mut plan, state),
+            Mode::Synchronous => {
+                training::name_arrivals(state);
+                writing::push_first_part(&mut plan, state)
+            }
             // Its one part goes before the peek, which would otherwise lack this host's own gradients.
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
@@ -483,7 +488,9 @@ impl ShardCache {
             Order::DateTraining(table, dates) | Order::DateArrival(table, dates) => {
                 if let Some(known) = state.tables.get_mut(table) {
                     match (dates.binary_search_by_key(&state.shard, |it| it.0), order) {
-                        (Ok(at), Order::DateArrival(..)) => known.training.note_arrival(dates[at].1),
+                        (Ok(at), Order::DateArrival(..)) => {
+                            known.training.note_arrival(dates[at].1, state.mode)
+                        }
                         (Ok(at), _) => known.training.note_date(dates[at].1),
                         (Err(_), _) => known.training.forget_news(state.stream.reads.last_number()),
                     }
@@ -574,6 +581,7 @@ impl ShardCache {
             state.copies.unpin(slot);
         }
         state.stream.pushes.leave_rounds();
+        training::note_meeting(state);
         state.mode = Mode::Solo;
         self.reader.batches.join_ahead(&[], state);
         self.reader.begin_step(state);

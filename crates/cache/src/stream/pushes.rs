@@ -3,13 +3,13 @@
 //! A push keeps its writer and sequence number through every retry, so the shard applies it once.
 //! It takes new ones only when the shard has said for good that the old ones will never be applied.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::{
     Error, Forecast, JobId, LogIndex, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence,
-    Subject, TablePush, Time, WriterId,
+    Subject, TablePush, Time, UnsentIds, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -89,6 +89,8 @@ pub(crate) struct Pushes {
     pub asks_who_is_missing: bool,
     /// Whether that has been done since the parts were last sent.
     has_repeated_part: bool,
+    /// Whether that part has [`RoundTag::unsent`] ids with which it has not been sent.
+    owes_unsent: bool,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
     /// How many of that writer's pushes were acknowledged.
@@ -100,6 +102,11 @@ pub(crate) struct Pushes {
     /// The shard has shown that it lacks some of what it had committed, until that is reported.
     pub(super) has_gone_back: bool,
     pub heard: Heard,
+    /// The [`RoundTag::arrivals`] of the round under way, and whether the shard has answered them.
+    arrivals: Vec<(TableId, LogIndex)>,
+    has_met: bool,
+    /// The dates that came of those, until that is noted.
+    pub dates: Option<Vec<(TableId, LogIndex)>>,
     /// A synchronous round has closed, until that is noted.
     pub has_closed_round: bool,
     /// The latest acknowledgement is from no sooner than this, until that is noted.
@@ -143,10 +150,38 @@ impl Pushes {
         self.queue.push_back(Outgoing { added_at: now, ..push });
     }
 
+    /// Has the parts of the next round name these [`RoundTag::arrivals`].
+    pub fn name_arrivals(&mut self, arrivals: Vec<(TableId, LogIndex)>) {
+        (self.arrivals, self.has_met) = (arrivals, false);
+    }
+
+    /// Gives these `dates` to the gradients that have waited for the answer to the host's arrivals.
+    fn meet(&mut self, dates: Vec<(TableId, LogIndex)>) {
+        if std::mem::replace(&mut self.has_met, true) {
+            return;
+        }
+        let of_table = BTreeMap::from_iter(dates.iter().copied());
+        for Block { push, .. } in self.queue.iter_mut().flat_map(|it| &mut it.blocks) {
+            if push.rows.trains_since == LogIndex::default() && !push.rows.is_overwrite() {
+                push.rows.trains_since = of_table.get(&push.table).copied().unwrap_or_default();
+            }
+        }
+        self.dates = Some(dates);
+    }
+
     /// Adds a `forecast` to the last part that was just added.
     pub fn add_forecast(&mut self, forecast: Forecast) {
         if let Some(tag) = self.queue.iter_mut().rev().find_map(|push| push.tag.as_mut()) {
             tag.forecast = Some(forecast);
+        }
+    }
+
+    /// Has an open round's first part sent again with the ids of the last, unless it has some or there are none.
+    pub fn name_unsent(&mut self, unsent: impl FnOnce() -> Vec<UnsentIds>) {
+        let tag = self.queue.front_mut().and_then(|push| push.tag.as_mut());
+        if let Some(tag) = tag.filter(|tag| tag.part == Part::First && tag.unsent.is_empty()) {
+            tag.unsent = unsent();
+            self.owes_unsent = !tag.unsent.is_empty();
         }
     }
 
@@ -180,6 +215,8 @@ impl Pushes {
     /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.
     pub fn leave_rounds(&mut self) {
         self.left_at = Some(self.count());
+        // It will never hear of a host that came later.
+        self.meet(self.arrivals.clone());
         if self.queue.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
             self.handle_reset();
         }
@@ -283,7 +320,7 @@ impl Pushes {
             return Some((RequestBody::Close(*id), false));
         }
         let (may_push, is_retry) = (self.may_push(), self.sent < self.ever_sent);
-        let must_ask = self.asks_who_is_missing && !self.has_repeated_part;
+        let must_ask = (self.asks_who_is_missing && !self.has_repeated_part) || self.owes_unsent;
         let request = match &mut self.state {
             WriterState::Absent if !self.queue.is_empty() => {
                 self.state = WriterState::Opening;
@@ -291,12 +328,13 @@ impl Pushes {
             }
             &mut WriterState::Open(id) if may_push => {
                 self.has_repeated_part = false;
+                self.owes_unsent &= self.sent > 0;
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 self.request(id, self.sent - 1)
             }
             &mut WriterState::Open(id) if must_ask && self.sent > 0 && self.queue[0].tag.is_some() => {
-                self.has_repeated_part = true;
+                (self.has_repeated_part, self.owes_unsent) = (true, false);
                 return Some((self.request(id, 0), true));
             }
             WriterState::Closing { id, is_sent: is_sent @ false, .. } => {
@@ -327,6 +365,7 @@ impl Pushes {
         if let Some(last_part) = self.queue.iter().take(count).rposition(Outgoing::is_synchronous) {
             self.heard.note_round_closed();
             self.has_closed_round = true;
+            self.arrivals.clear();
             self.job = self.queue[last_part].tag.as_ref().map(|tag| tag.job);
             self.cut_off_at.take_if(|at| *at <= self.settled + last_part as u64);
         }
@@ -412,6 +451,10 @@ impl Pushes {
                     |it| it.table == *table && (1..before.0).contains(&it.rows.trains_since.0),
                     &reason,
                 );
+                false
+            }
+            Refusal::Met(dates) => {
+                self.meet(dates.clone());
                 false
             }
             Refusal::TakenForDead(_) => {
@@ -501,7 +544,12 @@ impl Pushes {
         let held_by = self.held_by(place).filter(|_| self.taken_for_dead.is_none());
         tables.iter_mut().for_each(|it| (it.rows.heard, it.rows.held_by) = (heard, held_by));
         let was_cut_off = self.cut_off_at.and(self.job).is_some() && self.queue[place].is_synchronous();
-        let tag = tag.clone().map(|tag| RoundTag { was_cut_off, ..tag });
+        let tag = tag.clone().map(|tag| RoundTag {
+            was_cut_off,
+            arrivals: self.arrivals.clone(),
+            has_met: self.has_met && !self.arrivals.is_empty(),
+            ..tag
+        });
         RequestBody::Push(Push { writer, sequence, tag, tables })
     }
 

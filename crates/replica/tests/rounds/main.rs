@@ -267,6 +267,9 @@ impl Host {
             steps_to_drain: 0,
             forecast: None,
             was_cut_off: false,
+            arrivals: Vec::new(),
+            has_met: false,
+            unsent: Vec::new(),
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }
