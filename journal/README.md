@@ -262,6 +262,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`accept-loss` started a shard empty beside a server's older rows](bug-accept-loss-ignored-former-rows.md)
 - [`accept-loss` chose a damaged former copy, and wiped a sound one](bug-damaged-former-copy-wiped-a-sound-one.md)
 - [A restart just after `accept-loss` set the chosen former copy aside](bug-restart-orphaned-the-chosen-former-copy.md)
+- [A restart on a nearly full disk deleted the chosen former copy](bug-full-disk-deleted-the-chosen-former-copy.md)
+- [A sound copy was given up for one that had not been read yet](bug-sound-copy-gave-way-to-an-unread-one.md)
 - [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
 - [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)
 - [Two conflicting maps were merged if they were over 512 changes apart](bug-far-apart-maps-were-merged.md)
@@ -363,6 +365,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
+- [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
+- [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)

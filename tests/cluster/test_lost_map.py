@@ -177,7 +177,7 @@ def has_saved(server: Node, address: str) -> bool:
     return saved_map.exists() and address.encode() in saved_map.read_bytes()
 
 
-@pytest.mark.parametrize("restarts", ["never", "on a fixed port", "on any port"])
+@pytest.mark.parametrize("restarts", ["never", "on a fixed port", "on any port", "at a new address"])
 def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path: Path, restarts: str) -> None:
     first_mark_due = time.monotonic() + 10
     with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
@@ -204,6 +204,8 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
                 witness.kill()
                 if restarts == "on any port":
                     witness.args[-1] = "127.0.0.1:0"
+                if restarts == "at a new address":
+                    witness.args[-1] = f"127.0.0.1:{free_port()}"
                 witness.start()
             for number, server in enumerate(holders):
                 server.pause()
@@ -237,6 +239,81 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
             server.kill()
         restart_with("before-old")
         assert read(cluster.address, "ads") == [2 + rounds]
+
+
+def test_a_witness_that_moves_while_etcd_is_down_gets_its_marks(tmp_path: Path) -> None:
+    """The coordinator admits it, but cannot put its new address into the map."""
+    with Etcd(tmp_path / "etcd") as etcd, Cluster(tmp_path / "cluster", 3, 1, etcd=etcd) as cluster:
+        holders = cluster.holders()
+        (witness,) = (server for server in cluster.servers if server not in holders)
+        with embank.connect(cluster.address) as client:
+            table = open_table(client, "ads")
+            for server in cluster.servers:
+                wait_until(partial(has_saved, server, "ads"), "all have saved the map")
+            etcd.kill()
+            witness.kill()
+            (witness.data / "marks").unlink(missing_ok=True)
+            witness.args += ["--listen", f"127.0.0.1:{free_port()}"]
+            witness.start()
+            table.update([7], -np.ones((1, 1), np.float32))
+            table.flush()
+            wait_until((witness.data / "marks").exists, "the witness has saved a mark")
+
+
+def test_a_witness_that_returns_after_the_shard_has_gone_on_reports_the_loss(tmp_path: Path) -> None:
+    first_mark_due = time.monotonic() + 10
+    with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
+        [coordinator], holders = cluster.coordinators, cluster.holders()
+        (witness,) = (server for server in cluster.servers if server not in holders)
+        marks = witness.data / "marks"
+        for server in holders:
+            wait_until(partial(has_saved, server, witness.address), "they know where the witness listens")
+        with embank.connect(cluster.address) as client:
+            table = open_table(client, "ads")
+
+            def add_one() -> None:
+                table.update([7], -np.ones((1, 1), np.float32))
+                table.flush()
+
+            add_one()
+            coordinator.kill()
+            for number, server in enumerate(holders):
+                server.pause()
+                shutil.copytree(server.data, tmp_path / f"old-{number}")
+                server.resume()
+            add_one()
+            # On a slow machine, a mark from before that update may be on its way.
+            rounds = 1 if time.monotonic() < first_mark_due - 1 else 2
+            for _ in range(rounds):
+                marks.unlink(missing_ok=True)
+                add_one()
+                wait_until(marks.exists, "the witness has saved a mark")
+
+        def restart_with(disks: str) -> None:
+            cluster.kill_all()
+            coordinator.start()
+            for number, server in enumerate(holders):
+                server.data.rename(tmp_path / f"before-{disks}-{number}")
+                (tmp_path / f"{disks}-{number}").rename(server.data)
+                server.start()
+            for server in holders:
+                cluster.id_of(server)
+
+        restart_with("old")
+        with embank.connect(cluster.address) as client:
+            table = client.table("ads")
+            assert table.read([7])[0].item() == 1
+            witness.start()
+            wait_until(lambda: cluster.status()["history"] == 1, "the loss is known")
+            with pytest.raises(embank.HistoryChanged):
+                wait_until(lambda: table.read([7]) is None, "the trainer is told")
+        assert "Shard 0 went on from old disks" in cluster.run("status")
+
+        # The runbook's way back.
+        restart_with("before-old")
+        wait_until(lambda: run_embank("accept-loss", cluster.address, 0).stdout, "it is accepted")
+        assert read(cluster.address, "ads") == [2 + rounds]
+        assert "old disks" not in cluster.run("status")
 
 
 def test_a_server_whose_map_conflicts_is_refused_with_its_folder_untouched(tmp_path: Path) -> None:

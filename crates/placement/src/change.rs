@@ -7,7 +7,7 @@ use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
 use crate::map::{
-    ClusterMap, GivenUp, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
+    ClusterMap, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
 };
 use crate::monitor::{Monitor, is_replaced};
 use crate::report::RowsHeld;
@@ -66,7 +66,8 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
         Change::Forget { server } => forget(map, monitor, *server),
         Change::AcceptLoss { shard } => {
             check_lost(map, monitor, *shard)?;
-            accept_loss(map, monitor, *shard)
+            accept_loss(map, monitor, *shard)?;
+            Ok(())
         }
     };
     made?;
@@ -279,7 +280,7 @@ fn has_rows_for(
     }
 }
 
-fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Cause> {
+fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Error> {
     let copy = |member: &Member| monitor.replica(*member, shard);
     let mut members: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
@@ -313,6 +314,14 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
         "the shard needs servers on two machines: start another".to_owned()
     })?;
 
+    // Its backup may have to give up sound rows for these, which could yet prove damaged.
+    if copy(&primary).is_some_and(|copy| copy.rows == RowsHeld::Loading) {
+        let server = primary.server;
+        return Err(Error::unavailable(format!(
+            "server {server} has the best copy of shard {shard}, and is still reading it: wait for it, or stop it"
+        )));
+    }
+
     // The logs' epochs count too, in case the map was restored from a backup.
     let seen = members.iter().filter_map(copy).map(|copy| copy.tip.epoch.max(copy.epoch));
     let epoch = seen.fold(map.placement(shard).epoch(), Epoch::max).next();
@@ -321,10 +330,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     placement.forming = Some(Pair { epoch, primary, backup });
     (placement.from_scratch, placement.from_former) = (best.is_none() && former.is_none(), former.is_some());
     let salvaged = former.map_or(best_tip, |(tip, _)| tip);
-    let after = map.given_up.get(&shard).map_or(salvaged, |earlier| earlier.after.min(salvaged));
-    map.given_up.insert(shard, GivenUp { after, before: epoch });
-    map.catalog.history = map.catalog.history.next();
-    map.catalog.last_loss = map.catalog.history;
-    map.catalog.revision += 1;
+    map.give_up(shard, salvaged, epoch);
+    map.begin_history_after_loss();
     Ok(())
 }

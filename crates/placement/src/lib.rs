@@ -11,6 +11,7 @@
 
 mod balance;
 mod change;
+mod cold_starts;
 mod coordinator;
 pub mod eligibility;
 mod free_space;
@@ -31,6 +32,7 @@ mod spare_copies;
 mod twins;
 
 pub use change::Change;
+pub use cold_starts::ColdStart;
 pub use coordinator::{Coordinator, Decision};
 pub use intents::{Intent, NotedIntent};
 pub use lineage::{Lineage, MapVersion, Relation};
@@ -39,7 +41,7 @@ pub use map::{
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use marks::{Mark, Marks};
-pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
+pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space};
 pub use reporter::Reporter;
 pub use slow_disks::SlowDisk;
 pub use twins::Twin;
