@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 import torch
+from ranks import on_ranks
 from torch import nn
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from twins import ROWS, assert_same_weights, loss_of
@@ -255,3 +256,134 @@ def test_an_optimizers_step_may_be_compiled(twins, order):
     train(model, optimizers)
     train(plain, [torch.optim.SGD(plain[0].parameters(), 1.0), torch.optim.Adam(plain[1].parameters(), 0.1)])
     assert_same_weights(model, plain)
+
+
+def gradients_of(optimizer):
+    return [it.grad for it in optimizer.param_groups[0]["params"]]
+
+
+def by_hand(norm_of):
+    def action(optimizer):
+        factor = min(1, 0.01 / norm_of(gradients_of(optimizer)))
+        for it in gradients_of(optimizer):
+            it.mul_(factor)
+
+    return action
+
+
+def on_each(action):
+    return lambda optimizer: [action(it) for it in gradients_of(optimizer)]
+
+
+BY_HAND = {
+    "pow": by_hand(lambda gradients: sum(it.pow(2).sum() for it in gradients) ** 0.5),
+    "**": by_hand(lambda gradients: sum((it.detach() ** 2).sum().item() for it in gradients) ** 0.5),
+    "product": by_hand(lambda gradients: sum((it * it).sum() for it in gradients) ** 0.5),
+    "square": by_hand(lambda gradients: sum(it.flatten().square().sum() for it in gradients) ** 0.5),
+    "out": on_each(lambda it: torch.clamp(it, -0.001, 0.001, out=it)),
+    "view": on_each(lambda it: it.view(-1).mul_(0.5)),
+}
+
+
+def in_callback(model, action):
+    dense = torch.optim.SGD(model.parameters(), 1.0)
+    queue = torch.autograd.Variable._execution_engine.queue_callback
+    model[1].bias.register_hook(lambda _: queue(lambda: action(dense)))
+    return dense
+
+
+@pytest.mark.parametrize("name", BY_HAND)
+@pytest.mark.parametrize("kind", [hooked, in_callback])
+@pytest.mark.parametrize("order", ORDERS[:2])
+def test_clipping_by_hand_in_a_hook_reaches_the_rows(twins, order, kind, name):
+    model, plain = twins
+    train(plain, [kind(plain, BY_HAND[name])])
+    train(model, in_order(order, model, kind(model, BY_HAND[name])))
+    assert_same_weights(model, plain)
+
+
+def assign(optimizer):
+    for it in optimizer.param_groups[0]["params"]:
+        it.grad = it.grad / 2
+
+
+@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
+@pytest.mark.parametrize(
+    ("kind", "action"),
+    [
+        (hooked, assign),
+        (in_callback, assign),
+        (hooked, on_each(lambda it: it[:].mul_(0.5))),
+        (hooked, by_hand(lambda gradients: sum(it.abs().sum() for it in gradients))),
+        (hooked, by_hand(lambda gradients: torch.cat([it.flatten() for it in gradients]).norm())),
+    ],
+    ids=["assign in a hook", "assign in a callback", "slice", "absolute values", "joined"],
+)
+def test_other_arithmetic_in_a_hook_reaches_the_rows_or_raises(twins, kind, action):
+    model, plain = twins
+    train(plain, [kind(plain, action)])
+    try:
+        train(model, in_order("wrapped", model, kind(model, action)))
+    except WeightError:
+        return
+    expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took other steps")
+
+
+@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
+@pytest.mark.parametrize("when", ["in the step", "after the step"])
+def test_a_norm_by_hand_has_the_rows_or_raises(twins, when):
+    def norm_of(it, optimizers):
+        def note(_):
+            norms.append(next(it.parameters()).grad.norm())
+
+        norms = []
+        train(it, optimizers(subclass(it, note if when == "in the step" else lambda _: None)), steps=1)
+        note(None)
+        return norms[0]
+
+    model, plain = twins
+    expected = norm_of(plain, lambda it: [it])
+    try:
+        found = norm_of(model, partial(in_order, "wrapped", model))
+    except WeightError:
+        return
+    expect(torch.allclose(found, expected), f"the norm is {found}, not {expected}")
+
+
+def use_gradients_on_a_rank(table, _rank):
+    """Returns whether each use was right or refused. The ranks have the same data, and use no DDP."""
+
+    def scales_in_a_callback(model, plain):
+        train(plain, [in_callback(plain, halve)], steps=1)
+        train(model, optimizers := in_order("wrapped", model, in_callback(model, halve)), steps=1)
+        optimizers[0].drain()
+        return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
+
+    def takes_a_norm_in_a_hook(model, plain):
+        def note(optimizer):
+            norms.append(gradients_of(optimizer)[0].norm())
+
+        norms = []
+        train(plain, [hooked(plain, note)], steps=1)
+        train(model, optimizers := in_order("wrapped", model, hooked(model, note)), steps=1)
+        optimizers[0].drain()
+        return torch.allclose(*norms)
+
+    results = {}
+    for use in scales_in_a_callback, takes_a_norm_in_a_hook:
+        torch.manual_seed(0)
+        plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
+        settings = {"optimizer": embank.Sgd(1.0), "staleness": embank.Staleness(slack=0)}
+        model = convert(copy.deepcopy(plain), table.client, prefix=use.__name__, **settings)
+        try:
+            results[use.__name__] = use(model, plain)
+        except WeightError:
+            results[use.__name__] = True
+    return results
+
+
+@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
+@pytest.mark.parametrize("use", ["scales_in_a_callback", "takes_a_norm_in_a_hook"])
+def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
+    results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)
+    expect(all(it[use] for it in results), "it missed the rows")

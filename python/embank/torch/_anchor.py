@@ -18,6 +18,7 @@ import threading
 import traceback
 import zlib
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import cache
 from typing import Any, Protocol, cast
 from weakref import ref
@@ -436,7 +437,8 @@ def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> An
         lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
         return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
     if name == "zero_":
-        args[0].was_zeroed, args[0].was_dropped = True, False
+        for it in args[0], _itself(args[0]):
+            it.was_zeroed, it.was_dropped = True, False
     with torch._C.DisableTorchFunctionSubclass():
         if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name):
             return function(*args, **kwargs)
@@ -457,6 +459,10 @@ def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> An
 
 def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     """What only reads the gradient is not refused, since hooks log."""
+    if isinstance(out := kwargs.get("out"), AnchorGradient):
+        if not (args and args[0] is out and hasattr(Tensor, name + "_")):
+            return _strictly(function, name, args, kwargs)
+        return getattr(out, name + "_")(*args[1:], **{key: it for key, it in kwargs.items() if key != "out"})
     if _writes(name) and _targets(args):
         return _strictly(function, name, args, kwargs)
     if name in _READING or (name == "_foreach_norm" and not kwargs):
@@ -466,7 +472,35 @@ def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> A
             if is_clipping():
                 raise
     with torch._C.DisableTorchFunctionSubclass():
-        return function(*args, **kwargs)
+        result = function(*args, **kwargs)
+    gradient = args[0] if args else None
+    rows = gradient._rows() if isinstance(gradient, AnchorGradient) else None
+    if rows and rows.is_alone() and type(result) is Tensor and not result.requires_grad:
+        if name in _RESHAPING and result.dtype == args[0].dtype and result.data_ptr() == args[0].data_ptr():
+            return _as_alias(result, args[0])
+        if _squares(name, args) and "out" not in kwargs:
+            with suppress(WeightError):  # Their sum is then that of the rows, as for a norm by hand.
+                result.fill_(_strictly(Tensor.norm, "norm", args[:1], {}).square() / result.numel())
+    return result
+
+
+def _as_alias(view: Any, gradient: AnchorGradient) -> Any:
+    """Has a ``view`` of the whole ``gradient`` stand for the rows too."""
+    view.__class__ = InHook
+    vars(view).update(vars(gradient), is_in_step=gradient.is_in_step, alias_of=_itself(gradient))
+    return view
+
+
+def _itself(gradient: AnchorGradient) -> Any:
+    return gradient if gradient.alias_of is None else gradient.alias_of
+
+
+def _squares(name: str, args: Any) -> bool:
+    if len(args) != 2:
+        return name == "square"
+    if name in ("pow", "__pow__"):
+        return isinstance(args[1], int | float) and args[1] == 2
+    return name in ("mul", "__mul__") and args[1] is args[0]
 
 
 def _in_backward(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
@@ -523,6 +557,7 @@ def watched_class(kind: Any, plain: Any) -> type[AnchorGradient]:
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}
 _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
+_RESHAPING = {"view", "reshape", "flatten", "ravel"}
 _READING = {"data", "detach", "to", "float", "cpu", "contiguous", "norm", "linalg_vector_norm"}
 # Clipping a second time to the same norm scales by a little less than 1.
 _SAME = 1e-3
@@ -553,7 +588,7 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
         for tensor in () if past else tensors:
             function(tensor, *args[1:], **kwargs)
         if name in _SCALING and not rows.is_stale(gradient):
-            rows.scale_size(gradient, lambda it: function(it, *args[1:], **kwargs))
+            rows.scale_size(_itself(gradient), lambda it: function(it, *args[1:], **kwargs))
         return gradient
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
         tensors = rows.tensors(name, whole=True, only_reads=True)
