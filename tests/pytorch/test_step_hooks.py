@@ -387,3 +387,27 @@ def use_gradients_on_a_rank(table, _rank):
 def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
     results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)
     expect(all(it[use] for it in results), "it missed the rows")
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("way", ["zero_", "set to none", "view", "backward"])
+def test_a_hook_that_drops_or_adds_gradients_reaches_the_rows_or_raises(twins, order, way):
+    def in_second_step(it):
+        action = {
+            "zero_": on_each(lambda gradient: gradient.zero_()),
+            "set to none": lambda dense: dense.zero_grad(),
+            "view": on_each(lambda gradient: gradient.view(-1).zero_()),
+            "backward": torch.enable_grad()(lambda _: loss_of(it(torch.arange(3))).backward()),
+        }[way]
+        steps = iter(range(3))
+        return hooked(it, lambda dense: next(steps) == 1 and action(dense))
+
+    model, plain = twins
+    optimizers = in_order(order, model, in_second_step(model))
+    if order == "rows first":
+        with pytest.raises(WeightError, match="already taken"):
+            train(model, optimizers)
+        return
+    train(plain, [in_second_step(plain)])
+    train(model, optimizers)
+    assert_same_weights(model, plain)

@@ -539,7 +539,7 @@ def is_clipping() -> bool:
 
 def too_late(names: list[str]) -> WeightError:
     return WeightError(
-        f"the dense optimizer's step, or a hook of it, clips or scales the gradient of the rows of {names}, "
+        f"the dense optimizer's step, or a hook of it, clips or changes the gradient of the rows of {names}, "
         "but they had already taken this one step with all of it. Clip or scale between backward() and the "
         f"first step(), and turn it off in the optimizer. {LEAVE_IT_OUT}"
     )

@@ -242,6 +242,11 @@ class PendingGradients:
         if was_waiting:
             past.values, self._pushed = past.values if past.awaits_dense else None, ref(past)
 
+    def awaits_dense(self) -> bool:
+        """Whether the last backward pass's gradients were pushed, and the dense step has yet to follow."""
+        past = self._pushed() if self._pushed else None
+        return bool(past and past.awaits_dense and past.passes == BackwardPass.ended)
+
     def was_changed_after_push(self) -> bool:
         """Says so once."""
         past = self._pushed() if self._pushed else None

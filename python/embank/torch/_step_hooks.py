@@ -18,7 +18,15 @@ from torch import Tensor
 from torch.nn.utils import clip_grad
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
-from embank.torch._anchor import AnchorGradient, InHook, is_clipping, put_back, refuse_changes, watched_class
+from embank.torch._anchor import (
+    AnchorGradient,
+    InHook,
+    is_clipping,
+    put_back,
+    refuse_changes,
+    too_late,
+    watched_class,
+)
 from embank.torch._fsdp import stepped_anchor
 from embank.torch._sharded import is_managed
 from embank.torch._table_module import MODULES, TableModule
@@ -45,8 +53,22 @@ class _PreHook(_Hook):
         if self.has_run:
             self.has_run = False
             return None
-        with _watched_for_hooks(list(STEPPING.get(optimizer, ()))):
-            return self.hook(optimizer, args, kwargs)
+        modules = list(STEPPING.get(optimizer, ()))
+        before = [(it, _is_cleared(it), it._gradients.awaits_dense()) for it in modules]
+        with _watched_for_hooks(modules):
+            result = self.hook(optimizer, args, kwargs)
+        for module, was_cleared, was_pushed in before:
+            pending, has_cleared = module._gradients, _is_cleared(module) and not was_cleared
+            if was_pushed and (has_cleared or pending.is_waiting):
+                raise too_late(pending.names)
+            if has_cleared and pending.is_waiting:
+                pending.clear()
+        return result
+
+
+def _is_cleared(module: TableModule) -> bool:
+    gradient = stepped_anchor(module).grad
+    return gradient is None or getattr(gradient, "was_zeroed", False)
 
 
 class _PostHook(_Hook):
