@@ -411,3 +411,16 @@ def test_a_hook_that_drops_or_adds_gradients_reaches_the_rows_or_raises(twins, o
     train(plain, [in_second_step(plain)])
     train(model, optimizers)
     assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("action", [clip, clip_values])
+def test_clipping_in_a_hook_after_the_dense_step_changes_no_weight(twins, order, action):
+    model, plain = twins
+    results = [], []
+    for it, found in zip(twins, results, strict=True):
+        dense = torch.optim.SGD(it.parameters(), 1.0)
+        dense.register_step_post_hook(lambda dense, *_, found=found: found.append(action(dense)))
+        train(it, in_order(order, it, dense) if it is model else [dense])
+    torch.testing.assert_close(*results)
+    assert_same_weights(model, plain)

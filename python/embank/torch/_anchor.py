@@ -389,6 +389,8 @@ class AnchorGradient(Tensor):
     """Whether the rows' gradient was dropped when this was taken from its anchor, and is lacking from it."""
     is_in_step = False
     """Whether this is given to the user's code inside a dense optimizer's step."""
+    is_spent = False
+    """Whether that step has moved the weights, so that clipping this changes none."""
     alias_of: Tensor | None = None
 
     @staticmethod
@@ -406,11 +408,11 @@ class AnchorGradient(Tensor):
         return gradient
 
     @staticmethod
-    def alias_in_step(unwatched: Any) -> Tensor:
+    def alias_in_step(unwatched: Any, is_spent: bool) -> Tensor:
         alias = unwatched.detach()
         plain: Any = type(unwatched)
         alias.__class__ = watched_class(AnchorGradient, plain)
-        vars(alias).update(vars(unwatched), is_in_step=True, alias_of=unwatched)
+        vars(alias).update(vars(unwatched), is_in_step=True, is_spent=is_spent, alias_of=unwatched)
         return alias  # type: ignore[no-any-return]
 
     @classmethod
@@ -575,6 +577,8 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if any(isinstance(it, Tensor) and (it.numel() != 1 or isinstance(it, AnchorGradient)) for it in others):
         return None
     if name in _SCALING or name in _CLAMPING:
+        if gradient.is_spent:
+            return gradient
         tensors = rows.tensors(name, whole=name in _CLAMPING)
         if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
             old = past.values or []

@@ -10,6 +10,7 @@ from __future__ import annotations
 import inspect
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
@@ -33,6 +34,9 @@ from embank.torch._table_module import MODULES, TableModule
 
 STEPPING: WeakKeyDictionary[torch.optim.Optimizer, dict[TableModule, Tensor | None]] = WeakKeyDictionary()
 """For each optimizer that is in a step: the modules whose anchors it holds, and their watched gradients."""
+
+_STEPPED: ContextVar[Sequence[object]] = ContextVar("stepped", default=())
+"""In a hook after a step: the rows' gradients whose anchors have taken it."""
 
 
 class _Hook:
@@ -76,7 +80,11 @@ class _PostHook(_Hook):
     def __call__(self, optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> None:
         modules = list(STEPPING.get(optimizer, ()))
         put_back(modules, [stepped_anchor(it) for it in modules])
-        self.hook(optimizer, args, kwargs)
+        token = _STEPPED.set([it._gradients for it in modules])
+        try:
+            self.hook(optimizer, args, kwargs)
+        finally:
+            _STEPPED.reset(token)
         for module in modules:
             refuse_changes(module)
 
@@ -205,7 +213,7 @@ def _for_clipping(gradient: Any) -> Any:
         return gradient
     if (rows.other_parts or rows.early_push) and not is_clipping():  # A hook that only logs a norm may go on.
         return gradient
-    return AnchorGradient.alias_in_step(gradient)
+    return AnchorGradient.alias_in_step(gradient, is_spent=rows in _STEPPED.get())
 
 
 _watch_clipping()
