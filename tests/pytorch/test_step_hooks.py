@@ -1,6 +1,7 @@
 """What the user's code does inside a dense optimizer's step reaches the rows, or raises."""
 
 import copy
+import io
 from functools import partial
 
 import pytest
@@ -423,4 +424,16 @@ def test_clipping_in_a_hook_after_the_dense_step_changes_no_weight(twins, order,
         dense.register_step_post_hook(lambda dense, *_, found=found: found.append(action(dense)))
         train(it, in_order(order, it, dense) if it is model else [dense])
     torch.testing.assert_close(*results)
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("keep", [copy.deepcopy, lambda it: it.detach().cpu()], ids=["deepcopy", "detach"])
+def test_a_hook_may_keep_gradients_for_a_log(twins, order, keep):
+    model, plain = twins
+    kept = []
+    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
+    train(model, in_order(order, model, hooked(model, on_each(lambda it: kept.append(keep(it))))))
+    assert all(it.abs().mean().isfinite() for it in kept)
+    torch.save(kept, io.BytesIO())
     assert_same_weights(model, plain)

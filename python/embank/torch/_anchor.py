@@ -462,11 +462,18 @@ def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> An
 def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     """What only reads the gradient is not refused, since hooks log."""
     if isinstance(out := kwargs.get("out"), AnchorGradient):
-        if not (args and args[0] is out and hasattr(Tensor, name + "_")):
+        if not (args and _itself(args[0]) is _itself(out) and hasattr(Tensor, name + "_")):
             return _strictly(function, name, args, kwargs)
         return getattr(out, name + "_")(*args[1:], **{key: it for key, it in kwargs.items() if key != "out"})
     if _writes(name) and _targets(args):
         return _strictly(function, name, args, kwargs)
+    if name in ("detach", "__deepcopy__", "__reduce_ex__") and args and args[0]._plain_class is Tensor:
+        with torch._C.DisableTorchFunctionSubclass():
+            plain = args[0].detach()
+        if name != "detach":
+            return plain.clone() if name == "__deepcopy__" else plain.__reduce_ex__(*args[1:])
+        if not is_in_backward():  # It may be kept for a log, and read once the hook is over.
+            return _as_alias(plain, args[0])
     if name in _READING or (name == "_foreach_norm" and not kwargs):
         try:
             return _strictly(function, name, args, kwargs)
@@ -493,8 +500,9 @@ def _as_alias(view: Any, gradient: AnchorGradient) -> Any:
     return view
 
 
-def _itself(gradient: AnchorGradient) -> Any:
-    return gradient if gradient.alias_of is None else gradient.alias_of
+def _itself(gradient: Any) -> Any:
+    original = getattr(gradient, "alias_of", None)
+    return gradient if original is None else original
 
 
 def _squares(name: str, args: Any) -> bool:
@@ -502,7 +510,7 @@ def _squares(name: str, args: Any) -> bool:
         return name == "square"
     if name in ("pow", "__pow__"):
         return isinstance(args[1], int | float) and args[1] == 2
-    return name in ("mul", "__mul__") and args[1] is args[0]
+    return name in ("mul", "__mul__") and _itself(args[1]) is _itself(args[0])
 
 
 def _in_backward(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
@@ -569,7 +577,7 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     """Does to the rows' gradient what was asked of ``args[0]``, or else returns ``None``."""
     gradient: AnchorGradient = args[0]
     others = [*args[1:], *kwargs.values()]
-    if name in ("data", "detach") or (name == "data=" and args[1] is gradient):
+    if name in ("data", "detach") or (name == "data=" and _itself(args[1]) is _itself(gradient)):
         return gradient
     if name in ("to", "float", "cpu", "contiguous"):
         is_same = function(*args, **kwargs) is gradient
