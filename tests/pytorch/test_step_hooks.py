@@ -437,3 +437,25 @@ def test_a_hook_may_keep_gradients_for_a_log(twins, order, keep):
     assert all(it.abs().mean().isfinite() for it in kept)
     torch.save(kept, io.BytesIO())
     assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("change", ["convert", "load"])
+def test_clipping_in_a_callback_reaches_the_rows_after_parameters_were_swapped(twins, change):
+    model, plain = twins
+    queue = torch.autograd.Variable._execution_engine.queue_callback
+    torch.__future__.set_swap_module_params_on_conversion(True)
+    try:
+        for it in twins:
+            dense = torch.optim.SGD(it.parameters(), 1.0)
+            optimizer = Optimizer(it, dense=dense) if it is model else dense
+            for _ in range(3):
+                loss = loss_of(it(torch.arange(ROWS)))
+                loss.register_hook(lambda _, dense=dense: queue(lambda: clip(dense)))
+                loss.backward()
+                del loss
+                optimizer.step()
+                optimizer.zero_grad()
+                it.double().float() if change == "convert" else it.load_state_dict(it.state_dict())
+    finally:
+        torch.__future__.set_swap_module_params_on_conversion(False)
+    assert_same_weights(model, plain)

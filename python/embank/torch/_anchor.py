@@ -229,6 +229,12 @@ def refuse_hooks(module: Any) -> None:
         )
 
 
+def renew_hooks(anchor: Any) -> None:
+    """A parameter that ``swap_tensors`` has given new contents still lists its hooks, but runs none."""
+    if type(anchor) is nn.Parameter and (hooks := anchor._post_accumulate_grad_hooks):
+        anchor._post_accumulate_grad_hooks = hooks
+
+
 def own_hook(hook: Any) -> Any:
     """Marks a hook as not the user's, as for :func:`refuse_hooks`."""
     hook.is_embanks = True

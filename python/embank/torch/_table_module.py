@@ -156,6 +156,7 @@ class TableModule(nn.Module):
         try:
             super()._load_from_state_dict(state_dict, prefix, *args)
         finally:
+            _anchor.renew_hooks(self.anchor)
             _anchor.put_back([self])  # The fingerprint says whether the rows are the same.
 
     def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> TableModule:
@@ -163,6 +164,7 @@ class TableModule(nn.Module):
         _anchor.refuse_changes(self)
         is_watched = AnchorGradient.unwatch(self.anchor) is not None
         super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
+        _anchor.renew_hooks(self.anchor)
         if is_watched and self.anchor.grad is not None:
             AnchorGradient.watch(self.anchor.grad, self._gradients)
         _anchor.put_back([self])
