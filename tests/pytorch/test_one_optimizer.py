@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+from contextlib import nullcontext
 from functools import partial
 
 import pytest
@@ -331,6 +332,22 @@ def zero_a_bucket_view_that_no_hook_hears_of(table, _rank):
 
 def test_zero_grad_drops_the_rows_first_gradient_under_replicate(client, tmp_path):
     on_ranks(1, zero_a_bucket_view_that_no_hook_hears_of, client.table("unused", 1), tmp_path)
+
+
+@pytest.mark.parametrize("method", ["drain", "flush"])
+@pytest.mark.parametrize("was_trained", [False, True])
+def test_a_closed_client_of_a_frozen_table_does_not_hold_up_the_others(client, method, was_trained):
+    with embank.connect(client.address) as other:
+        tables = [it.table(name, 2, optimizer=embank.Sgd(1.0)) for it, name in ((other, "a"), (client, "b"))]
+        model = nn.ModuleList(embank.torch.Embedding(it) for it in tables)
+        model[0].requires_grad_(False)
+        optimizer = embank.torch.Optimizer(model)
+        for trained in model[not was_trained :]:
+            trained.requires_grad_()(torch.arange(2)).sum().backward()
+            optimizer.step()
+    with pytest.raises(embank.Error, match="closed") if was_trained else nullcontext():
+        getattr(optimizer, method)()
+    assert client.table_stats("b")[1] == 2
 
 
 def test_a_frozen_table_may_be_on_another_client(make_table):

@@ -105,6 +105,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         counted = (it for it in self._table_modules if it.anchor.requires_grad or not is_alone)
         self._client = _only_client(it.tables[0] for it in counted) or self._clients[0]
         """That of the tables that are trained."""
+        self._trained_clients = set[Client]()
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
@@ -280,7 +281,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        for client in self._clients:
+        for client in self._to_flush():
             if job := self._job_on(client):
                 job.drain()
                 _shutting_out.date_training(job.tables)
@@ -293,7 +294,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
-        for client in self._clients:
+        for client in self._to_flush():
             client.flush([it for it in self.tables if it.client is client])
 
     def join_hook(self, **options: Any) -> JoinHook:
@@ -321,6 +322,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return object.__new__, (_Copy,), self.__getstate__()
+
+    def _to_flush(self) -> list[Client]:
+        """A closed client raises, so it comes last, and not at all if its tables were only read."""
+        needed = self._trained_clients | {self._client}
+        return sorted((it for it in self._clients if it in needed or not it.closed), key=lambda it: it.closed)
 
     def _begin_training(self) -> None:
         for table in (it for it in self.tables if it.name in self._loadable):
@@ -444,6 +450,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 gradients.append(merged[1])
                 rates.append(rate)
         self._client = _only_client(tables) or self._client
+        self._trained_clients.update(it.client for it in tables)
         _shutting_out.note_arrival(it for it in self.tables if it.name in self._loadable)
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
