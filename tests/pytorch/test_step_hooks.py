@@ -265,7 +265,7 @@ def gradients_of(optimizer):
 
 def by_hand(norm_of):
     def action(optimizer):
-        factor = min(1, 0.01 / norm_of(gradients_of(optimizer)))
+        factor = min(1, 0.3 / norm_of(gradients_of(optimizer)))
         for it in gradients_of(optimizer):
             it.mul_(factor)
 
