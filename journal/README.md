@@ -189,6 +189,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
 - [Gradients that were scaled before `backward()` had returned missed the rows](bug-scaling-inside-backward-misses-the-rows.md)
+- [A scheduler parted an unfrozen table from its group](bug-unfrozen-table-and-a-scheduler.md)
 - [`drain()` raised if a frozen table's client was closed](bug-drain-with-a-closed-second-client.md)
 - [Clipping in a callback missed the rows after parameters were swapped](bug-swapped-anchor-loses-its-hook.md)
 - [A hook could not keep a gradient for a log](bug-hook-cannot-keep-a-gradient.md)

@@ -263,6 +263,73 @@ def test_an_unfrozen_table_keeps_a_rate_that_it_is_given_unless_the_backbones_ch
     assert (users["lr"], optimizer.param_groups[-1]["lr"]) == (0.01, 0.2)
 
 
+@pytest.mark.parametrize("way", ["backbone", "unknown group", "only a table", "own rate"])
+def test_a_scheduler_does_not_part_an_unfrozen_table_from_its_group(client, way):
+    schedulers, callbacks = torch.optim.lr_scheduler, lightning.pytorch.callbacks
+
+    class OldLambdaLR(schedulers.LambdaLR):
+        """Leaves an added group alone, as in PyTorch 2.6. Later versions raise."""
+
+        def get_lr(self):
+            rates = [it * 0.8**self.last_epoch for it in self.base_lrs]
+            return rates + [it["lr"] for it in self.optimizer.param_groups[len(rates) :]]
+
+    class Unfreezing(callbacks.BaseFinetuning):
+        def freeze_before_training(self, module):
+            self.freeze(module.backbone)
+
+        def finetune_function(self, module, epoch, optimizer):
+            if epoch == 0:
+                self.unfreeze_and_add_param_group(module.backbone, optimizer, lr=0.05)
+
+    class Module(lightning.LightningModule):
+        def __init__(self, model):
+            super().__init__()
+            self.model = model
+            self.backbone = nn.ModuleList([model.users, *([] if way == "only a table" else [model.top])])
+
+        def training_step(self, batch, _):
+            return (self.model(batch[0]) - batch[1]).square().mean()
+
+        def on_train_batch_end(self, _output, _batch, number):
+            if way == "own rate" and self.model is converted and self.current_epoch == number == 0:
+                self.optimizer.param_groups[1]["lr"] = 0.01
+
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD([it for it in self.parameters() if it.requires_grad], 0.5)
+            if self.model is converted:
+                optimizer = embank.torch.Optimizer(self.model, dense=optimizer)
+            is_old = way in ("unknown group", "only a table")
+            scheduler = (
+                OldLambdaLR(optimizer, lambda _: 1) if is_old else schedulers.StepLR(optimizer, 1, 0.7)
+            )
+            if self.model is converted:
+                optimizer.param_groups[1]["lr"] = 0.05
+            self.optimizer = optimizer
+            return [optimizer], [scheduler]
+
+    def fit(model):
+        backbone = callbacks.BackboneFinetuning(0, lambda _: 2, backbone_initial_lr=0.05)
+        lightning.Trainer(
+            accelerator="cpu",
+            max_epochs=3,
+            callbacks=[backbone if way == "backbone" else Unfreezing()],
+            logger=False,
+            enable_checkpointing=False,
+            enable_progress_bar=False,
+            enable_model_summary=False,
+        ).fit(module := Module(model), torch.utils.data.DataLoader([data(16)] * 2, batch_size=None))
+        return module.optimizer
+
+    plain, converted = Towers(), embank.torch.convert(Towers(), client, optimizer=SGD)
+    if way == "own rate":
+        assert fit(converted).param_groups[1]["lr"] == pytest.approx(0.01 * 0.7**3)
+        return
+    fit(plain)
+    fit(converted)
+    assert_same_weights(converted, plain)
+
+
 def test_a_backbone_of_tables_is_refused_if_its_rate_would_go_to_another_table(client):
     model = embank.torch.convert(Towers(), client, optimizer=SGD)
     model.backbone = model.users.requires_grad_(False)

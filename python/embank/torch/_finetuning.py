@@ -14,6 +14,7 @@ from functools import wraps
 from typing import Any
 
 from torch import nn
+from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts, LambdaLR
 
 from embank.torch._anchor import WeightError
 from embank.torch._groups import Group
@@ -21,6 +22,8 @@ from embank.torch._table_module import TableModule
 
 _TABLES = "unfrozen_with"
 """In a dense group: the tables that PyTorch would have put in it, and the rate that they last shared."""
+_STARTING_ANEW = LambdaLR, CosineAnnealingWarmRestarts
+"""Schedulers that set a group's rate from its first, and in PyTorch 2.6 leave a later group alone."""
 
 
 def watch_finetuning() -> None:
@@ -34,15 +37,21 @@ def watch_finetuning() -> None:
                 (callbacks.BaseFinetuning, False),
             ):
                 kind.unfreeze_and_add_param_group = staticmethod(_checked(kind, sets_last_group))
+            base = callbacks.BaseFinetuning
+            base.on_train_epoch_start = _noting_schedulers(base.on_train_epoch_start)
 
 
-def follow_rates(dense_groups: list[Group], table_groups: list[Group]) -> None:
+def follow_rates(optimizer: Any, dense_groups: list[Group], table_groups: list[Group]) -> None:
     """Gives a table the rate of the group that it was unfrozen with, until it has been given its own."""
     for group in (it for it in dense_groups if it.get(_TABLES)):
         rate, following = float(group["lr"]), {}
         for table in (it for it in table_groups if it["table"] in group[_TABLES]):
             name, shared = table["table"], group[_TABLES][table["table"]]
-            if _is_same(table["lr"], shared) or _is_same(table["lr"], rate):
+            if (
+                _is_same(table["lr"], shared)
+                or _is_same(table["lr"], rate)
+                or _is_scheduled(optimizer, table, group)
+            ):
                 following[name] = rate
                 if not _is_same(table["lr"], rate):
                     table["lr"] = rate
@@ -54,6 +63,29 @@ def follow_rates(dense_groups: list[Group], table_groups: list[Group]) -> None:
                     "unfreezing."
                 )
         group[_TABLES] = following
+
+
+def _is_scheduled(optimizer: Any, table: Group, group: Group) -> bool:
+    """Whether the table's rate is a scheduler's doing alone. PyTorch would have had it in ``group``."""
+    for scheduler in optimizer._schedulers:
+        rates = dict(zip(map(id, optimizer.param_groups), getattr(scheduler, "_last_lr", ()), strict=False))
+        if id(table) in rates and id(group) in rates and _is_same(table["lr"], rates[id(table)]):
+            # Others scale the rate that they find, so one that the user gave the table still shows.
+            if isinstance(scheduler, _STARTING_ANEW) or _is_same(table["lr"], rates[id(group)]):
+                return True
+    return False
+
+
+def _noting_schedulers(on_epoch_start: Any) -> Any:
+    @wraps(on_epoch_start)
+    def note_and_start(self: Any, trainer: Any, *args: Any, **kwargs: Any) -> Any:
+        schedulers = [it.scheduler for it in getattr(trainer, "lr_scheduler_configs", ())]
+        for scheduler in schedulers:
+            if hasattr(optimizer := scheduler.optimizer, "_table_modules"):
+                optimizer._schedulers = [it for it in schedulers if it.optimizer is optimizer]
+        return on_epoch_start(self, trainer, *args, **kwargs)
+
+    return note_and_start
 
 
 def _is_same(rate: float, other: float) -> bool:
@@ -84,8 +116,20 @@ def _checked(base: Any, sets_last_group: bool) -> Any:
                 f"{base.__name__} sets the rate of the optimizer's last group, which would not be that of "
                 f"{list(tables)}. Give embank.torch.Optimizer a `dense` optimizer, to take a new group."
             )
+        is_reset = any(isinstance(it, _STARTING_ANEW) for it in getattr(optimizer, "_schedulers", ()))
+        if tables and is_reset and not (has_dense or sets_last_group):
+            raise WeightError(
+                f"the scheduler would replace the new rate of {list(tables)}, which PyTorch keeps in a new "
+                "group. Give embank.torch.Optimizer a `dense` optimizer, to take that. To keep the rows on "
+                "their schedule, call requires_grad_(True) on their module first."
+            )
         result = unfreeze(*call.args, **call.kwargs)
-        if tables and sets_last_group and has_dense and len(optimizer.param_groups) == len(groups):
+        if (
+            tables
+            and (sets_last_group or is_reset)
+            and has_dense
+            and len(optimizer.param_groups) == len(groups)
+        ):
             optimizer.add_param_group({"params": [], "lr": rate})  # The backbone has only tables.
         if tables and len(optimizer.param_groups) > len(groups):
             optimizer.param_groups[-1][_TABLES] = tables

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -77,6 +77,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
     # even in a loop that relies on model.zero_grad().
     _step_supports_amp_scaling = True
+    _schedulers: Sequence[Any] = ()
+    """Those that Lightning has for this, once a fine-tuning callback has begun an epoch."""
 
     def __init__(
         self,
@@ -378,7 +380,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _check_settings(self, has_pushed: bool) -> None:
         """Raises if the user has set a rate for the rows that they would not get."""
-        follow_rates(self.dense.param_groups if self.dense else [], self._table_groups())
+        follow_rates(self, self.dense.param_groups if self.dense else [], self._table_groups())
         groups, rates = self._table_groups(), self._rates()
         if has_pushed and rates != self._pushed_rates:
             raise WeightError(
