@@ -1,5 +1,6 @@
 """A map that is lost, or restored from a backup, never yields wrong rows and strands no data."""
 
+import contextlib
 import shutil
 import signal
 import time
@@ -12,6 +13,7 @@ import pytest
 import embank
 from harness import Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
+from known_issues import expect, known_issue
 
 
 def open_table(client: embank.Client, name: str) -> embank.Table:
@@ -423,3 +425,73 @@ def test_an_empty_server_that_has_no_map_yet_when_the_old_ones_turn_up_exits(tmp
         new.start()
         wait_until(lambda: cluster.describe(new), "it has joined")
         assert read(cluster.address, "ads") == [1]
+
+
+def lose_map_to_a_new_cluster(cluster: Cluster) -> tuple[list[Node], list[Node]]:
+    """Returns the old servers, which are down, and the empty ones that have come first."""
+    write(cluster.address, ads=222)
+    old = list(cluster.servers)
+    cut_power_and_restore_map(cluster, None)
+    new = [cluster.new_server().start() for _ in old]
+    wait_until(lambda: cluster.status()["redundant"], "they have formed a cluster")
+    for server in new:
+        wait_until(partial(has_saved, server, server.address), "it has saved the new map")
+    return old, new
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+def test_a_cluster_that_empty_servers_formed_gives_way_to_the_old_ones(tmp_path: Path, servers: int) -> None:
+    with Cluster(tmp_path, servers=servers, shards=2) as cluster:
+        old, new = lose_map_to_a_new_cluster(cluster)
+        for server in old:
+            server.spawn()
+        wait_until(
+            lambda: not all(it.running for it in old) or not any(it.running for it in new), "some exit"
+        )
+        assert all(server.running for server in old)
+        wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is back")
+        for server in new:
+            assert "start this server again on the same folder" in server.log.read_text()
+            server.start()
+            wait_until(partial(cluster.describe, server), "it has joined")
+        assert not any("refused" in it for it in cluster.wait_until_redundant()["warnings"])
+        assert read(cluster.address, "ads") == [222]
+
+
+def test_a_stray_server_does_not_stop_a_cluster_that_has_no_table_yet(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "ours", 2, 2) as ours, Cluster(tmp_path / "theirs", 1, 1) as theirs:
+        write(theirs.address, ads=222)
+        (stray,) = theirs.servers
+        stray.kill()
+        done = run_embank("server", "--coordinator", ours.address, "--data", stray.data)
+        assert "belongs to another cluster" in done.stderr
+        write(ours.address, ads=1)
+        assert read(ours.address, "ads") == [1]
+        assert all(server.running for server in ours.servers)
+
+
+def test_the_old_rows_come_back_after_a_new_cluster_has_made_a_table(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        old, _ = lose_map_to_a_new_cluster(cluster)
+        write(cluster.address, ads=1)
+        assert old[0].start().wait() == 1
+        for advice in old[0].log.read_text(), cluster.run("status"), refusal(cluster, "rewrite-map"):
+            assert "keep the folder" in advice
+            assert "A new cluster has formed" in advice
+            assert "empty folder" not in advice
+
+        cut_power_and_restore_map(cluster, None)
+        for server in old:
+            server.start()
+        wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is back")
+        assert read(cluster.address, "ads") == [222]
+
+
+@known_issue(
+    "After a lost map, empty servers and a trainer that all come before the old servers begin a new cluster"
+)
+def test_a_trainer_that_comes_before_the_old_servers_gets_no_first_values(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        lose_map_to_a_new_cluster(cluster)
+        with contextlib.suppress(embank.Unavailable), embank.connect(cluster.address, timeout=20) as client:
+            expect(open_table(client, "ads").read([7])[0].item() == 222, "the table began anew")

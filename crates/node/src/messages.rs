@@ -11,6 +11,10 @@ use embank_wire::status::Usage;
 use embank_wire::{ClusterId, RoundTimes, ServerId};
 use serde::{Deserialize, Serialize};
 
+/// The refusal that stops a running server: its cluster only [stood in](ClusterMap::stands_in_for) for the coordinator's.
+pub(crate) const STOOD_IN: &str = "the coordinator no longer takes this server, whose cluster never had a table, as when a lost \
+    map has been found again: start this server again on the same folder, and it joins as a new one";
+
 /// Whose a data folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -29,8 +33,8 @@ pub(crate) struct Join {
     /// If there are any, this asks for nothing. It says that the server is still reading its copies of these shards,
     /// and is repeated for as long as it is answered with `true`.
     pub opening: Vec<ShardId>,
-    /// It has just started, with no replica and no map that has shards. If its cluster is not the coordinator's, it takes
-    /// a new identity: that may have been the blank one which stood in for a lost map.
+    /// It has just started, with a map that never had a table, or with no map and no replica. If its cluster is not the
+    /// coordinator's, it takes a new identity, provided that its own is blank or stood in for that one's lost map.
     pub is_unused: bool,
     /// With `opening`: the marks that it has saved.
     pub marks: Vec<Mark>,

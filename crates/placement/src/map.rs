@@ -432,11 +432,25 @@ impl ClusterMap {
         self.shards.iter().all(|placement| placement.newest().is_none())
     }
 
-    /// How this map stands to `other`. A blank map is older than that of any cluster with data, because it is
-    /// what a coordinator creates when the store has lost the real one.
+    /// Whether no table was ever made, so that the shards have no rows.
+    pub fn is_unused(&self) -> bool {
+        self.catalog.last_table.0 == 0
+    }
+
+    /// Whether this map is taken for what a coordinator created when the store had lost `other`, of another cluster.
+    ///
+    /// Empty servers may have got its shards placed. Then only the leader tells `other` from a stray server's map.
+    pub fn stands_in_for(&self, other: &ClusterMap) -> bool {
+        let has_same_leader = self.leader.is_some() && self.leader == other.leader;
+        self.cluster != other.cluster
+            && !other.is_blank()
+            && (self.is_blank() || (self.is_unused() && !other.is_unused() && has_same_leader))
+    }
+
+    /// How this map stands to `other`. It is older than one that it [stands in for](Self::stands_in_for).
     pub fn relation_to(&self, other: &ClusterMap) -> Relation {
         if self.cluster != other.cluster {
-            return match (self.is_blank(), other.is_blank()) {
+            return match (self.stands_in_for(other), other.stands_in_for(self)) {
                 (true, false) => Relation::Older,
                 (false, true) => Relation::Newer,
                 _ => Relation::Conflicting,

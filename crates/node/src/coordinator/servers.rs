@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Coordinator;
 use crate::host;
-use crate::messages::{CoordinatorMessage, Identity, Join, Joined, ServerMessage};
+use crate::messages::{CoordinatorMessage, Identity, Join, Joined, STOOD_IN, ServerMessage};
 
 /// A connection is closed after this many failure timeouts of silence, which frees its server's id.
 const SILENCE_TIMEOUTS: u32 = 3;
@@ -63,7 +63,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         Ok(admitted) => admitted,
         Err(Error::Refused(why)) => {
             tracing::warn!(peer = %link.peer, %why, "refused a server");
-            let has_data = !join.newest_map.as_ref().is_some_and(|map| map.is_blank());
+            let has_data = !join.newest_map.as_ref().is_some_and(|map| map.is_blank())
+                && !has_stood_in(&join, &coordinator.map());
             join.identity.filter(|_| has_data).inspect(|&server| coordinator.refusals.add(server, &why));
             return Ok(link.sender.send(&CoordinatorMessage::Refused(why.to_string())).await?);
         }
@@ -166,10 +167,14 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
     join.newest_map.iter().try_for_each(|theirs| compare_maps(coordinator, &map, theirs))?;
     let identity = match join.identity {
         Some(identity) if identity.cluster == map.cluster => identity,
-        Some(Identity { cluster, .. }) if !join.is_unused => {
+        Some(_) if has_stood_in(join, &map) && !join.is_unused => {
+            return Err(Cause::Other(STOOD_IN.into()).into());
+        }
+        Some(Identity { cluster, .. }) if !join.is_unused || has_own_shards(join, &map) => {
             return Err(Cause::Other(format!(
                 "the data folder belongs to another cluster ({cluster}) than the coordinator ({}): \
-                 check --coordinator, or start this server on an empty folder",
+                 keep the folder, and check --coordinator. If that is right, the coordinator may have lost its map and \
+                 begun a new cluster: see \"A new cluster has formed\" in the runbook",
                 map.cluster
             ))
             .into());
@@ -190,6 +195,16 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
         identity.server
     ))
     .into())
+}
+
+/// Whether the server's cluster only stood in for `ours`, while that map was lost.
+fn has_stood_in(join: &Join, ours: &ClusterMap) -> bool {
+    join.newest_map.as_ref().is_some_and(|theirs| theirs.stands_in_for(ours))
+}
+
+/// Whether the server's cluster has shards, and is not known to have ended.
+fn has_own_shards(join: &Join, ours: &ClusterMap) -> bool {
+    join.newest_map.as_ref().is_some_and(|theirs| !theirs.is_blank() && !theirs.stands_in_for(ours))
 }
 
 /// Takes a server's map if it is newer than `ours`, and fails if the server may not report under `ours`.

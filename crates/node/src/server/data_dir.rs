@@ -105,16 +105,18 @@ impl DataDir {
                 self.keep_map_with(&folder);
             }
         }
+        let is_new = self.record.identity != Some(identity);
         for shard in self.numbered(FORMER)? {
             // The last run ended before it had made the new folder.
             if !self.replica_path(shard).exists() {
                 self.put_back(shard)?;
-            } else if self.record.identity.is_none() {
+            } else if is_new {
                 remove_note(&self.former_path(shard))?;
                 self.set_aside_from(&self.former_path(shard), shard)?;
             }
         }
-        if self.record.identity.replace(identity).is_none() {
+        self.record.identity = Some(identity);
+        if is_new {
             self.set_replicas_aside()?;
         }
         self.save(&self.record)?;
@@ -243,13 +245,13 @@ impl DataDir {
         Ok(Some(frame::deserialize(bytes.strip_prefix(MAP_MAGIC).context("it has another format")?)?))
     }
 
-    /// With no identity, nobody knows which cluster the replicas are of. The server joins as a new one.
+    /// The server joins as a new one. Its replicas are of a cluster that has ended, or nobody knows of which.
     fn set_replicas_aside(&self) -> Result<()> {
         for shard in self.shards()? {
             let orphan = self.set_aside(shard)?;
             tracing::error!(
                 ?orphan,
-                "the folder's identity was lost: a replica is set aside, and may be deleted"
+                "the folder's identity was lost or has ended: a replica is set aside, and may be deleted"
             );
         }
         Ok(())

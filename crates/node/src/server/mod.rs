@@ -172,12 +172,15 @@ pub async fn run(
 
     // But for its marks, the folder stays as it is until a coordinator has agreed that it is this cluster's.
     let saved_map = data_dir.saved_map().map(Arc::new);
+    let has_replicas = !data_dir.shards()?.is_empty();
+    // A blank map says nothing of replicas, which came with a later one.
+    let newest_map = saved_map.clone().filter(|map| !(map.is_blank() && has_replicas));
     let join = Join {
         identity: data_dir.identity(),
         incarnation,
-        newest_map: saved_map.clone(),
+        is_unused: newest_map.as_ref().map_or(!has_replicas, |map| map.is_unused()),
+        newest_map,
         opening: Vec::new(),
-        is_unused: data_dir.shards()?.is_empty() && saved_map.as_ref().is_none_or(|map| map.is_blank()),
         marks: Vec::new(),
     };
     let (from_primaries, mut marks) = mpsc::channel(16);

@@ -16,7 +16,7 @@ use super::Server;
 use super::map_file::MapFile;
 use super::marks_file::MarksFile;
 use super::peers::{dial, pass_on};
-use crate::messages::{CoordinatorMessage, Join, Joined, ServerMessage};
+use crate::messages::{CoordinatorMessage, Join, Joined, STOOD_IN, ServerMessage};
 use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
 
@@ -209,14 +209,11 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
         CoordinatorMessage::Map(map) if map.cluster == server.identity.cluster => {
             reporter.handle_map(host::now(), map)
         }
-        CoordinatorMessage::Refused(_)
-            if server.replicas.read().is_empty()
-                && reporter.newest_map().is_none_or(|map| map.is_blank()) =>
-        {
-            bail!(
-                "the coordinator no longer takes this server, whose cluster never had a shard, as when a lost map has \
-                 been found again: start this server again on the same folder, and it joins as a new one"
-            )
+        CoordinatorMessage::Refused(why) => {
+            let has_no_shard =
+                server.replicas.read().is_empty() && reporter.newest_map().is_none_or(|map| map.is_blank());
+            let has_stood_in = why == STOOD_IN && reporter.newest_map().is_some_and(|map| map.is_unused());
+            ensure!(!has_no_shard && !has_stood_in, STOOD_IN);
         }
         _ => {}
     }
@@ -226,7 +223,7 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
 type NewestMap = watch::Receiver<Option<Arc<ClusterMap>>>;
 type Heartbeats = watch::Receiver<Option<Arc<ServerMessage>>>;
 
-/// Even a refusal does not stop a server of a cluster with shards: those work on without coordinators.
+/// Even a refusal does not stop a server of a cluster with tables: those work on without coordinators.
 async fn keep_link(
     server: Arc<Server>,
     address: String,
