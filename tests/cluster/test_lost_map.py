@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
+from harness import NO_CACHE, Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
 from known_issues import expect, known_issue
 
@@ -495,3 +495,49 @@ def test_a_trainer_that_comes_before_the_old_servers_gets_no_first_values(tmp_pa
         lose_map_to_a_new_cluster(cluster)
         with contextlib.suppress(embank.Unavailable), embank.connect(cluster.address, timeout=20) as client:
             expect(open_table(client, "ads").read([7])[0].item() == 222, "the table began anew")
+
+
+@pytest.mark.parametrize("call", ["lookup", "update", "delete", "open"])
+def test_a_worker_of_an_abandoned_map_touches_no_table_that_has_its_tables_id(
+    tmp_path: Path, call: str
+) -> None:
+    def put_back(side: str) -> None:
+        cluster.kill_all()
+        for node in nodes:
+            shutil.rmtree(node.data)
+            shutil.copytree(node.data.with_suffix(side), node.data)
+        cluster.start_all()
+
+    def keep(side: str) -> None:
+        cluster.kill_all()
+        for node in nodes:
+            shutil.copytree(node.data, node.data.with_suffix(side))
+
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        nodes = [*cluster.coordinators, *cluster.servers]
+        keep(".common")
+        cluster.start_all()
+        write(cluster.address, wanted=5)
+        keep(".kept")
+        put_back(".common")
+        with (
+            contextlib.suppress(embank.UpdatesLost),
+            embank.connect(cluster.address, cache=NO_CACHE) as client,
+        ):
+            other = open_table(client, "other")
+            put_back(".kept")
+
+            def update() -> None:
+                other.update([7], np.ones((1, 1), np.float32))
+                other.flush()
+
+            calls = {
+                "lookup": lambda: other.lookup([7]),
+                "update": update,
+                "delete": lambda: other.delete([7]),
+                "open": lambda: open_table(client, "wanted"),
+            }
+            with pytest.raises(embank.Error) as raised:
+                calls[call]()
+        assert not isinstance(raised.value, embank.Unavailable)
+        assert read(cluster.address, "wanted") == [5]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::ShardId;
-use embank_wire::{Landmark, Reply, RequestBody, Time};
+use embank_wire::{Fingerprint, Landmark, Reply, RequestBody, Time};
 
 use crate::command::{Command, Event};
 use crate::config::HostConfig;
@@ -16,7 +16,7 @@ use crate::shard::ShardCache;
 /// [`Self::advance`] and then [`Self::finish_a_step`], each until it returns false. It passes on the requests and events.
 pub struct Partition {
     shards: BTreeMap<ShardId, ShardCache>,
-    requests: Vec<(ShardId, Landmark, RequestBody, bool)>,
+    requests: Vec<(ShardId, Landmark, Fingerprint, RequestBody, bool)>,
     events: Vec<Event>,
 }
 
@@ -81,10 +81,12 @@ impl Partition {
         finished.map(|shard| shard.take_output(&mut self.requests, &mut self.events)).is_some()
     }
 
-    /// Hands over the requests to send, each with what has been seen of its shard, in its history, and whether it is a
-    /// retry. Only connected shards have any.
-    pub fn take_requests(&mut self, mut send: impl FnMut(ShardId, Landmark, RequestBody, bool)) {
-        self.requests.drain(..).for_each(|(shard, seen, body, is_retry)| send(shard, seen, body, is_retry));
+    /// Hands over the requests to send, each with what has been seen of its shard, in its history, the fingerprint of its
+    /// tables, and whether it is a retry. Only connected shards have any.
+    pub fn take_requests(&mut self, mut send: impl FnMut(ShardId, Landmark, Fingerprint, RequestBody, bool)) {
+        for (shard, seen, fingerprint, body, is_retry) in self.requests.drain(..) {
+            send(shard, seen, fingerprint, body, is_retry);
+        }
     }
 
     /// What the group must be told, in order.

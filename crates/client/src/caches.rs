@@ -87,7 +87,9 @@ impl Caches {
             trained_since: Vec::new(),
         };
         let table = state.tables.entry(key).or_insert_with(new);
-        if info.revision > table.info.revision {
+        if info.fingerprint() != table.info.fingerprint() {
+            return Err(Cause::ClusterReplaced.into());
+        } else if info.revision > table.info.revision {
             table.info = info.clone();
         }
         let routes = state.all_routes(key);

@@ -20,7 +20,6 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
-use crate::caches::TableKey;
 use crate::error::{Error, Result, link_error, timed_out};
 use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 
@@ -169,7 +168,7 @@ impl ControlClient {
         ids.iter().for_each(|&id| by_shard[id.shard(salt, shards as u32).0 as usize].push(id));
         for (shard, ids) in (0..).map(ShardId).zip(by_shard) {
             for ids in ids.chunks(ServerCall::MAX_DELETED_IDS) {
-                self.delete_once(routes.cluster, shard, (table.id, history), ids)?;
+                self.delete_once(routes.cluster, shard, table, history, ids)?;
             }
         }
         Ok(())
@@ -180,9 +179,11 @@ impl ControlClient {
         &self,
         cluster: ClusterId,
         shard: ShardId,
-        (table, history): TableKey,
+        table: &TableInfo,
+        history: History,
         ids: &[RowId],
     ) -> Result<()> {
+        let (table, fingerprint) = (table.id, table.fingerprint());
         let ticket = match self.call_primary(shard, ServerCall::BeginDelete { cluster, shard })? {
             // A table's id can outlast a history, whose end we may not have heard of.
             ServerAnswer::Ticket(ticket) if ticket.history > history => return Err(Error::HistoryChanged),
@@ -191,8 +192,10 @@ impl ControlClient {
         };
         let named = self.abandoned.lock().get(&(shard, table)).cloned().unwrap_or_default();
         let (ids, abandoned) = (ids.into(), named.clone());
-        let outcome =
-            self.call_primary(shard, ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned });
+        let outcome = self.call_primary(
+            shard,
+            ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned, fingerprint },
+        );
         let mut all = self.abandoned.lock();
         let abandoned = all.entry((shard, table)).or_default();
         match outcome {

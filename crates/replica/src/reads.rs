@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Preview, Shard, WriterState};
-use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableRead, Time};
+use embank_wire::{Fingerprint, LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableRead, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
@@ -53,6 +53,7 @@ struct HeldRead {
     number: u64,
     caller: Caller,
     read: Read,
+    fingerprint: Fingerprint,
     bytes: usize,
     awaited: Awaited,
     until: Time,
@@ -95,7 +96,15 @@ enum Readiness<'a> {
 }
 
 impl Reads {
-    pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, rounds: &Rounds, core: &mut Core) {
+    pub fn hold(
+        &mut self,
+        caller: Caller,
+        bytes: usize,
+        read: Read,
+        fingerprint: Fingerprint,
+        rounds: &Rounds,
+        core: &mut Core,
+    ) {
         let applied = match read.writer.zip(core.state.shard()).map(|(writer, shard)| shard.writer(writer)) {
             Some(WriterState::Open { applied }) => applied,
             // A new primary may not have applied the entry that opened it yet.
@@ -114,7 +123,16 @@ impl Reads {
         self.held_bytes[awaited as usize] += bytes;
         let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
         let (number, last_free_round) = (core.reads, rounds.last_free_round);
-        self.held.push_back(HeldRead { number, caller, read, bytes, awaited, until, last_free_round });
+        self.held.push_back(HeldRead {
+            number,
+            caller,
+            read,
+            fingerprint,
+            bytes,
+            awaited,
+            until,
+            last_free_round,
+        });
         self.next_deadline = self.next_deadline.min(until);
     }
 
@@ -146,56 +164,59 @@ impl Reads {
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
         let limit = core.queue_limit(core.config.held_bytes);
-        reads.retain_mut(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
-            if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
-                self.unconfirmed = self.unconfirmed.max(*number);
-                first_unconfirmed.get_or_insert(*number);
-                return true;
-            }
-            let (connection, history, seen) = match *caller {
-                Caller::Worker { connection, history, seen, .. } => (connection, history, seen),
-                Caller::Operator { ticket } => {
-                    core.out.push(Output::Submitted(ticket, Ok(())));
-                    self.held_bytes[*awaited as usize] -= *bytes;
-                    return false;
+        reads.retain_mut(
+            |HeldRead { number, caller, read, fingerprint, bytes, awaited, last_free_round, .. }| {
+                if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
+                    self.unconfirmed = self.unconfirmed.max(*number);
+                    first_unconfirmed.get_or_insert(*number);
+                    return true;
                 }
-            };
-            let open_round = match readiness(shard, rounds, read, *last_free_round) {
-                Readiness::Wait => return true,
-                Readiness::Never => {
-                    caller.refuse(Refusal::Busy, &mut core.out);
-                    self.held_bytes[*awaited as usize] -= *bytes;
-                    return false;
+                let (connection, history, seen) = match *caller {
+                    Caller::Worker { connection, history, seen, .. } => (connection, history, seen),
+                    Caller::Operator { ticket } => {
+                        core.out.push(Output::Submitted(ticket, Ok(())));
+                        self.held_bytes[*awaited as usize] -= *bytes;
+                        return false;
+                    }
+                };
+                let open_round = match readiness(shard, rounds, read, *last_free_round) {
+                    Readiness::Wait => return true,
+                    Readiness::Never => {
+                        caller.refuse(Refusal::Busy, &mut core.out);
+                        self.held_bytes[*awaited as usize] -= *bytes;
+                        return false;
+                    }
+                    Readiness::Now(open_round) => open_round,
+                };
+                if !reserve_reply(connection, shard.max_reply_bytes(read)) {
+                    core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
+                    lacks_room = true;
+                    let is_kept = awaited.change_to(Awaited::ReplyRoom, *bytes, &mut self.held_bytes, limit);
+                    if !is_kept {
+                        caller.refuse(Refusal::Busy, &mut core.out);
+                    }
+                    return is_kept;
                 }
-                Readiness::Now(open_round) => open_round,
-            };
-            if !reserve_reply(connection, shard.max_reply_bytes(read)) {
-                core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
-                lacks_room = true;
-                let is_kept = awaited.change_to(Awaited::ReplyRoom, *bytes, &mut self.held_bytes, limit);
-                if !is_kept {
-                    caller.refuse(Refusal::Busy, &mut core.out);
+                match shard
+                    .check_history(history)
+                    .and_then(|()| shard.check_seen(seen, true))
+                    .and_then(|()| shard.check_tables(*fingerprint, read))
+                    .and_then(|()| shard.read(read, open_round))
+                {
+                    // The worker has seen a newer catalog, which is on its way here.
+                    Err(Refusal::Busy) => return true,
+                    Err(refusal) => caller.refuse(refusal, &mut core.out),
+                    Ok(mut rows) => {
+                        self.notices.note_answer(read, &mut rows, lacks_change, core.now);
+                        core.out.stats.reads += 1;
+                        core.out.stats.rows_read += read.row_count() as u64;
+                        caller.answer(ReplyBody::Rows(rows), &mut core.out);
+                    }
                 }
-                return is_kept;
-            }
-            match shard
-                .check_history(history)
-                .and_then(|()| shard.check_seen(seen, true))
-                .and_then(|()| shard.read(read, open_round))
-            {
-                // The worker has seen a newer catalog, which is on its way here.
-                Err(Refusal::Busy) => return true,
-                Err(refusal) => caller.refuse(refusal, &mut core.out),
-                Ok(mut rows) => {
-                    self.notices.note_answer(read, &mut rows, lacks_change, core.now);
-                    core.out.stats.reads += 1;
-                    core.out.stats.rows_read += read.row_count() as u64;
-                    caller.answer(ReplyBody::Rows(rows), &mut core.out);
-                }
-            }
-            self.held_bytes[*awaited as usize] -= *bytes;
-            false
-        });
+                self.held_bytes[*awaited as usize] -= *bytes;
+                false
+            },
+        );
         self.held.append(&mut reads);
         // Nothing tells us when there is room again.
         self.last_pass = (!lacks_room).then_some(Pass {

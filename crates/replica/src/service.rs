@@ -6,7 +6,9 @@
 use embank_placement::{ClusterMap, SomeTables};
 use embank_rows::TableId;
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, ClusterId, JobId, Read, ReadKind, Refusal, Request, RequestBody, Time};
+use embank_wire::{
+    Catalog, ClusterId, Fingerprint, JobId, Read, ReadKind, Refusal, Request, RequestBody, Time,
+};
 
 use crate::Core;
 use crate::caller::Caller;
@@ -124,10 +126,18 @@ impl WorkerService {
     }
 
     pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
-        let Request { cluster, history, body: ask, seen, .. } = request;
+        let Request { cluster, history, body: ask, seen, fingerprint, .. } = request;
         let caller = Caller::Worker { connection, history, seen, subject: ask.subject() };
         if cluster != self.cluster || history < self.catalog.history {
             return caller.refuse(Refusal::HistoryChanged, &mut core.out);
+        }
+        // A read waits for a table that we have yet to hear of, and so is checked when it is answered.
+        if matches!(ask, RequestBody::Push(_)) && fingerprint != Fingerprint(0) {
+            if ask.table_ids().any(|id| id > self.catalog.last_table) {
+                return caller.refuse(Refusal::Busy, &mut core.out);
+            } else if self.catalog.contradicts(fingerprint, ask.table_ids()) {
+                return caller.refuse(Refusal::HistoryChanged, &mut core.out);
+            }
         }
         match ask {
             RequestBody::Open(_) => self.take_write(caller, LogEntry::Open, core),
@@ -139,7 +149,7 @@ impl WorkerService {
                     self.writes.note_alive(writer, connection, core.now);
                 }
                 let bytes = read.row_bytes() + size_of_val(&read.tables[..]) + REQUEST_OVERHEAD;
-                self.reads.hold(caller, bytes, read, &self.writes.rounds, core);
+                self.reads.hold(caller, bytes, read, fingerprint, &self.writes.rounds, core);
             }
         }
     }
@@ -148,7 +158,7 @@ impl WorkerService {
     pub fn take_confirmation(&mut self, caller: Caller, core: &mut Core) {
         let (id, after, tables) = Default::default();
         let read = Read { id, writer: None, after, confirm: true, kind: ReadKind::Plain, tables };
-        self.reads.hold(caller, REQUEST_OVERHEAD, read, &self.writes.rounds, core);
+        self.reads.hold(caller, REQUEST_OVERHEAD, read, Fingerprint(0), &self.writes.rounds, core);
     }
 
     pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {

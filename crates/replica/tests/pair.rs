@@ -171,8 +171,14 @@ impl Pair {
     }
 
     fn ask_having_seen(&mut self, seen: Landmark, ask: RequestBody) -> Option<ReplyBody> {
-        let request =
-            Request { seen, shard: ShardId(0), cluster: ClusterId(1), history: History(0), body: ask };
+        let request = Request {
+            fingerprint: Default::default(),
+            seen,
+            shard: ShardId(0),
+            cluster: ClusterId(1),
+            history: History(0),
+            body: ask,
+        };
         self.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         self.settle();
         self.answers.pop()
@@ -336,6 +342,7 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
             tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
         };
         let request = Request {
+            fingerprint: Default::default(),
             seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),
@@ -672,6 +679,7 @@ fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
     let mut pair = Pair::new();
     for id in (0..DEAD as u64).map(RequestId) {
         let request = Request {
+            fingerprint: Default::default(),
             seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),

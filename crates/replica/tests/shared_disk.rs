@@ -279,8 +279,14 @@ impl Server {
     fn ask(&mut self, body: impl Fn(usize) -> RequestBody) -> Vec<ReplyBody> {
         for (at, shard) in self.shards.iter_mut().enumerate() {
             let (cluster, history) = (ClusterId(1), History(0));
-            let request =
-                Request { seen: Default::default(), shard: ShardId(0), cluster, history, body: body(at) };
+            let request = Request {
+                fingerprint: Default::default(),
+                seen: Default::default(),
+                shard: ShardId(0),
+                cluster,
+                history,
+                body: body(at),
+            };
             shard.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         }
         self.run_until("all have answered", |server| server.shards.iter().all(|it| it.answer.is_some()));

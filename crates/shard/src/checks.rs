@@ -3,7 +3,9 @@
 use embank_rows::{Format, RowId, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Full, History, Landmark, MAX_ROWS_BYTES, Part, Push, Refusal, TableInfo, TablePush};
+use embank_wire::{
+    Fingerprint, Full, History, Landmark, MAX_ROWS_BYTES, Part, Push, Read, Refusal, TableInfo, TablePush,
+};
 
 use crate::block::RowBlock;
 use crate::entry::LogEntry;
@@ -18,6 +20,14 @@ impl Shard {
             std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
             std::cmp::Ordering::Equal => Ok(()),
             std::cmp::Ordering::Greater => Err(Refusal::Busy),
+        }
+    }
+
+    /// Refuses a worker of a conflicting map, which gave these ids to other tables.
+    pub fn check_tables(&self, fingerprint: Fingerprint, read: &Read) -> Result<(), Refusal> {
+        match self.catalog.contradicts(fingerprint, read.tables.iter().map(|it| it.table)) {
+            true => Err(Refusal::HistoryChanged),
+            false => Ok(()),
         }
     }
 

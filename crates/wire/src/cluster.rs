@@ -4,6 +4,7 @@ use embank_rows::{Invalid, ShardId, ShardSalt, TableId, TableSpec, number};
 
 use serde::{Deserialize, Serialize};
 
+use crate::frame;
 use crate::retention::Retention;
 use crate::staleness::Staleness;
 
@@ -36,6 +37,19 @@ number! {
 number! {
     /// Raised by a restore or an accepted loss. Nothing of an older history may touch a newer one.
     History(u64)
+}
+
+number! {
+    /// Of some tables' names and specs. Two conflicting maps may give one id to two tables, which this tells apart.
+    /// 0 stands for none.
+    Fingerprint(u32)
+}
+
+impl Fingerprint {
+    /// That of several tables together, or `None` if one of theirs is not known.
+    pub fn of(tables: impl Iterator<Item = Option<Self>>) -> Option<Self> {
+        tables.map(|it| it.map(|it| u64::from(it.0))).sum::<Option<u64>>().map(|sum| Self(sum as u32))
+    }
 }
 
 /// A table as the whole cluster knows it.
@@ -71,6 +85,13 @@ impl TableInfo {
     /// While a table is loading, its name is followed by a space and a token, which must make no difference.
     pub fn shard_salt(&self) -> ShardSalt {
         ShardSalt::of_table(self.name.split_once(' ').map_or(&self.name, |(name, _)| name))
+    }
+
+    /// It stays the same for as long as the table exists.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let mut bytes = Vec::with_capacity(128);
+        frame::serialize(&(self.id, self.shard_salt().0, self.spec), &mut bytes);
+        Fingerprint(embank_rows::mix(frame::checksum(&bytes).into()) as u32)
     }
 
     /// Names end up in commands and scripts, so this refuses any that could pass for a path or a flag.
@@ -111,6 +132,13 @@ impl Catalog {
     /// The table that workers get under this name.
     pub fn named(&self, name: &str) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.name == name && !table.loading)
+    }
+
+    /// Whether all these `tables` are here, and are others than a worker with this `fingerprint` of them means.
+    pub fn contradicts(&self, fingerprint: Fingerprint, tables: impl Iterator<Item = TableId>) -> bool {
+        fingerprint != Fingerprint(0)
+            && Fingerprint::of(tables.map(|id| self.table(id).map(TableInfo::fingerprint)))
+                .is_some_and(|ours| ours != fingerprint)
     }
 
     /// Whether a table of an `older` catalog has been dropped, or given another retention.

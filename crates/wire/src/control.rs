@@ -10,7 +10,9 @@ use crate::retention::Retention;
 use crate::staleness::Staleness;
 
 use crate::activity::WorkerReport;
-use crate::cluster::{Catalog, ClusterId, History, JobId, LogIndex, Routes, ServerId, TableInfo};
+use crate::cluster::{
+    Catalog, ClusterId, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
+};
 use crate::error::{Cause, Error};
 use crate::hello::Role;
 use crate::status::Status;
@@ -132,6 +134,7 @@ pub enum ServerCall {
         ids: Vec<RowId>,
         ticket: DeletionTicket,
         abandoned: Vec<DeletionId>,
+        fingerprint: Fingerprint,
     },
     /// Is unavailable until one shard has committed this revision of the catalog: [`ServerAnswer::HasCatalog`].
     AwaitCatalog { cluster: ClusterId, shard: ShardId, revision: u64 },

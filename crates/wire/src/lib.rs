@@ -31,7 +31,9 @@ pub mod transfer;
 mod worker;
 pub mod zero_copy;
 
-pub use cluster::{Catalog, ClusterId, Epoch, History, JobId, LogIndex, Routes, ServerId, TableInfo};
+pub use cluster::{
+    Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
+};
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use embank_rows::{Format, RowId, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, History, JobId, LogIndex, Routes};
+use crate::cluster::{ClusterId, Fingerprint, History, JobId, LogIndex, Routes};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
 use crate::forecast::{Forecast, InForecast, Marks};
@@ -49,6 +49,8 @@ pub struct Request {
     pub body: RequestBody,
     /// The latest [`Reply::at`] that the worker has had from this shard, in this history.
     pub seen: Landmark,
+    /// Of the [tables](RequestBody::table_ids) that the body names, as the worker knows them.
+    pub fingerprint: Fingerprint,
 }
 
 /// What a worker can ask of a shard.
@@ -330,6 +332,20 @@ pub enum Subject {
 }
 
 impl RequestBody {
+    /// The tables that it names, as often as it does.
+    pub fn table_ids(&self) -> impl Iterator<Item = TableId> {
+        let (pushed, rates, read): (&[TablePush], &[_], &[TableRead]) = match self {
+            Self::Push(push) => (&push.tables, push.tag.as_ref().map_or(&[], |tag| &tag.rates), &[]),
+            Self::Read(read) => (&[], &[], &read.tables),
+            Self::Open(_) | Self::Close(_) => (&[], &[], &[]),
+        };
+        pushed
+            .iter()
+            .map(|it| it.table)
+            .chain(rates.iter().map(|it| it.0))
+            .chain(read.iter().map(|it| it.table))
+    }
+
     /// The size of its rows, if it has any.
     pub fn row_bytes(&self) -> usize {
         match self {

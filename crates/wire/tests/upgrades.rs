@@ -58,6 +58,7 @@ fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a
     };
     let requests = [RequestBody::Read(read), RequestBody::Open(RequestId(0))]
         .map(|body| Request {
+            fingerprint: Default::default(),
             seen: Default::default(),
             shard: ShardId(3),
             cluster: ClusterId(9),

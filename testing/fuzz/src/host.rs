@@ -57,7 +57,7 @@ impl Host {
             partition.handle_commands(*now, &group.take_commands());
             let has_worked = partition.advance(*now) | partition.finish_a_step(*now);
             partition.check_invariants();
-            partition.take_requests(|shard, _, body, _| requests.push((shard, body)));
+            partition.take_requests(|shard, _, _, body, _| requests.push((shard, body)));
             partition.take_events().into_iter().for_each(|event| group.handle_event(*now, event));
             if !has_worked {
                 return;

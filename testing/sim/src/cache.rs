@@ -123,8 +123,8 @@ impl Thread {
 
     fn report(&mut self, requests: &mut Vec<Request>, env: &mut Env) {
         let cluster = env.cluster();
-        self.partition.take_requests(|shard, seen, body, _| {
-            requests.push(Request { shard, cluster, history: seen.history, body, seen })
+        self.partition.take_requests(|shard, seen, fingerprint, body, _| {
+            requests.push(Request { shard, cluster, history: seen.history, body, seen, fingerprint })
         });
         let events = self.partition.take_events();
         if !events.is_empty() {

@@ -96,7 +96,14 @@ impl Removals {
         replica.handle_request(
             now,
             CONNECTION,
-            Request { seen: Default::default(), shard, cluster: self.cluster, history, body },
+            Request {
+                fingerprint: Default::default(),
+                seen: Default::default(),
+                shard,
+                cluster: self.cluster,
+                history,
+                body,
+            },
         );
         false
     }

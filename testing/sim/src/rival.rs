@@ -51,7 +51,14 @@ impl Rival {
         };
         let (cluster, history) = (self.cluster, state.catalog().history);
         for body in bodies {
-            let request = Request { seen: Default::default(), shard, cluster, history, body };
+            let request = Request {
+                fingerprint: Default::default(),
+                seen: Default::default(),
+                shard,
+                cluster,
+                history,
+                body,
+            };
             replica.handle_request(now, CONNECTION, request);
         }
     }

@@ -25,13 +25,15 @@ mod training;
 mod watch;
 mod writing;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::ShardId;
-use embank_wire::{Cause, Error, InForecast, Landmark, ReadKind, Refusal, ReplyBody, RequestBody, Time};
+use embank_rows::{ShardId, TableId};
+use embank_wire::{
+    Cause, Error, Fingerprint, InForecast, Landmark, ReadKind, Refusal, ReplyBody, RequestBody, Time,
+};
 
 use self::asking::{Occasion, Wanted};
 use self::dating::{Date, Dating};
@@ -80,6 +82,7 @@ pub(crate) struct ShardCache {
     spoiled: Vec<Handle>,
     /// The history of its tables, and the latest entry of that which the shard has named.
     seen: Landmark,
+    fingerprints: BTreeMap<TableId, Fingerprint>,
     watch: Watch,
     requests: Vec<(RequestBody, bool)>,
     /// When there is next something to do.
@@ -105,6 +108,7 @@ impl ShardCache {
             leaves_at: None,
             spoiled: Vec::new(),
             seen: Landmark::default(),
+            fingerprints: BTreeMap::new(),
             watch: Watch::default(),
             requests: Vec::new(),
             wakes_at: None,
@@ -293,11 +297,14 @@ impl ShardCache {
     /// Hands over what it has to say to its shard and to the group. Returns whether there were any requests.
     pub fn take_output(
         &mut self,
-        requests: &mut Vec<(ShardId, Landmark, RequestBody, bool)>,
+        requests: &mut Vec<(ShardId, Landmark, Fingerprint, RequestBody, bool)>,
         events: &mut Vec<Event>,
     ) -> bool {
         let (shard, has_requests) = (self.state.shard, !self.requests.is_empty());
-        requests.extend(self.requests.drain(..).map(|(body, is_retry)| (shard, self.seen, body, is_retry)));
+        requests.extend(self.requests.drain(..).map(|(body, is_retry)| {
+            let fingerprint = Fingerprint::of(body.table_ids().map(|id| self.fingerprints.get(&id).copied()));
+            (shard, self.seen, fingerprint.unwrap_or_default(), body, is_retry)
+        }));
         events.extend(self.state.reports.take().map(|report| Event(shard, report)));
         has_requests
     }
@@ -426,6 +433,7 @@ impl ShardCache {
                     self.seen = Landmark { history: table.history, ..Landmark::default() };
                     (state.dating, self.watch) = (Dating::default(), Watch::default());
                 }
+                self.fingerprints.insert(table.info.id, table.info.fingerprint());
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
                 }
@@ -437,6 +445,11 @@ impl ShardCache {
                 }
             }
             Order::Forget(table) => {
+                if let Some(known) =
+                    state.tables.get(table).filter(|it| it.table.history == self.seen.history)
+                {
+                    self.fingerprints.remove(&known.table.info.id);
+                }
                 writing::forget(*table, &Cause::TableDropped { table: None }.into(), state)
             }
             Order::EndHistory => {

@@ -263,7 +263,7 @@ impl Rig {
                 partition.handle_commands(self.now, &group.take_commands());
                 has_worked = partition.advance(self.now) | partition.finish_a_step(self.now);
                 partition.check_invariants();
-                partition.take_requests(|shard, landmark, request, is_retry| {
+                partition.take_requests(|shard, landmark, _, request, is_retry| {
                     *retries += u64::from(is_retry);
                     self.sent.push(request.clone());
                     self.network.push_back(Packet {

@@ -131,6 +131,7 @@ impl Table {
 
     pub fn request(&self, body: RequestBody) -> Request {
         Request {
+            fingerprint: Default::default(),
             seen: Default::default(),
             shard: ShardId(0),
             cluster: self.routes.cluster,

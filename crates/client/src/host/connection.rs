@@ -257,6 +257,7 @@ mod tests {
 
     fn assert_frames_fit(body: RequestBody) {
         let request = Request {
+            fingerprint: Default::default(),
             seen: Default::default(),
             shard: ShardId(4000),
             cluster: ClusterId(!0),

@@ -88,10 +88,17 @@ struct Frames(BTreeMap<ConnectionId, (Outbox, Vec<Request>)>);
 
 impl Frames {
     fn collect(&mut self, shared: &Shared, partition: &mut Partition, links: &BTreeMap<ShardId, Outbox>) {
-        partition.take_requests(|shard, seen, body, is_retry| {
+        partition.take_requests(|shard, seen, fingerprint, body, is_retry| {
             let Some(outbox) = links.get(&shard) else { return };
             let (_, requests) = self.0.entry(outbox.id).or_insert_with(|| (outbox.clone(), Vec::new()));
-            requests.push(Request { shard, cluster: shared.cluster, history: seen.history, body, seen });
+            requests.push(Request {
+                shard,
+                cluster: shared.cluster,
+                history: seen.history,
+                body,
+                seen,
+                fingerprint,
+            });
             if is_retry {
                 shared.traffic.lock().retries += 1;
             }

@@ -44,9 +44,15 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::Transfer { cluster, shard, transfer: call } => {
                 transfer(server, cluster, shard, call).await
             }
-            ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned } => {
+            ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned, fingerprint } => {
                 let deletion = Deletion { table, ids, candidates: Vec::new(), ticket, abandoned };
-                delete(server, cluster, shard, deletion).await
+                match server.map().filter(|map| map.cluster == cluster) {
+                    Some(map) if table > map.catalog.last_table => Err(Refusal::Busy),
+                    Some(map) if map.catalog.contradicts(fingerprint, [table].into_iter()) => {
+                        Err(Refusal::HistoryChanged)
+                    }
+                    _ => delete(server, cluster, shard, deletion).await,
+                }
             }
             ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
             ServerCall::IsHeld { cluster, shard, table, job } => {

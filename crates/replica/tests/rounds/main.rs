@@ -196,6 +196,7 @@ impl Cluster {
 
     fn deliver(&mut self, from: ConnectionId, body: RequestBody) {
         let request = Request {
+            fingerprint: Default::default(),
             seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),
