@@ -541,3 +541,24 @@ def test_a_worker_of_an_abandoned_map_touches_no_table_that_has_its_tables_id(
                 calls[call]()
         assert not isinstance(raised.value, embank.Unavailable)
         assert read(cluster.address, "wanted") == [5]
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+def test_a_server_that_cannot_save_its_map_is_relieved_and_named(tmp_path: Path, servers: int) -> None:
+    cluster = Cluster(tmp_path, servers=servers, shards=1)
+    disks = [FaultyDisk(server) for server in cluster.servers]
+    with cluster:
+        write(cluster.address, ads=1)
+        primary = cluster.holders()[0]
+        disk, advice = disks[cluster.servers.index(primary)], f"Server {cluster.id_of(primary)} is stuck"
+        disk.refuse_new_names("/map")
+        with embank.connect(cluster.address) as client:
+            client.table("ads", retention=embank.Retention(ttl=86400))
+        write(cluster.address, ads=1, new=5)
+        assert read(cluster.address, "ads", "new") == [2, 5]
+        assert advice in cluster.run("status")
+
+        disk.make_room()
+        wait_until(lambda: advice not in cluster.run("status"), "it has saved the map")
+        cluster.wait_until_redundant()
+        assert read(cluster.address, "ads", "new") == [2, 5]

@@ -32,7 +32,8 @@ pub struct Report {
     pub disk_full: bool,
     /// The room that it has for more rows.
     pub free: Space,
-    /// One of its replicas has not run for seconds, though the rest of the process does.
+    /// One of its replicas has not run for seconds, though the rest of the process does. Or they all wait for
+    /// tables that it cannot save.
     pub hung: bool,
     /// Its previous run synced its logs before it stopped.
     pub clean_start: bool,

@@ -22,6 +22,7 @@ const SHORTEST_HANG: Duration = Duration::from_secs(4);
 pub struct Reporter {
     last: Report,
     maps: ServerMaps,
+    map_saves_fail: bool,
     relay: MapRelay,
     /// Of the shards that this server is a witness for.
     marks: Marks,
@@ -59,6 +60,7 @@ impl Reporter {
         Self {
             last,
             maps: ServerMaps::new(saved),
+            map_saves_fail: false,
             relay: MapRelay::default(),
             marks: Marks::default(),
             mark_sender: MarkSender::default(),
@@ -172,9 +174,16 @@ impl Reporter {
         (self.last.free, self.last.disk_full) = (free, free.disk_bytes == 0);
     }
 
+    /// Says whether the map cannot be saved, and has not for a while.
+    pub fn set_map_saves_fail(&mut self, they_do: bool) {
+        self.map_saves_fail = they_do;
+    }
+
     /// The report for every coordinator, if one is due or a replica has news.
     pub fn poll_report(&mut self, now: Time, mut replicas: Vec<ReplicaReport>) -> Option<Report> {
-        self.last.hung = self.is_hung(now, &replicas);
+        // A full disk has its own rule.
+        let is_stuck = self.map_saves_fail && self.maps.has_unsaved_catalog() && !self.last.disk_full;
+        self.last.hung = self.is_hung(now, &replicas) || is_stuck;
         self.reachability.excuse(&mut replicas, now, self.awake.0, self.settings.failure_timeout);
         let has_news = !replicas.iter().map(summary).eq(self.last.replicas.iter().map(summary));
         if !has_news && now < self.next_wake() {

@@ -59,6 +59,10 @@ impl ServerMaps {
         }
     }
 
+    pub fn has_unsaved_catalog(&self) -> bool {
+        self.newest.as_ref().is_some_and(|map| map.catalog.revision > self.saved_catalog.revision)
+    }
+
     pub fn poll_obey(&mut self) -> Option<Arc<ClusterMap>> {
         let map = self.to_obey.as_ref().filter(|_| std::mem::take(&mut self.has_news))?;
         planted!(Bug::ObeysUnsavedCatalog, return self.to_obey.take());

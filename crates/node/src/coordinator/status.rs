@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use embank_placement::{ClusterMap, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
+use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
@@ -42,6 +42,7 @@ impl Coordinator {
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
                 self.disk_warnings(),
+                self.hang_warnings(&map),
                 missed.collect(),
             ]
             .concat(),
@@ -101,6 +102,18 @@ impl Coordinator {
             ));
         }
         warnings
+    }
+
+    fn hang_warnings(&self, map: &ClusterMap) -> Vec<String> {
+        let placement = self.placement.lock();
+        let runs = map.servers.iter().map(|(&server, it)| Member { server, incarnation: it.incarnation });
+        let warning = |Member { server, .. }| {
+            format!(
+                "Server {server} is stuck, or cannot save the map in its data folder: see its log, and check its disk \
+                 and free inodes."
+            )
+        };
+        runs.filter(|&run| placement.is_hung(run)).map(warning).collect()
     }
 
     fn server_status(&self, map: &ClusterMap, id: ServerId, entry: &ServerEntry) -> ServerStatus {

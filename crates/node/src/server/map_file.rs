@@ -1,6 +1,7 @@
 //! The thread that saves each new cluster map in the data folder, so that the control thread waits for no disk.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
@@ -11,11 +12,14 @@ use super::Server;
 
 /// A disk that is full to the last byte is tried again this often.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// So many failures in a row are no passing trouble.
+const LASTING_FAILURES: u32 = 10;
 
 /// The newest map that a server has, and the newest that is on its disk.
 pub(super) struct MapFile {
     newest: watch::Sender<Option<Arc<ClusterMap>>>,
     wake: SyncSender<()>,
+    keeps_failing: Arc<AtomicBool>,
     pub saved: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
@@ -24,15 +28,22 @@ impl MapFile {
     pub fn start(server: Arc<Server>, found: Option<Arc<ClusterMap>>) -> std::io::Result<Self> {
         let (newest, to_save) = watch::channel(found.clone());
         let ((wake, woken), (done, saved)) = (sync_channel(1), watch::channel(None));
-        let work = move || save_maps(&server, found, &woken, &to_save, &done);
+        let keeps_failing = Arc::<AtomicBool>::default();
+        let failing = keeps_failing.clone();
+        let work = move || save_maps(&server, found, &woken, &to_save, &done, &failing);
         std::thread::Builder::new().name("map-file".into()).spawn(work)?;
-        Ok(Self { newest, wake, saved })
+        Ok(Self { newest, wake, keeps_failing, saved })
     }
 
     /// Has `map` saved soon, unless a newer one comes first.
     pub fn save(&self, map: Arc<ClusterMap>) {
         self.newest.send_replace(Some(map));
         let _ = self.wake.try_send(());
+    }
+
+    /// Whether every save has failed for a while.
+    pub fn keeps_failing(&self) -> bool {
+        self.keeps_failing.load(Relaxed)
     }
 
     /// Where other tasks can see the newest map, saved or not.
@@ -47,24 +58,27 @@ fn save_maps(
     woken: &Receiver<()>,
     newest: &watch::Receiver<Option<Arc<ClusterMap>>>,
     saved: &watch::Sender<Option<Arc<ClusterMap>>>,
+    keeps_failing: &AtomicBool,
 ) {
-    let mut has_failed = false;
-    while has_failed || woken.recv().is_ok() {
+    let mut failures = 0_u32;
+    while failures > 0 || woken.recv().is_ok() {
         let Some(map) = newest.borrow().clone() else { continue };
         if on_disk.as_ref().is_some_and(|old| map.catalog.may_remove_rows_of(&old.catalog)) {
             server.capacity.make_way_for_removal();
         }
         match server.data_dir.save_map(&map) {
             Ok(()) => {
-                (has_failed, on_disk) = (false, Some(map.clone()));
+                (failures, on_disk) = (0, Some(map.clone()));
                 saved.send_replace(Some(map));
             }
             Err(error) => {
-                if !std::mem::replace(&mut has_failed, true) {
+                failures = failures.saturating_add(1);
+                if failures == 1 {
                     tracing::error!("cannot save the cluster map, so changes to tables wait: {error:#}");
                 }
                 std::thread::sleep(RETRY_DELAY);
             }
         }
+        keeps_failing.store(failures >= LASTING_FAILURES, Relaxed);
     }
 }
