@@ -255,6 +255,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A worker could fill the log by counting rows](bug-counting-rows-fills-the-log.md)
 - [Under a flood of new ids a table grew far beyond `max_rows`](bug-eviction-fell-behind.md)
 - [Dropping many small tables killed both holders of a shard](bug-dropped-tables-used-up-mappings.md)
+- [Spare log files stayed at up to 1 GiB after a rebuild](bug-spare-log-files-stayed.md)
 - [A backup that was catching up could pass its memory budget](bug-replaying-backup-passed-its-budget.md)
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)

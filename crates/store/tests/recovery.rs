@@ -284,6 +284,21 @@ fn trimmed_files_are_kept_for_reuse_only_while_the_disk_has_room() {
     assert!(disk.fs_mut().list().unwrap().iter().all(|name| !name.starts_with("spare")));
 }
 
+#[test]
+fn a_long_log_leaves_only_the_spare_files_that_a_short_one_can_use() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut disk, _) = Disk::open(RealFs::open(folder.path()).unwrap(), DiskConfig::default()).unwrap();
+    let payload = Bytes::from(vec![7; 8 << 20]);
+    for index in 1..=33 {
+        let records = vec![Record { payload: payload.clone(), ..record(1, index) }];
+        disk.run(Command::Append { records, committed: LogIndex(index) }).unwrap();
+    }
+    disk.run_batch([replace_rows(33, 33), vec![Command::Trim { through: LogIndex(33) }]].concat()).unwrap();
+    let fs = disk.fs_mut();
+    let spares = fs.list().unwrap().into_iter().filter(|name| name.starts_with("spare"));
+    assert!(spares.map(|name| fs.size(&name).unwrap()).sum::<u64>() <= 160 << 20);
+}
+
 /// What a disk has been told, and how much of that it has promised to keep.
 #[derive(Clone, Default)]
 struct Model {

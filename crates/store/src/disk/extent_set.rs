@@ -101,6 +101,11 @@ impl ExtentSet {
         Ok(blocks)
     }
 
+    /// The size of the extents that the manifest lists.
+    pub fn listed_bytes(&self) -> u64 {
+        self.listed.iter().map(|(_, file)| file.bytes).sum()
+    }
+
     /// The serial number that the next new file will get.
     pub fn next_serial(&self) -> u64 {
         self.next_serial

@@ -20,6 +20,9 @@ use crate::Fs;
 
 /// The most that spare files may hold. They are kept only while the disk has this much free, too.
 const MAX_SPARE_BYTES: u64 = 1 << 30;
+/// No more are of use than the log grows by from one flush to the next: this much, or that part of the rows.
+const FEW_SPARE_BYTES: u64 = 160 << 20;
+const SPARE_PART: u64 = 5;
 
 pub(super) struct DiskLog {
     /// Synced and full, oldest first.
@@ -149,13 +152,20 @@ impl DiskLog {
         self.cut_newest(fs)
     }
 
-    pub fn trim(&mut self, fs: &mut impl Fs, through: LogIndex) -> io::Result<()> {
+    /// Keeps as many spare files as are of use to a replica whose extents take `rows_bytes`.
+    pub fn trim(&mut self, fs: &mut impl Fs, through: LogIndex, rows_bytes: u64) -> io::Result<()> {
         self.trimmed = through;
+        let max_bytes = (rows_bytes / SPARE_PART).clamp(FEW_SPARE_BYTES, MAX_SPARE_BYTES);
+        while self.spare_bytes() > max_bytes
+            && let Some((name, _)) = self.spares.pop()
+        {
+            fs.remove(&name)?;
+        }
         if self.closed.front().is_none_or(|oldest| oldest.last().1 > through) {
             return Ok(());
         }
         while let Some(oldest) = self.closed.pop_front_if(|oldest| oldest.last().1 <= through) {
-            if self.spares.iter().map(|(_, bytes)| bytes).sum::<u64>() + oldest.bytes() > MAX_SPARE_BYTES {
+            if self.spare_bytes() + oldest.bytes() > max_bytes {
                 fs.remove(&oldest.name)?;
                 continue;
             }
@@ -201,7 +211,7 @@ impl DiskLog {
         if self.newest.last() != self.newest.base() || self.newest.check_header(fs).is_err() {
             self.start_file(fs)?;
         }
-        self.trim(fs, self.trimmed.max(self.base().1))
+        self.trim(fs, self.trimmed.max(self.base().1), 0)
     }
 
     /// Goes on in a new file, unless the newest has no records.
@@ -211,6 +221,10 @@ impl DiskLog {
 
     pub fn last(&self) -> LogIndex {
         self.newest.last().1
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.spares.iter().map(|(_, bytes)| bytes).sum()
     }
 
     fn start_file(&mut self, fs: &mut impl Fs) -> io::Result<()> {

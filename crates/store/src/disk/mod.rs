@@ -258,7 +258,7 @@ impl<F: Fs> Disk<F> {
             }
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
-                    log.trim(&mut self.fs, through)?;
+                    log.trim(&mut self.fs, through, self.extents.listed_bytes())?;
                 }
             }
             Command::EndLogFile => {
