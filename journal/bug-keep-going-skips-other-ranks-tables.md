@@ -7,7 +7,8 @@ So it did for an object that loads only the keys that it had listed before `resu
 
 **The fix.** A save keeps a fingerprint of every rank's tables, under the new key `rows` of `dense.pt`. After the loads rank 0 checks each table that none has checked or was told to accept.
 It leaves out a frozen table of its own that an object did not load, since that may be a teacher which is made anew each time.
+At first only four fixed ids were sampled, and a second tester found that this refused the very rows after a restore on a new cluster. Each rank now names ids that it uses.
 
-**What it cost.** A save reads four rows and the counts of each table once more. An earlier save has no such key, and is checked as before.
+**What it cost.** A save reads a few dozen rows and the counts of each table once more. An earlier save has no such key, and is checked as before.
 
-**The tests.** The first two in `tests/pytorch/test_resuming_parts.py`.
+**The tests.** The first three in `tests/pytorch/test_resuming_parts.py`.

@@ -62,6 +62,27 @@ def test_keeping_going_checks_the_tables_of_every_rank(client, tmp_path):
     on_ranks(2, partial(keep_going_with_a_table_each, tmp_path / "run"), client.table("unused", 1), tmp_path)
 
 
+def keep_going_on_another_cluster(folder, address, table, rank):
+    def model_on(client):
+        return embank.torch.Embedding(client.table(f"of-{rank}", 4))
+
+    optimizer = Optimizer(model := model_on(table.client))
+    model(IDS + 10**9).sum().backward()
+    optimizer.step()
+    save(folder, {"model": model})
+    with embank.connect(address) as other:
+        if rank == 0:
+            other.restore(folder / "tables")
+        dist.barrier()
+        resume(folder, {"model": model_on(other)}, tables="keep going")
+
+
+def test_keeping_going_knows_every_ranks_rows_again_after_a_restore(client, tmp_path):
+    with embank.local() as other:
+        job = partial(keep_going_on_another_cluster, tmp_path / "run", other.address)
+        on_ranks(2, job, client.table("unused", 1), tmp_path)
+
+
 class Choosy:
     """Loads only the keys that its model had at first."""
 

@@ -23,7 +23,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from embank import CheckpointNotFound, Table, _native
+from embank import Batch, CheckpointNotFound, Table, _native
 from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
@@ -90,7 +90,8 @@ def save(
             "id": save_id,
             # Only rank 0's state dicts are saved, and they say nothing of another rank's own tables.
             "rows": {
-                name: asdict(_fingerprint.take_if_readable(_open(tables, name), None)) for name in names
+                name: asdict(_fingerprint.take_if_readable(_open(tables, name), Batch(ids)))
+                for name, ids in samples.items()
             },
             "tables": reference if tables_url else reference | {"url": None},
         }
@@ -124,7 +125,7 @@ def save(
         elsewhere = [] if ranks.is_first else on_first
         ranks.on_all(collect)
         whole = _sharded.gather(dict(state) | states, keep=ranks.is_first)
-        names = sorted(names_on_any_rank(tables, ranks))
+        samples = _samples_on_any_rank(table_modules(models), ranks)
         ranks.on_first(write)
 
 
@@ -265,6 +266,19 @@ class _Restored:
         with suppress(OSError, ValueError):
             return dict(json.loads(self._path.read_text()).get(self._save_id, {}))
         return {}
+
+
+def _samples_on_any_rank(modules: Sequence[TableModule], ranks: Ranks) -> dict[str, list[int]]:
+    """Ids that are in use in each table, by which its rows are known again on another cluster."""
+    own = {
+        table.name: [] if recent is None else _fingerprint.most_used(recent)
+        for module in modules
+        for table, recent in zip(module.tables, module._calls.recent, strict=True)
+    }
+    samples = ranks.on_first(lambda: own) or {}
+    for theirs in ranks.gather({name: ids for name, ids in own.items() if name not in samples}):
+        samples = theirs | samples
+    return samples
 
 
 def _open(own: Sequence[Table], name: str) -> Table:

@@ -104,7 +104,7 @@ def take_if_readable(table: Table, recent: Batch | None) -> Fingerprint:
     """For ``state_dict()``, which loaders also call on a model whose table has just been restored."""
     if not table.client.closed and not _SKIPPING.get():
         try:
-            return take(table, _ALWAYS_SAMPLED + ([] if recent is None else _most_used(recent)))
+            return take(table, _ALWAYS_SAMPLED + ([] if recent is None else most_used(recent)))
         except (embank.HistoryChanged, embank.TableDropped, embank.StalenessChanged):
             pass
     return Fingerprint(table.name, table.dim)
@@ -236,7 +236,7 @@ def decode(state: Tensor, tables: int) -> list[Fingerprint]:
     return fingerprints
 
 
-def _most_used(batch: Batch) -> list[int]:
+def most_used(batch: Batch) -> list[int]:
     """Further training is all but sure to change one of these."""
     ids: list[int] = batch.distinct[np.argsort(-batch.counts, kind="stable")[:_SAMPLED_ROWS]].tolist()
     return ids
