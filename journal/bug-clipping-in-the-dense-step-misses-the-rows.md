@@ -53,5 +53,5 @@ The pre-hooks of `dense` now run before global ones. An optimizer with post-hook
 
 ## The tests
 
-`tests/pytorch/test_step_hooks.py`, in which two are expected to fail, and the scripts with hooks in `test_under_ddp.py`.
+`tests/pytorch/test_step_hooks.py`, in which some are expected to fail, and the scripts with hooks in `test_under_ddp.py`.
 `test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_alone` in `test_one_optimizer.py` fails with the fix that was undone.

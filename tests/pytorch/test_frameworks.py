@@ -17,6 +17,7 @@ from twins import ROWS, assert_close, assert_same_weights
 
 import embank
 import embank.torch
+from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:::lightning.*")
 
@@ -328,6 +329,32 @@ def test_a_scheduler_does_not_part_an_unfrozen_table_from_its_group(client, way)
     fit(plain)
     fit(converted)
     assert_same_weights(converted, plain)
+
+
+@known_issue("A scheduler that Lightning's `Trainer` does not know can part an unfrozen table from its group")
+def test_a_scheduler_that_is_stepped_by_hand_does_not_either(client):
+    class FromTheFirstRate(torch.optim.lr_scheduler.LambdaLR):
+        """Leaves an added group alone, as in PyTorch 2.6."""
+
+        def get_lr(self):
+            return self.base_lrs + [it["lr"] for it in self.optimizer.param_groups[len(self.base_lrs) :]]
+
+    model = embank.torch.convert(Towers(), client, optimizer=SGD)
+    backbone, (ids, labels) = nn.ModuleList([model.users, model.top]).requires_grad_(False), data(16)
+    dense = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
+    optimizer = embank.torch.Optimizer(model, dense=dense)
+    scheduler, users = FromTheFirstRate(optimizer, lambda _: 1), optimizer.param_groups[1]
+    users["lr"] = 0.05
+    lightning.pytorch.callbacks.BaseFinetuning.unfreeze_and_add_param_group(backbone, optimizer, lr=0.05)
+    try:
+        for _ in range(2):
+            (model(ids) - labels).square().mean().backward()
+            optimizer.step()
+            rate = users["lr"]
+            scheduler.step()
+    except embank.torch.WeightError:
+        return
+    expect(rate == optimizer.param_groups[-1]["lr"], f"the rows took a rate of {rate}")
 
 
 def test_a_backbone_of_tables_is_refused_if_its_rate_would_go_to_another_table(client):

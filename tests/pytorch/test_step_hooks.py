@@ -118,6 +118,15 @@ def test_clipping_that_is_refused_leaves_the_rows_alone(twins):
     expect(torch.equal(model[0].weight, plain[0].weight), "the rows took a whole step")
 
 
+@known_issue("Clipping inside the dense optimizer's `step()` is refused one step too late")
+@pytest.mark.parametrize("action", [lambda it: it.zero_grad(), lambda _: 1 / 0], ids=["drops", "raises"])
+def test_a_hook_that_skips_the_step_leaves_rows_that_step_first_alone(twins, action):
+    model, plain = twins
+    with pytest.raises((WeightError, ZeroDivisionError)):
+        train(model, in_order("rows first", model, hooked(model, action)))
+    expect(torch.equal(model[0].weight, plain[0].weight), "the rows took a whole step")
+
+
 @known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
 def test_scaling_by_hand_in_the_dense_step_reaches_the_rows_or_raises(twins):
     model, plain = twins

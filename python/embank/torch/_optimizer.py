@@ -77,8 +77,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
     # even in a loop that relies on model.zero_grad().
     _step_supports_amp_scaling = True
+    # Those that Lightning has for this, once a fine-tuning callback has begun an epoch.
     _schedulers: Sequence[Any] = ()
-    """Those that Lightning has for this, once a fine-tuning callback has begun an epoch."""
 
     def __init__(
         self,
