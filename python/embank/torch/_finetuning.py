@@ -69,10 +69,11 @@ def _is_scheduled(optimizer: Any, table: Group, group: Group) -> bool:
     """Whether the table's rate is a scheduler's doing alone. PyTorch would have had it in ``group``."""
     for scheduler in optimizer._schedulers:
         rates = dict(zip(map(id, optimizer.param_groups), getattr(scheduler, "_last_lr", ()), strict=False))
-        if id(table) in rates and id(group) in rates and _is_same(table["lr"], rates[id(table)]):
-            # Others scale the rate that they find, so one that the user gave the table still shows.
-            if isinstance(scheduler, _STARTING_ANEW) or _is_same(table["lr"], rates[id(group)]):
-                return True
+        if not (id(table) in rates and id(group) in rates and _is_same(table["lr"], rates[id(table)])):
+            continue
+        # Others scale the rate that they find, so one that the user gave the table still shows.
+        if isinstance(scheduler, _STARTING_ANEW) or _is_same(table["lr"], rates[id(group)]):
+            return True
     return False
 
 

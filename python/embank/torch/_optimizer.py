@@ -77,8 +77,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
     # even in a loop that relies on model.zero_grad().
     _step_supports_amp_scaling = True
-    # Those that Lightning has for this, once a fine-tuning callback has begun an epoch.
-    _schedulers: Sequence[Any] = ()
 
     def __init__(
         self,
@@ -108,6 +106,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._client = _only_client(it.tables[0] for it in counted) or self._clients[0]
         """That of the tables that are trained."""
         self._trained_clients = set[Client]()
+        self._schedulers: Sequence[Any] = ()
+        """Those that Lightning has for this, once a fine-tuning callback has begun an epoch."""
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
         refuse_unsupported(model)
