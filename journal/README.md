@@ -348,6 +348,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
 - [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
 - [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
+- [Trainers that a load had shut out wrote two steps over it in their next job](bug-next-job-writes-over-a-load.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
 - [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
 - [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)

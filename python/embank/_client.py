@@ -271,8 +271,11 @@ class Client:
             first_step=first_step,
         )
         by_table = {table.name: job for table in job.tables}
-        for training in filter(None, map(self._trainings.get, by_table)):
-            training.told = None  # The job's cache knows no dates, and the client's own forgets them.
+        for table in job.tables:
+            if training := self._trainings.get(table.name):
+                training.told = None  # The job's cache knows no dates, and the client's own forgets them.
+                if not table.job and training.identity == table._open().identity():
+                    training.dates |= training.earlier_of(table._open().job_trains_since())
         try:
             job._declare(first_step)
             job._connection.open_steps += [job._step]

@@ -32,6 +32,10 @@ class Training:
     is_idle: bool = False
     """Whether so far only other hosts of its job can have had gradients for the table."""
 
+    def earlier_of(self, of_job: dict[int, int]) -> dict[int, int]:
+        """Only a job's cache knows when all of its trainers had come. They ask later, maybe after a load."""
+        return {shard: at for shard, at in of_job.items() if not self.dates or at < self.dates.get(shard, 0)}
+
 
 class Table:
     """A table on the cluster, with this worker's cache of it. `Client.table` makes one.

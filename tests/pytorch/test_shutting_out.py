@@ -606,6 +606,31 @@ def test_a_job_of_one_step_is_not_dated_anew_after_a_load(client, tmp_path, shar
     assert values(client) == {10}
 
 
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("steps", [1, 3])
+@pytest.mark.parametrize("loader", ["nobody", "both", "another"])
+def test_only_anothers_load_shuts_trainers_out_of_their_next_job(client, shares_cache, steps, loader):
+    def train(number, steps, name):
+        model, optimizer = trainers[number]
+        with model[0].table.client.job(name, model[0].tables, **place_of(number, shares_cache)):
+            for _ in range(steps):
+                step_on(model, optimizer, IDS)
+            optimizer.flush()
+
+    def train_again(number):
+        with shut_out() if loader == "another" else ExitStack():
+            train(number, 2, "second")
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        models = [counter(stack.enter_context(embank.connect(client.address, cache=EXACT))) for _ in range(2)]
+        trainers = [(it, Optimizer(it)) for it in models]
+        list(pool.map(lambda number: train(number, steps, "first"), range(2)))
+        for model in {"nobody": [], "both": models, "another": [counter(client)]}[loader]:
+            load(model, 10)
+        list(pool.map(train_again, range(2)))
+    assert values(client) == {{"nobody": 2 * steps + 4, "both": 14, "another": 10}[loader]}
+
+
 @pytest.mark.parametrize("steps_in_job", [True, False], ids=["of the same name", "without a step"])
 def test_a_job_does_not_let_it_in_again(client, earlier, steps_in_job):
     model, table = earlier[0], earlier[0][0].table

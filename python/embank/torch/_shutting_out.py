@@ -68,10 +68,12 @@ def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
         past, job = past_of(table), table.job
         training = _training(table, or_idle=True) or Training(table._open().identity())
         table.client._trainings[table.name], training.is_idle = training, False
-        if training.dates and past.may_have_missed_load:
+        is_meeting = job and admits_late_trainers(job) and job._native.handovers() < 2
+        # A later trainer's arrival may take the place of these dates in a cache that they share.
+        if training.dates and (past.may_have_missed_load or is_meeting):
             _refuse_if_loaded(table, training.dates, [min(training.dates)])
         past.may_have_missed_load = False
-        if job and admits_late_trainers(job) and job._native.handovers() < 2:
+        if is_meeting and not training.dates:
             continue  # Its second step waits for all of them.
         if not job and training.told != (None, len(training.dates)):  # It may come from such a job.
             training.dates |= _earlier_dates_of_job(table, training)
@@ -101,11 +103,7 @@ def refuse_if_shut_out(tables: Iterable[Table]) -> None:
 
 
 def _earlier_dates_of_job(table: Table, training: Training) -> dict[int, int]:
-    """Only a job's cache knows when all of its trainers had come. They ask later, perhaps after a load."""
-    dates = table._open().job_trains_since()
-    if not training.dates:
-        return dates
-    return {shard: at for shard, at in dates.items() if at < training.dates.get(shard, 0)}
+    return training.earlier_of(table._open().job_trains_since())
 
 
 def _date_on(shards: Sequence[int], table: Table, training: Training) -> None:
