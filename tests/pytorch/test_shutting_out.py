@@ -474,6 +474,35 @@ def test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps(client, t
     assert resume(tmp_path, {}, tables="keep going") is None
 
 
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("is_last", [True, False], ids=["another's", "a later trainer's"])
+def test_a_load_amid_a_trainers_arrival_counts_on_all_shards_or_none(client, shares_cache, is_last):
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        return model, Optimizer(model)
+
+    def ask_and_pause(table, shard):
+        answer = ask(table, shard)
+        if loaders:
+            with patch.object(_loading, "_wait_for_other_jobs"):  # As if their connections were down.
+                load(loaders.pop(), 10)
+        return answer
+
+    def end(trainer):
+        with suppress(embank.UpdatesLost) if is_last else ExitStack(), trainer[0][0].table.job:
+            trainer[1].drain()
+
+    ask, loaders = _shutting_out._last_load, [counter(client)]
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        trainers = [start(0), start(1)]
+        for number, trainer in enumerate(trainers):
+            with patch.object(_shutting_out, "_last_load", ask_and_pause if number == is_last else ask):
+                step_on(*trainer, IDS)
+        list(pool.map(end, trainers))
+    assert values(client) == {10 if is_last else 12}
+
+
 def two_counters(client):
     tables = [nn.Embedding.from_pretrained(torch.zeros(64, 2), freeze=False) for _ in range(2)]
     return convert(nn.Sequential(*tables), client, optimizer=embank.Sgd(1.0), if_exists="keep")

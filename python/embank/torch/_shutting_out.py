@@ -43,8 +43,12 @@ def note_arrival(tables: Iterable[Table]) -> None:
         if not (job and admits_late_trainers(job)):
             continue
         if job._native.handovers() < 2 and not _training(table):
-            shards = range(table._open().shards())
-            table._open().date_arrival({shard: _last_load(table, shard).latest for shard in shards})
+            shards, arrival = range(table._open().shards()), Training(table._open().identity())
+            try:
+                _date_on(shards, table, arrival)
+            except Conflict:  # It came before that load, on all shards. The loader may be a later trainer.
+                arrival.dates = dict.fromkeys(shards, 1)
+            table._open().date_arrival(arrival.dates)
 
 
 def date_for_other_hosts(tables: Iterable[Table]) -> None:
