@@ -11,6 +11,7 @@ import torch
 import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
+from torch.distributed.algorithms.join import Join
 
 import embank
 from embank.torch import Optimizer, _loading, _shutting_out, convert, resume, save
@@ -580,6 +581,25 @@ def step_after_only_rank_0_has(table, rank):
 
 def test_so_is_a_rank(client, tmp_path):
     assert on_ranks(2, step_after_only_rank_0_has, client.table("unused", 1), tmp_path) == [False, True]
+    assert values(client) == {10}
+
+
+def step_after_a_join_without_data(table, rank):
+    other, cache = counter(table.client), embank.CacheConfig(wire="f32", shared=f"host-{rank}")
+    with embank.connect(table.client.address, cache=cache) as own:
+        optimizer = Optimizer(model := two_counters(own))
+        with Join([optimizer]):
+            if rank == 0:
+                step_on(model[0], optimizer, IDS)
+        optimizer.drain()
+        if rank == 0:
+            load(other, 10)
+        dist.barrier()
+        return is_refused(model[1 - rank], optimizer)
+
+
+def test_and_one_that_has_had_no_data_under_join(client, tmp_path):
+    assert on_ranks(2, step_after_a_join_without_data, client.table("unused", 1), tmp_path) == [False, True]
     assert values(client) == {10}
 
 

@@ -305,9 +305,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "the rows' gradients are always divided by the number of all ranks, so they cannot follow "
                 "divide_by_initial_world_size=False. Leave that option out."
             )
-        return EmptySteps(
-            self._membership, (self._early and self._early.vote) or self._exchange, self._owners
-        )
+        exchange = (self._early and self._early.vote) or self._exchange
+        return EmptySteps(self._membership, exchange, self._owners, self._date_for_other_hosts)
 
     @property
     def join_device(self) -> torch.device:
@@ -448,7 +447,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
-        _shutting_out.date_for_other_hosts(it.table for it in self._by_table if self._may_be_trained(it))
+        self._date_for_other_hosts()
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(self._client)
@@ -467,6 +466,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if job and handovers == 1:  # Its second step has waited for all of the job's trainers.
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
+
+    def _date_for_other_hosts(self) -> None:
+        _shutting_out.date_for_other_hosts(it.table for it in self._by_table if self._may_be_trained(it))
 
     def _may_be_trained(self, it: _TableGradients) -> bool:
         """Whether it is a small table for which another rank may have a gradient."""
