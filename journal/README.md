@@ -346,6 +346,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
 - [A load while the last trainer asked for its arrival shut its job out of only some shards](bug-load-amid-an-arrival.md)
 - [A host that had not yet stepped a table wrote over a load that had shut out the rest of its job](bug-idle-host-writes-over-a-load.md)
+- [After a save, a rank that had not stepped a table wrote over a load that had shut out its host](bug-idle-rank-writes-over-a-load-after-a-save.md)
 - [A rank that had had no data under `Join` wrote over a load](bug-joined-rank-writes-over-a-load.md)
 - [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
 - [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)

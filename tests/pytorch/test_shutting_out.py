@@ -579,6 +579,34 @@ def step_after_only_rank_0_has(table, rank):
         return is_refused(model[1 - rank], optimizer)
 
 
+def step_on_a_host_after_only_rank_0_has(folder, table, rank):
+    found = []
+    with embank.connect(table.client.address) as restarted:
+        model, other = two_counters(table.client), counter(restarted)
+        for saves, loader in (0, "another"), (2, "another"), (1, "job"), (1, "nobody"):
+            add_one(model[rank], optimizer := Optimizer(model))
+            for _ in range(saves):
+                save(folder, {"model": model})
+            if loader == "job":
+                model.load_state_dict({f"{it}.weight": torch.zeros(64, 2) for it in range(2)})
+                save(folder, {"model": model})
+            elif loader == "another" and rank == 0:
+                load(other, 10 + saves)
+            dist.barrier()
+            with suppress(embank.UpdatesLost, embank.Conflict) if loader == "another" else ExitStack():
+                is_refused(model[1 - rank], optimizer)
+            dist.barrier()
+            found.append(set(map(float, values(table.client))))
+            with suppress(embank.UpdatesLost):
+                optimizer.job.close()
+    return found
+
+
+def test_so_is_a_rank_of_the_same_host_also_after_a_save(client, tmp_path):
+    ranks = partial(step_on_a_host_after_only_rank_0_has, tmp_path)
+    assert on_ranks(2, ranks, client.table("unused", 1), tmp_path) == [[{10}, {12}, {0.5}, {1.5}]] * 2
+
+
 def test_so_is_a_rank(client, tmp_path):
     assert on_ranks(2, step_after_only_rank_0_has, client.table("unused", 1), tmp_path) == [False, True]
     assert values(client) == {10}

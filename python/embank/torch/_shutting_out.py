@@ -106,6 +106,16 @@ def refuse_if_shut_out(tables: Iterable[Table]) -> None:
             training.dates = dates
 
 
+def keep_dates_of_host(tables: Iterable[Table]) -> None:
+    """Once a save has ended their job, whose cache alone knew of the steps of this host's other trainers."""
+    for table in tables:
+        if _training(table, or_idle=True) or not (dates := table._open().job_trains_since()):
+            continue
+        # A trainer that has stepped it reports an earlier load, unless that was the job's own.
+        if dates[min(dates)] >= _last_load(table, min(dates)).shuts_out_before:
+            table.client._trainings[table.name] = Training(table._open().identity(), dates, is_idle=True)
+
+
 def _earlier_dates_of_job(table: Table, training: Training) -> dict[int, int]:
     return training.earlier_of(table._open().job_trains_since())
 
