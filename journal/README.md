@@ -255,6 +255,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A worker could fill the log by counting rows](bug-counting-rows-fills-the-log.md)
 - [Under a flood of new ids a table grew far beyond `max_rows`](bug-eviction-fell-behind.md)
 - [Dropping many small tables killed both holders of a shard](bug-dropped-tables-used-up-mappings.md)
+- [Spare log files stayed at up to 1 GiB after a rebuild](bug-spare-log-files-stayed.md)
 - [A backup that was catching up could pass its memory budget](bug-replaying-backup-passed-its-budget.md)
 - [A `degraded` shard's log filled its primary's disk](bug-degraded-primary-never-trimmed.md)
 - [A full server resumed writes only after its flush](bug-flush-kept-memory-full.md)
@@ -273,6 +274,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A primary whose TCP port was blocked was never replaced](bug-primary-with-a-blocked-port-stayed.md)
 - [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
 - [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)
+- [A server that could not save its map stopped its shards](bug-unsaved-map-stopped-shards.md)
 - [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
 - [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
 - [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)
@@ -317,6 +319,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A checkpoint saved an accepted loss as if nothing had happened](bug-checkpoint-hid-an-accepted-loss.md)
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
+- [After a lost map, empty servers formed a new cluster and shut out the old ones](bug-empty-servers-formed-a-new-cluster.md)
+- [A worker of an abandoned map read and wrote another table](bug-worker-of-an-abandoned-map.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [An import kept the other tables from being saved](bug-import-kept-others-from-being-saved.md)
