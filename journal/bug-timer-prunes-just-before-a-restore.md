@@ -11,6 +11,7 @@ That covers a trainer that makes the dropped table anew, and takes the place of 
 A second tester found that this kept a day's checkpoints while some table was imported afresh between them, until a disk was full. So the same set of replaced tables holds only the first checkpoint of a day,
 and `embank.torch.save` holds none in its own folder, where the dense state that went with it is gone.
 That tester also found that after a restore any table of the same name passed for the restored one. Now only one that was loaded does.
+A third found that a roll-back then used up the hold of a table that was emptied later that day. So loaded and made tables count apart, and so do those that have lost over half their rows.
 
 **What it cost.** Each checkpoint that was the last with a dropped table stays a day longer than `--keep` says, also if the table was dropped for good. Delete its file `restoring-*` to prune it at once.
 

@@ -238,6 +238,18 @@ def test_a_prune_spares_the_last_checkpoint_of_a_table_that_was_dropped_for_its_
     assert contents(client) == expected
 
 
+def test_a_roll_back_does_not_use_up_that_hold(client: embank.Client, tmp_path: Path) -> None:
+    train(client, 1, IDS[:100], name="other")
+    client.checkpoint(tmp_path)
+    client.restore(tmp_path, tables=["ads"], overwrite=True)
+    train(client, 2)
+    latest = client.checkpoint(tmp_path).id
+    client.drop_table("ads")
+    open_table(client)
+    client.checkpoint(tmp_path)
+    assert latest not in embank.prune_checkpoints(tmp_path, keep=1)
+
+
 @pytest.mark.parametrize("steps_since", [0, 200])
 @pytest.mark.parametrize("full", [False, True])
 def test_a_prune_spares_a_checkpoint_that_is_newer_than_the_clusters_disks(

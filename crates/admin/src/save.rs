@@ -344,12 +344,14 @@ impl Save<'_> {
     fn hold_unless_superseded(&self, new: &Checkpoint) -> Result<()> {
         let Some(earlier) = self.earlier else { return Ok(()) };
         let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
+        let is_imported = |id| self.catalog.table(id).is_some_and(|it| it.is_imported);
         // A restore of all tables gives them new ids.
-        let is_restored =
-            |id| new.history > earlier.history && self.catalog.table(id).is_some_and(|it| it.is_imported);
-        let is_replaced =
-            |old: &&SavedTable| successor(old).is_some_and(|it| it.id != old.id && !is_restored(it.id));
-        let replaced = BTreeSet::from_iter(earlier.tables.iter().filter(is_replaced).map(|it| &it.name));
+        let is_restored = |id| new.history > earlier.history && is_imported(id);
+        // Each with how it was replaced, so that a roll-back does not use up the hold of a table that is emptied.
+        let replaced = BTreeSet::from_iter(earlier.tables.iter().filter_map(|old| {
+            let it = successor(old).filter(|it| it.id != old.id && !is_restored(it.id))?;
+            Some((&old.name, is_imported(it.id), it.rows < old.rows / 2))
+        }));
         let id = earlier.id;
         let why = if self.is_behind.load(Relaxed) || new.history < earlier.history {
             self.location.hold(id)?;
@@ -357,7 +359,7 @@ impl Save<'_> {
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
             self.location.hold(id)?;
             format!("its table {:?} has been dropped", table.name)
-        } else if let Some(name) = replaced.first()
+        } else if let Some((name, ..)) = replaced.first()
             // Tables that are imported afresh every hour must not keep a day's checkpoints.
             && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?}").as_bytes()))?
         {
