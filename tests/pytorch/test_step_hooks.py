@@ -255,3 +255,10 @@ def test_an_optimizers_step_may_be_compiled(twins, order):
     train(model, optimizers)
     train(plain, [torch.optim.SGD(plain[0].parameters(), 1.0), torch.optim.Adam(plain[1].parameters(), 0.1)])
     assert_same_weights(model, plain)
+
+
+def test_a_subclass_may_count_its_steps(twins):
+    model, _ = twins
+    optimizer = Optimizer(model)
+    optimizer._step = 0  # As in most code for a warm-up.
+    train(model, [optimizer])

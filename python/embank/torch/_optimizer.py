@@ -222,11 +222,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if closure is not None:
             with torch.enable_grad():
                 result = closure()
-        self._step()
+        self._step_eagerly()
         return result
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def _step(self) -> None:
+    def _step_eagerly(self) -> None:
         Join.notify_join_context(self)
         BackwardPass.hand_over_early()
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
