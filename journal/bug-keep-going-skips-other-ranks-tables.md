@@ -9,6 +9,6 @@ So it did for an object that loads only the keys that it had listed before `resu
 It leaves out a frozen table of its own that an object did not load, since that may be a teacher which is made anew each time.
 At first only four fixed ids were sampled, and a second tester found that this refused the very rows after a restore on a new cluster. Each rank now names ids that it uses.
 
-**What it cost.** A save reads a few dozen rows and the counts of each table once more. An earlier save has no such key, and is checked as before.
+**What it cost.** A save reads a few dozen rows and the counts of each table once more. With the other fixes to saves, one of 400 tables took 12 s in place of 5.5. An earlier save has no such key, and is checked as before.
 
-**The tests.** The first three in `tests/pytorch/test_resuming_parts.py`.
+**The tests.** The first four in `tests/pytorch/test_resuming_parts.py`.

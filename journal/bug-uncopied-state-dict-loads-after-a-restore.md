@@ -10,4 +10,7 @@ and the dict shares memory with a dense weight that trains (`_uncopied.py`). A d
 
 **What it cost.** Each step notes the id of each table, with no request.
 
+**Still open.** A second tester found that the fix also refuses such a dict if its dense weights have `requires_grad` but never moved. Only a copy could tell: `_version` misses an optimizer that writes through `.data`, which would bring the silent bug back.
+That was not built. The last test in `tests/pytorch/test_resuming_parts.py` is expected to fail.
+
 **The tests.** `test_a_state_dict_that_was_not_copied_does_not_load_after_a_restore` and the two after it in `tests/pytorch/test_resuming.py`.

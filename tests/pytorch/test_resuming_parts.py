@@ -9,10 +9,22 @@ import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
 from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import distribute_tensor
 from twins import ROWS
 
 import embank
-from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, resume, save
+from embank.torch import (
+    Optimizer,
+    RowsMismatch,
+    accept_current_rows,
+    convert,
+    dense_parameters,
+    restore_tables,
+    resume,
+    save,
+    save_tables,
+)
+from known_issues import expect, known_issue
 
 IDS = torch.arange(ROWS)
 
@@ -110,6 +122,27 @@ def test_keeping_going_checks_a_table_that_an_objects_load_passes_by(client, tmp
         resume(tmp_path, {"trainer": Accepting(model)}, tables="keep going")
 
 
+def test_a_teachers_table_of_the_same_name_does_not_stand_in_for_it(client, tmp_path):
+    with embank.local() as other:
+        teacher = Choosy(start(other).requires_grad_(False))
+        teacher.load_state_dict = teacher.model.load_state_dict
+        Optimizer(teacher.model)  # It is frozen, so it still is no part of the save.
+
+        def state_on(cluster):
+            return {
+                "first": start(cluster, "first.").requires_grad_(False),
+                "teacher": teacher,
+                "student": Choosy(start(cluster)),
+            }
+
+        train(model := (state := state_on(client))["student"].model, Optimizer(model))
+        save(tmp_path, state)
+        resume(tmp_path, state, tables="keep going")
+        client.drop_table(model[0].table.name)
+        with pytest.raises(RowsMismatch, match="the save belongs with"):
+            resume(tmp_path, state | {"student": Choosy(start(client))}, tables="keep going")
+
+
 def test_keeping_going_refuses_disks_that_are_older_than_the_save(tmp_path):
     with embank.local(tmp_path / "new") as client:
         train(model := start(client), Optimizer(model))
@@ -122,10 +155,27 @@ def test_keeping_going_refuses_disks_that_are_older_than_the_save(tmp_path):
         resume(tmp_path / "run", {"model": start(client)}, tables="keep going")
 
 
+class Momentum(torch.optim.Optimizer):
+    """An optimizer of the user's own, which may keep its state whole."""
+
+    def __init__(self, parameters, lr, is_whole):
+        super().__init__(parameters, {"lr": lr})
+        self.is_whole = is_whole
+
+    @torch.no_grad()
+    def step(self, closure=None):
+        for it in self.param_groups[0]["params"]:
+            gradient = it.grad.full_tensor() if self.is_whole else it.grad
+            momentum = self.state[it].setdefault("momentum", torch.zeros_like(gradient)).add_(gradient)
+            if self.is_whole:
+                momentum = distribute_tensor(momentum, it.device_mesh, it.placements)
+            it.sub_(momentum, alpha=self.defaults["lr"])
+
+
 class Trainer:
-    def __init__(self, client):
+    def __init__(self, client, kind):
         self.model = fully_shard(start(client))
-        self.optimizer = Optimizer(self.model, dense=torch.optim.Adam(self.model.parameters(), 0.1))
+        self.optimizer = Optimizer(self.model, dense=kind(dense_parameters(self.model), 0.1))
 
     def state_dict(self):
         return {"model": self.model.state_dict(), "optimizer": self.optimizer.state_dict()}
@@ -136,14 +186,28 @@ class Trainer:
 
 
 def resume_a_sharded_trainer(folder, table, _rank):
-    first = Trainer(table.client)
-    train(first.model, first.optimizer)
-    save(folder, {"trainer": first})
-    expected, later = train(first.model, first.optimizer), Trainer(table.client)
-    for _ in range(2):
-        resume(folder, {"trainer": later}, tables="roll back")
-        assert train(later.model, later.optimizer) == pytest.approx(expected, rel=1e-5)
+    for kind in torch.optim.Adam, partial(Momentum, is_whole=False), partial(Momentum, is_whole=True):
+        first = Trainer(table.client, kind)
+        train(first.model, first.optimizer)
+        save(folder, {"trainer": first})
+        expected, later = train(first.model, first.optimizer), Trainer(table.client, kind)
+        for _ in range(2):
+            resume(folder, {"trainer": later}, tables="roll back")
+            assert train(later.model, later.optimizer) == pytest.approx(expected, rel=1e-5)
 
 
 def test_an_optimizer_inside_an_object_gets_its_state_sharded(client, tmp_path):
     on_ranks(3, partial(resume_a_sharded_trainer, tmp_path / "run"), client.table("unused", 1), tmp_path)
+
+
+@known_issue("An uncopied state dict is refused after a restore even if its dense weights never moved")
+def test_a_state_dict_loads_after_a_restore_if_only_the_rows_were_trained(client, tmp_path):
+    optimizer = Optimizer(model := start(client))
+    train(model, optimizer)
+    tables, state = save_tables(model, tmp_path), model.state_dict()
+    train(model, optimizer)
+    restore_tables(model, tables)
+    try:
+        model.load_state_dict(state)
+    except RowsMismatch as error:
+        expect(False, error)

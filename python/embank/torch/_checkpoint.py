@@ -93,6 +93,7 @@ def save(
                 name: asdict(_fingerprint.take_if_readable(_open(tables, name), Batch(ids)))
                 for name, ids in samples.items()
             },
+            "sharded": sorted(_sharded.sharded_keys(states)),
             "tables": reference if tables_url else reference | {"url": None},
         }
         if len(models) < len(found):
@@ -198,7 +199,7 @@ def _resume(
         states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
 
     optimized: Loaded = {}
-    settled: set[str] = set()
+    settled: set[tuple[str, str]] = set()
 
     def load() -> None:
         # An object may make its model only now.
@@ -222,7 +223,8 @@ def _resume(
         own = [it for module in modules for it in module.tables]
         # An object may leave out a frozen model, such as a teacher, which it makes anew each time.
         trained = {it.name for module in modules if module.anchor.requires_grad for it in module.tables}
-        for name in sorted(names - settled - ({it.name for it in own} - trained)):
+        done = {name for address, name in settled if address == own[0].client.address}
+        for name in sorted(names - done - ({it.name for it in own} - trained)):
             if name not in saved["rows"]:
                 raise RowsMismatch(
                     f"the save lacks the table {name!r}. To go on with the rows that it has now, resume "
@@ -231,7 +233,7 @@ def _resume(
             check(_open(own, name), Fingerprint(**saved["rows"][name]))
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
-    _sharded.shard_states_at_next_steps()
+    _sharded.shard_states_at_next_steps(saved.get("sharded", ()))
     ranks.on_all(load)
     models = _without_guests(models, targets)
     modules = table_modules(models)
@@ -319,7 +321,11 @@ def _without_guests(models: nn.ModuleList, state: Mapping[str, Any]) -> nn.Modul
     own = _clusters_of(state)
 
     def is_guest(it: nn.Module) -> bool:
-        if not own or not isinstance(it, TableModule) or it._gradients.has_optimizer:
+        if (
+            not own
+            or not isinstance(it, TableModule)
+            or (it._gradients.has_optimizer and it.anchor.requires_grad)
+        ):
             return False
         return all(table.client.address not in own for table in it.tables)
 

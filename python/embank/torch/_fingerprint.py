@@ -149,7 +149,7 @@ Check = Callable[[Table, Fingerprint], None]
 
 _CHECK: ContextVar[Check | None] = ContextVar("check", default=require_same)
 _SKIPPING: ContextVar[bool | None] = ContextVar("skipping", default=None)
-_RESUMING: ContextVar[set[str] | None] = ContextVar("resuming", default=None)
+_RESUMING: ContextVar[set[tuple[str, str]] | None] = ContextVar("resuming", default=None)
 
 
 @contextmanager
@@ -191,10 +191,10 @@ def are_rows_saved_apart() -> bool:
 
 
 @contextmanager
-def resuming(settled: set[str]) -> Iterator[None]:
+def resuming(settled: set[tuple[str, str]]) -> Iterator[None]:
     """For loading what was saved with its rows apart. It leaves alone the state dicts that are taken.
 
-    ``settled`` gets the names of the tables whose rows a load has checked, or was told to accept.
+    ``settled`` gets the address and name of each table whose rows a load has checked, or was told to accept.
     """
     token = _RESUMING.set(settled)
     try:
@@ -205,7 +205,7 @@ def resuming(settled: set[str]) -> Iterator[None]:
 
 def note_settled(tables: Sequence[Table]) -> None:
     if (settled := _RESUMING.get()) is not None:
-        settled.update(it.name for it in tables)
+        settled.update((it.client.address, it.name) for it in tables)
 
 
 def are_rows_loaded_apart() -> bool:

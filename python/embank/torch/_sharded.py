@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sys
+from collections.abc import Iterable
 from functools import cache
 from typing import Any
 from weakref import WeakSet
@@ -18,6 +19,8 @@ from embank.torch._ranks import Ranks
 
 # The optimizers that have taken a step since the last `resume`.
 _FITTED: WeakSet[Optimizer] = WeakSet()
+# The `sharded_keys` of its save, and of others that were resumed with no step in between.
+_SHARDED_KEYS: set[str] = set()
 
 
 def is_managed(module: Any) -> bool:
@@ -88,10 +91,23 @@ def shard_for(target: Any, saved: Any) -> Any:
     return _shard_like(saved, {"state": like})
 
 
-def shard_states_at_next_steps() -> None:
+def sharded_keys(state: Any) -> set[str]:
+    """Those under which optimizers in ``state`` keep sharded tensors. A user's own may keep some whole."""
+    if not isinstance(state, dict | list | tuple):
+        return set()
+    if isinstance(state, dict) and "param_groups" in state and isinstance(state.get("state"), dict):
+        entries = (it for it in state["state"].values() if isinstance(it, dict))
+        return {str(key) for entry in entries for key, it in entry.items() if is_sharded(it)}
+    return set[str]().union(*map(sharded_keys, state.values() if isinstance(state, dict) else state))
+
+
+def shard_states_at_next_steps(keys: Iterable[str]) -> None:
     """An optimizer inside another object is out of :func:`shard_for`'s sight, and loads whole tensors."""
     if "torch.distributed.tensor" in sys.modules:
+        if _FITTED:
+            _SHARDED_KEYS.clear()
         _FITTED.clear()
+        _SHARDED_KEYS.update(keys)
         _watch_steps()
 
 
@@ -107,9 +123,16 @@ def _shard_state(optimizer: Optimizer, *_args: Any) -> None:
         return
     from torch.distributed.tensor import DTensor, Replicate
 
+    # PyTorch's own shard all their state, also if it was saved without FSDP.
+    is_pytorchs = type(getattr(optimizer, "dense", None) or optimizer).__module__.startswith("torch.optim.")
     for like, state in getattr(optimizer, "state", {}).items():
         for key, it in state.items() if is_sharded(like) and isinstance(state, dict) else ():
-            if type(it) is Tensor and it.ndim and it.shape == like.shape:
+            if (
+                type(it) is Tensor
+                and it.ndim
+                and it.shape == like.shape
+                and (is_pytorchs or key in _SHARDED_KEYS)
+            ):
                 whole = DTensor.from_local(it, like.device_mesh, [Replicate()] * like.device_mesh.ndim)
                 state[key] = whole.redistribute(placements=like.placements)
     _FITTED.add(optimizer)
