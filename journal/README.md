@@ -355,10 +355,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that came late, and loaded the same checkpoint as the others, ended their job](bug-late-trainers-load-ends-its-job.md)
 - [A job that had only just begun could save after another's load](bug-new-job-saves-after-a-load.md)
 - [A trainer that was paused in its first step wrote over a load](bug-paused-first-step-writes-over-a-load.md)
+- [A load while the last trainer asked for its arrival shut its job out of only some shards](bug-load-amid-an-arrival.md)
 - [A host that had not yet stepped a table wrote over a load that had shut out the rest of its job](bug-idle-host-writes-over-a-load.md)
+- [After a save, a rank that had not stepped a table wrote over a load that had shut out its host](bug-idle-rank-writes-over-a-load-after-a-save.md)
+- [A rank that had had no data under `Join` wrote over a load](bug-joined-rank-writes-over-a-load.md)
 - [A job of one step saved after another's load, if it drained or stepped first](bug-job-of-one-step-dated-after-a-load.md)
 - [A trainer that had only looked up before a load was shut out of some shards](bug-shut-out-of-some-shards.md)
 - [Declaring a job let a trainer that was shut out in again](bug-new-job-not-told-its-dates.md)
+- [Trainers that a load had shut out wrote two steps over it in their next job](bug-next-job-writes-over-a-load.md)
 - [`load_state_dict()` refused shared tables if another rank shared none](bug-load-beside-a-rank-that-shares-nothing.md)
 - [A trainer passed for new on a shard that it first needed in the middle of a load](bug-new-shard-in-the-middle-of-a-load.md)
 - [A test's rank could abort as it exited](bug-test-ranks-aborted-at-exit.md)

@@ -11,6 +11,7 @@ import torch
 import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
+from torch.distributed.algorithms.join import Join
 
 import embank
 from embank.torch import Optimizer, _loading, _shutting_out, convert, resume, save
@@ -474,6 +475,35 @@ def test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps(client, t
     assert resume(tmp_path, {}, tables="keep going") is None
 
 
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("is_last", [True, False], ids=["another's", "a later trainer's"])
+def test_a_load_amid_a_trainers_arrival_counts_on_all_shards_or_none(client, shares_cache, is_last):
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        own.job("run", model[0].tables, **place_of(number, shares_cache))
+        return model, Optimizer(model)
+
+    def ask_and_pause(table, shard):
+        answer = ask(table, shard)
+        if loaders:
+            with patch.object(_loading, "_wait_for_other_jobs"):  # As if their connections were down.
+                load(loaders.pop(), 10)
+        return answer
+
+    def end(trainer):
+        with suppress(embank.UpdatesLost) if is_last else ExitStack(), trainer[0][0].table.job:
+            trainer[1].drain()
+
+    ask, loaders = _shutting_out._last_load, [counter(client)]
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        trainers = [start(0), start(1)]
+        for number, trainer in enumerate(trainers):
+            with patch.object(_shutting_out, "_last_load", ask_and_pause if number == is_last else ask):
+                step_on(*trainer, IDS)
+        list(pool.map(end, trainers))
+    assert values(client) == {10 if is_last else 12}
+
+
 def two_counters(client):
     tables = [nn.Embedding.from_pretrained(torch.zeros(64, 2), freeze=False) for _ in range(2)]
     return convert(nn.Sequential(*tables), client, optimizer=embank.Sgd(1.0), if_exists="keep")
@@ -549,8 +579,55 @@ def step_after_only_rank_0_has(table, rank):
         return is_refused(model[1 - rank], optimizer)
 
 
+def step_on_a_host_after_only_rank_0_has(folder, table, rank):
+    found = []
+    with embank.connect(table.client.address) as restarted:
+        model, other = two_counters(table.client), counter(restarted)
+        for saves, loader in (0, "another"), (2, "another"), (1, "job"), (1, "nobody"):
+            add_one(model[rank], optimizer := Optimizer(model))
+            for _ in range(saves):
+                save(folder, {"model": model})
+            if loader == "job":
+                model.load_state_dict({f"{it}.weight": torch.zeros(64, 2) for it in range(2)})
+                save(folder, {"model": model})
+            elif loader == "another" and rank == 0:
+                load(other, 10 + saves)
+            dist.barrier()
+            with suppress(embank.UpdatesLost, embank.Conflict) if loader == "another" else ExitStack():
+                is_refused(model[1 - rank], optimizer)
+            dist.barrier()
+            found.append(set(map(float, values(table.client))))
+            with suppress(embank.UpdatesLost):
+                optimizer.job.close()
+    return found
+
+
+def test_so_is_a_rank_of_the_same_host_also_after_a_save(client, tmp_path):
+    ranks = partial(step_on_a_host_after_only_rank_0_has, tmp_path)
+    assert on_ranks(2, ranks, client.table("unused", 1), tmp_path) == [[{10}, {12}, {0.5}, {1.5}]] * 2
+
+
 def test_so_is_a_rank(client, tmp_path):
     assert on_ranks(2, step_after_only_rank_0_has, client.table("unused", 1), tmp_path) == [False, True]
+    assert values(client) == {10}
+
+
+def step_after_a_join_without_data(table, rank):
+    other, cache = counter(table.client), embank.CacheConfig(wire="f32", shared=f"host-{rank}")
+    with embank.connect(table.client.address, cache=cache) as own:
+        optimizer = Optimizer(model := two_counters(own))
+        with Join([optimizer]):
+            if rank == 0:
+                step_on(model[0], optimizer, IDS)
+        optimizer.drain()
+        if rank == 0:
+            load(other, 10)
+        dist.barrier()
+        return is_refused(model[1 - rank], optimizer)
+
+
+def test_and_one_that_has_had_no_data_under_join(client, tmp_path):
+    assert on_ranks(2, step_after_a_join_without_data, client.table("unused", 1), tmp_path) == [False, True]
     assert values(client) == {10}
 
 
@@ -604,6 +681,31 @@ def test_a_job_of_one_step_is_not_dated_anew_after_a_load(client, tmp_path, shar
         load(counter(client), 10)
         list(pool.map(go_on, range(2), *zip(*trainers, strict=True)))
     assert values(client) == {10}
+
+
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("steps", [1, 3])
+@pytest.mark.parametrize("loader", ["nobody", "both", "another"])
+def test_only_anothers_load_shuts_trainers_out_of_their_next_job(client, shares_cache, steps, loader):
+    def train(number, steps, name):
+        model, optimizer = trainers[number]
+        with model[0].table.client.job(name, model[0].tables, **place_of(number, shares_cache)):
+            for _ in range(steps):
+                step_on(model, optimizer, IDS)
+            optimizer.flush()
+
+    def train_again(number):
+        with shut_out() if loader == "another" else ExitStack():
+            train(number, 2, "second")
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        models = [counter(stack.enter_context(embank.connect(client.address, cache=EXACT))) for _ in range(2)]
+        trainers = [(it, Optimizer(it)) for it in models]
+        list(pool.map(lambda number: train(number, steps, "first"), range(2)))
+        for model in {"nobody": [], "both": models, "another": [counter(client)]}[loader]:
+            load(model, 10)
+        list(pool.map(train_again, range(2)))
+    assert values(client) == {{"nobody": 2 * steps + 4, "both": 14, "another": 10}[loader]}
 
 
 @pytest.mark.parametrize("steps_in_job", [True, False], ids=["of the same name", "without a step"])

@@ -468,3 +468,10 @@ def test_clipping_in_a_callback_reaches_the_rows_after_parameters_were_swapped(t
     finally:
         torch.__future__.set_swap_module_params_on_conversion(False)
     assert_same_weights(model, plain)
+
+
+def test_a_subclass_may_count_its_steps(twins):
+    model, _ = twins
+    optimizer = Optimizer(model)
+    optimizer._step = 0  # As in most code for a warm-up.
+    train(model, [optimizer])
