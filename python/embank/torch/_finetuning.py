@@ -67,7 +67,7 @@ def follow_rates(optimizer: Any, dense_groups: list[Group], table_groups: list[G
 
 def _is_scheduled(optimizer: Any, table: Group, group: Group) -> bool:
     """Whether the table's rate is a scheduler's doing alone. PyTorch would have had it in ``group``."""
-    for scheduler in optimizer._schedulers:
+    for scheduler in optimizer._finetuning_schedulers:
         rates = dict(zip(map(id, optimizer.param_groups), getattr(scheduler, "_last_lr", ()), strict=False))
         if not (id(table) in rates and id(group) in rates and _is_same(table["lr"], rates[id(table)])):
             continue
@@ -83,7 +83,7 @@ def _noting_schedulers(on_epoch_start: Any) -> Any:
         schedulers = [it.scheduler for it in getattr(trainer, "lr_scheduler_configs", ())]
         for scheduler in schedulers:
             if hasattr(optimizer := scheduler.optimizer, "_table_modules"):
-                optimizer._schedulers = [it for it in schedulers if it.optimizer is optimizer]
+                optimizer._finetuning_schedulers = [it for it in schedulers if it.optimizer is optimizer]
         return on_epoch_start(self, trainer, *args, **kwargs)
 
     return note_and_start
@@ -117,7 +117,9 @@ def _checked(base: Any, sets_last_group: bool) -> Any:
                 f"{base.__name__} sets the rate of the optimizer's last group, which would not be that of "
                 f"{list(tables)}. Give embank.torch.Optimizer a `dense` optimizer, to take a new group."
             )
-        is_reset = any(isinstance(it, _STARTING_ANEW) for it in getattr(optimizer, "_schedulers", ()))
+        is_reset = any(
+            isinstance(it, _STARTING_ANEW) for it in getattr(optimizer, "_finetuning_schedulers", ())
+        )
         if tables and is_reset and not (has_dense or sets_last_group):
             raise WeightError(
                 f"the scheduler would replace the new rate of {list(tables)}, which PyTorch keeps in a new "

@@ -106,7 +106,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._client = _only_client(it.tables[0] for it in counted) or self._clients[0]
         """That of the tables that are trained."""
         self._trained_clients = set[Client]()
-        self._schedulers: Sequence[Any] = ()
+        self._finetuning_schedulers: Sequence[Any] = ()
         """Those that Lightning has for this, once a fine-tuning callback has begun an epoch."""
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
