@@ -379,6 +379,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A compiled `EmbeddingBag` with `padding_idx` was compiled anew for each number of ids](bug-padded-bag-is-compiled-for-each-length.md)
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
+- [A host that had not stepped a table saved after a load had shut its job out](bug-idle-host-saves-after-a-load.md)
+- [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)

@@ -16,6 +16,7 @@ from torch.distributed.algorithms.join import Join
 import embank
 from embank.torch import Optimizer, _loading, _shutting_out, convert, resume, save
 from harness import Cluster
+from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -638,6 +639,30 @@ def test_a_job_saves_after_a_load_of_a_table_that_it_has_not_trained(client, tmp
             list(pool.map(lambda it: add_one(it[0][1], it[1]), hosts))
         load(counter(client), 10)
         list(pool.map(lambda n, it: save(tmp_path / str(n), {"model": it[0]}), range(2), hosts))
+
+
+def test_no_host_saves_after_a_load_of_a_table_that_one_of_them_has_trained(client, tmp_path):
+    def is_saved(number, host):
+        with suppress(embank.UpdatesLost, embank.Conflict):
+            save(tmp_path / str(number), {"model": host[0]})
+            return True
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        hosts = [start_host(stack, client, number) for number in range(2)]
+        for _ in range(3):
+            list(pool.map(lambda n, it: add_one(it[0][n], it[1]), range(2), hosts))
+        load(counter(client), 10)
+        assert not is_saved(1, hosts[1])
+
+
+@known_issue("A job can be shut out of a table that none of its hosts has trained")
+def test_a_job_trains_a_table_that_was_loaded_before_any_of_its_hosts_had(client):
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        hosts = [start_host(stack, client, number) for number in range(2)]
+        for _ in range(3):
+            list(pool.map(lambda it: add_one(it[0][1], it[1]), hosts))
+        load(counter(client), 10)
+        expect(not any(list(pool.map(lambda it: is_refused(it[0][0], it[1]), hosts))), "it was shut out")
 
 
 def test_one_that_looked_up_just_before_a_load_trains_all_shards_after_a_first_step_on_one(client):

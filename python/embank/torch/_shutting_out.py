@@ -104,6 +104,11 @@ def refuse_if_shut_out(tables: Iterable[Table]) -> None:
             dates = training.dates | earlier
             _refuse_if_loaded(table, dates, {*sorted(training.dates)[:1], *earlier})
             training.dates = dates
+        elif idle := _training(table, or_idle=True):
+            shard = min(idle.dates)
+            is_loaded = idle.dates[shard] < _last_load(table, shard).shuts_out_before
+            if is_loaded and table.client._connect().is_trained(table.name):  # Perhaps by another host.
+                _refuse_if_loaded(table, idle.dates, [shard])
 
 
 def keep_dates_of_host(tables: Iterable[Table]) -> None:
