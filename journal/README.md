@@ -325,7 +325,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
 - [An import kept the other tables from being saved](bug-import-kept-others-from-being-saved.md)
 - [An object that filters its keys kept going on other rows](bug-filtered-load-kept-going-on-other-rows.md)
-- [A failover while one host waits for another ended a job](bug-failover-in-a-wait-ends-a-job.md)
+- [A failover while one host waits for another can end a job](bug-failover-in-a-wait-ends-a-job.md)
+- [A wait after a cut hid an expiry in the cut](bug-wait-hid-an-expiry-in-a-cut.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)

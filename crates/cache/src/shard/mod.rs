@@ -133,7 +133,7 @@ impl ShardCache {
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
             Order::Step(ref step) => {
-                dating.note_given_step(step.given_at);
+                dating.note_given_step(step.given_at, stream.is_connected);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -223,6 +223,7 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
+        self.state.dating.was_cut_off = true;
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -242,8 +243,8 @@ impl ShardCache {
     /// Does all that can be done, except for the second half of a step.
     pub fn advance(&mut self, now: Time) {
         self.state.now = now;
-        self.state.stream.pushes.heard.note_time(now);
-        self.state.dating.note_link(now, self.state.stream.is_connected);
+        let missed = self.state.stream.pushes.heard.note_time(now);
+        self.state.dating.note_time(now, missed);
         self.leave_if_due();
         self.drop_spoiled_copies();
         if self.has_reported_wait && !self.is_in_round() {

@@ -399,7 +399,7 @@ fn a_synchronous_host_is_told_of_a_row_that_expired_while_its_step_was_cut_off()
 
 /// The host's last part waits for a peek, which needs the other host's first part. Or the host is paused before it.
 /// That part has this `id`. Also returns an id whose row the job does not use.
-fn after_wait_to_send(id: u64, is_paused: bool) -> (Rig, u64) {
+fn before_wait_to_send(id: u64, is_paused: bool) -> (Rig, u64) {
     let other = (neighbour() + 1..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
     let mut rig = Rig::in_job(Staleness { slack: Some(1.0), ..Staleness::default() }).with_ttl(200.0);
     rig.update(1, &batch([other]));
@@ -415,6 +415,12 @@ fn after_wait_to_send(id: u64, is_paused: bool) -> (Rig, u64) {
         // No host has read this row, so it goes in the last part.
         rig.update(0, &if step == 2 { batch([id]) } else { batches[step].clone() });
     }
+    (rig, other)
+}
+
+/// The same, 100 s later.
+fn after_wait_to_send(id: u64, is_paused: bool) -> (Rig, u64) {
+    let (mut rig, other) = before_wait_to_send(id, is_paused);
     if is_paused {
         rig.pause(100)
     } else {
@@ -544,6 +550,67 @@ fn a_long_cut_in_that_wait_is_still_told_though_the_shard_has_forgotten_which_ro
     rig.holds_pushes = false;
     rig.workers[0].partition.handle_link(shard_of(ROW), true);
     assert!(rig.is_told());
+}
+
+/// A host's step has this `id`. It waits for another host for 20 s before each of these `turns`, and after the last.
+fn is_told_after_a_wait_with(id: u64, turns: &[&dyn Fn(&mut Rig)]) -> bool {
+    let mut rig = before_wait_to_send(id, false).0;
+    for turn in turns {
+        rig.pass(20);
+        turn(&mut rig);
+    }
+    rig.pass(20);
+    rig.holds_pushes = false;
+    rig.is_told()
+}
+
+impl Rig {
+    fn forget_expiry_of(&mut self, id: u64) {
+        self.remove([id], RemovalCause::Expired);
+        self.flood();
+    }
+
+    fn link(&mut self, is_connected: bool) {
+        self.workers[0].partition.handle_link(shard_of(ROW), is_connected);
+    }
+}
+
+#[test]
+fn a_wait_after_a_cut_does_not_hide_a_forgotten_expiry_in_the_cut() {
+    for unnoticed_s in [0, 4] {
+        let cut = |rig: &mut Rig| {
+            rig.pass(unnoticed_s);
+            rig.link(false);
+            rig.pass(14 - unnoticed_s);
+            rig.forget_expiry_of(ROW.0);
+            rig.link(true);
+        };
+        assert!(is_told_after_a_wait_with(ROW.0, &[&cut]), "unnoticed for {unnoticed_s} s");
+    }
+}
+
+#[test]
+fn nor_one_in_a_pause_that_has_cost_the_host_its_connection() {
+    let pause = |rig: &mut Rig| {
+        rig.pause(60);
+        rig.forget_expiry_of(ROW.0);
+        rig.pause(20);
+        rig.link(true);
+    };
+    assert!(is_told_after_a_wait_with(ROW.0, &[&pause]));
+}
+
+/// The shard then sees just what it sees of a row that went in the cut.
+#[test]
+#[should_panic(
+    expected = "known issue: A failover while one host waits for another can end a job that has lost nothing"
+)]
+fn a_failover_ends_no_job_though_very_many_other_rows_expire_later_in_the_wait() {
+    let new_id = (100_000..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
+    assert!(
+        !is_told_after_a_wait_with(new_id, &[&|rig| rig.link(true), &|rig| rig.forget_expiry_of(ROW.0)]),
+        "known issue: A failover while one host waits for another can end a job that has lost nothing"
+    );
 }
 
 #[test]
