@@ -17,6 +17,7 @@ The leader could wait for every standby, but the map does not list them, and a d
 **What it cost.** The map has a new field, of about 60 bytes for each such start and 15 KiB at most. It is empty until both holders of a shard restart.
 
 **What stays.** The map remembers the last 256 such starts, so in a cluster of more shards only some. It forgets them at a restore or an accepted loss, after which the alarm could be about updates that were given up on purpose.
+A loss that is known by then [keeps its warning](bug-way-back-from-old-disks-left-shards-behind.md) through the accepted loss of another shard.
 
 **The tests.** `a_witness_that_returns_late_reports_old_disks_and_no_sound_ones` and `a_standby_that_outlived_the_leader_reports_old_disks_and_no_sound_ones` in `testing/sim/tests/scenarios.rs`.
 On real processes, `test_a_witness_that_returns_after_the_shard_has_gone_on_reports_the_loss` in `tests/cluster/test_lost_map.py`.

@@ -331,6 +331,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     (placement.from_scratch, placement.from_former) = (best.is_none() && former.is_none(), former.is_some());
     let salvaged = former.map_or(best_tip, |(tip, _)| tip);
     map.give_up(shard, salvaged, epoch);
+    map.cold_starts.retain(|start| start.shard != shard);
     map.begin_history_after_loss();
     Ok(())
 }

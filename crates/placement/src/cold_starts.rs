@@ -78,6 +78,6 @@ pub(crate) fn own_up(map: &ClusterMap, monitor: &Monitor) -> Option<ClusterMap> 
         next.give_up(start.shard, start.tip, start.ended.epoch.next());
     }
     next.begin_history_after_loss();
-    next.cold_starts = lost;
+    next.cold_starts.splice(..0, lost);
     Some(next)
 }

@@ -329,7 +329,7 @@ impl ClusterMap {
         self.accepted_losses.iter().find(|(its, _)| token != 0 && *its == token).map(|&(_, loss)| loss)
     }
 
-    /// The shards that were found to have gone on from old disks, if that is what began the present history.
+    /// The shards that were found to have gone on from old disks, until a restore or their own accepted loss.
     pub fn late_losses(&self) -> impl Iterator<Item = (ColdStart, LogIndex)> {
         let starts = self.cold_starts.iter().filter(|start| start.history == self.catalog.history);
         starts.filter_map(|start| Some((*start, start.lost_through?)))
@@ -514,9 +514,11 @@ impl ClusterMap {
         (all.after, all.before) = (all.after.min(after), all.before.max(before));
     }
 
-    /// Makes workers drop their caches, and tell their trainers.
+    /// Makes workers drop their caches, and tell their trainers. The [late losses](Self::late_losses) stay known.
     pub(crate) fn begin_history_after_loss(&mut self) {
-        self.catalog.history = self.catalog.history.next();
+        let history = self.catalog.history.next();
+        self.cold_starts = self.late_losses().map(|(start, _)| ColdStart { history, ..start }).collect();
+        self.catalog.history = history;
         self.catalog.last_loss = self.catalog.history;
         self.catalog.revision += 1;
     }
