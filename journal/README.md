@@ -328,6 +328,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A failover while one host waits for another ended a job](bug-failover-in-a-wait-ends-a-job.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
+- [A coordinator's map cannot grow beside a program that keeps filling its disk](bug-map-cannot-grow-beside-a-writer.md)
 - [A job's save let the last checkpoint before a loss be pruned](bug-save-hid-a-loss-from-the-prune.md)
 - [A cluster on one disk did not start once that had filled](bug-coordinator-had-no-room-to-start.md)
 - [The earlier build restored a table with another Adam](bug-earlier-build-misread-adam.md)

@@ -11,7 +11,9 @@ import pytest
 
 import embank
 from harness import Cluster, Node, free_port, run_embank, wait_until
-from known_issues import STEADY, in_own_process, many_tables, running
+from harness.disk import FaultyDisk
+from harness.process import PATIENCE_S
+from known_issues import STEADY, expect, in_own_process, known_issue, many_tables, running, within
 
 
 def fill(disk: Path) -> None:
@@ -98,3 +100,42 @@ def test_a_coordinator_starts_with_a_spare_that_was_cut_short(tmp_path: Path) ->
         (disk / "clutter").unlink()
         client.drop_table("t0")
         assert len(client.tables()) == 199
+
+
+@known_issue("A coordinator's map cannot grow beside a program that keeps filling its disk")
+@in_own_process("unshare", "--map-root-user", "--mount")
+def test_a_cluster_restarts_while_a_program_keeps_filling_the_coordinators_disk(tmp_path: Path) -> None:
+    # With so many shards the first restart adds more than a block to the map.
+    cluster = Cluster(tmp_path / "cluster", servers=2, shards=64, coordinator_flags=STEADY)
+    [coordinator] = cluster.coordinators
+    disk = coordinator.data
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "small", disk], check=True)
+    syncs = FaultyDisk(coordinator, slow_sync_ms=20)
+
+    def is_worn_down() -> bool:
+        """Change the map, and say whether the writer has taken the room that this frees for a moment."""
+        client.table("passing", dim=1)
+        client.drop_table("passing")
+        return max((disk / name).stat().st_size for name in (".spare", "cluster-map")) < size + 4096
+
+    def is_refused() -> bool:
+        return "No space left" in coordinator.log.read_text()
+
+    def serves() -> bool:
+        status = cluster.status()
+        ids = {entry["id"] for it in cluster.servers if (entry := cluster.describe(it, status))}
+        return all(len(ids.intersection(shard["in_sync"])) == 2 for shard in status["shards"])
+
+    with cluster, embank.connect(cluster.address) as client:
+        fill(disk)
+        size = (disk / "cluster-map").stat().st_size
+        with running(sys.executable, "-c", _KEEPS_WRITING, disk / "clutter"):
+            syncs.slow_down()
+            within(PATIENCE_S / 4, is_worn_down)
+            cluster.kill_all()
+            for node in cluster.coordinators + cluster.servers:
+                node.spawn()
+            coordinator.wait_until_ready()
+            wait_until(lambda: is_refused() or serves(), "the map is stored or refused")
+            expect(not is_refused(), "the map does not fit")
