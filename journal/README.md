@@ -293,6 +293,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Checkpoints went on building on a damaged file that all of them shared](bug-checkpoints-build-on-unseen-damage.md)
 - [A follower waited for ever once its cluster had been replaced](bug-follower-waits-for-a-replaced-cluster.md)
 - [A follower that was started during an outage exited](bug-follower-exits-in-an-outage.md)
+- [A follower exited when its folder was away for a few seconds](bug-follower-exits-when-its-folder-is-away.md)
+- [A timer never pruned a disk that its checkpoints had filled](bug-timer-never-pruned-a-full-disk.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
 - [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
 - [A reader died of SIGBUS when its export was deleted on a network file system](bug-reader-dies-when-files-vanish.md)

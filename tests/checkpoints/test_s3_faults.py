@@ -1,6 +1,7 @@
 """S3 loses answers, dawdles or falls silent, and requests come late."""
 
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ import pytest
 
 import embank
 import embank.serving
-from harness import NO_CACHE, Cluster, free_port, run_embank
+from harness import NO_CACHE, Cluster, embank_command, free_port, run_embank, wait_until
 from harness.faulty_s3 import FaultyS3
 
 URL = "s3://models/ads"
@@ -252,3 +253,62 @@ def test_a_request_for_a_snapshot_that_comes_late_does_not_swap_it(
         assert done.returncode == 0 and struck == ["begun", "delivered"], done.stderr
     with embank.local() as other:
         assert other.restore(URL).tables == {"ads": 2 if restarts else 1}
+
+
+@pytest.mark.parametrize("index", ["lost", "stored", "stored late"])
+def test_a_follower_waits_out_an_outage_of_s3(s3: FaultyS3, tmp_path: Path, index: str) -> None:
+    armed, is_over = threading.Event(), threading.Event()
+    taken: dict[str, bytes] = {}
+    refusals: list[str] = []
+
+    def fault(method: str, key: str, stage: str) -> int | None:
+        """The outage begins with a delta's index."""
+        is_index = method == "PUT" and "delta-" in key and key.endswith(".json")
+        if is_over.is_set():
+            if is_index and stage == "before" and index == "stored late" and key in taken:
+                s3.objects.setdefault(key, taken[key])
+            return None
+        if armed.is_set() and not taken and is_index and stage == "after":
+            taken[key] = s3.objects[key] if index == "stored" else s3.objects.pop(key)
+        if taken:
+            refusals.append(key)
+        return 403 if taken else None
+
+    def serves(rows: int) -> bool:
+        assert follower.poll() is None
+        return "ads/index.json" in s3.objects and embank.serving.Reader(URL).rows == rows
+
+    s3.fault = fault
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        train(client, 0)
+        words = ["export", cluster.address, "ads", URL, "--follow", "--every", "0.2"]
+        with subprocess.Popen([*embank_command(), *words]) as follower:
+            try:
+                wait_until(lambda: serves(1), "it has exported")
+                armed.set()
+                train(client, 1)
+                wait_until(lambda: len(refusals) > 3 or follower.poll(), "it tries again")
+                train(client, 2)
+                is_over.set()
+                wait_until(lambda: serves(3), "it has caught up")
+                train(client, 3)
+                wait_until(lambda: serves(4), "it goes on")
+            finally:
+                follower.kill()
+    assert embank.serving.Reader(URL).lookup([0, 1, 2, 3]).tolist() == [[-1, -1]] * 4
+
+
+def test_a_timer_prunes_a_place_that_is_too_full_for_another_checkpoint(s3: FaultyS3, tmp_path: Path) -> None:
+    def refuse_if_full(method: str, key: str, stage: str) -> int | None:
+        is_full = sum(name.endswith(".rows") for name in list(s3.objects)) >= 3
+        return 403 if is_full and stage == "before" and method in ("PUT", "POST") and ".rows" in key else None
+
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        for row in range(3):
+            train(client, row)
+            cluster.run("checkpoint", URL, "--full")
+        s3.fault = refuse_if_full
+        assert run_embank("checkpoint", cluster.address, URL, "--full", "--keep", 2).returncode == 1
+        assert [it.id for it in embank.list_checkpoints(URL)] == [2, 3]
+        cluster.run("checkpoint", URL, "--full", "--keep", 2)
+        assert [it.id for it in embank.list_checkpoints(URL)] == [3, 4]

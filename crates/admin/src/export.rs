@@ -13,7 +13,7 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
 use embank_wire::transfer::{Pace, Progress, SnapshotInfo, TableBlock};
-use embank_wire::{Cause, LogIndex};
+use embank_wire::{Cause, FileFault, LogIndex};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
 use crate::{Error, Operator, Result};
@@ -50,7 +50,8 @@ impl Operator {
     /// Adds a delta to `location` at every `interval`, and shows each to `on_export` with the time that it took.
     ///
     /// Unless told otherwise it carries on from the latest export there, or starts with a full one. It waits out an
-    /// outage of the cluster, even from the start, and ends with any other error, such as [`Error::Interrupted`].
+    /// outage of the cluster, even from the start, and one of `location` once it has written there. It ends with any
+    /// other error, such as [`Error::Interrupted`].
     pub fn follow(
         &self,
         name: &str,
@@ -64,6 +65,8 @@ impl Operator {
         if previous.is_none() && (location.exists(INDEX)? || !delta_numbers(location)?.is_empty()) {
             previous = Some(ExportIndex::latest(location)?);
         }
+        // An index that could not be written may appear all the same, at any time until another has its name.
+        let (mut has_written, mut is_in_doubt) = (false, false);
         loop {
             let began = Instant::now();
             // Each round asks anew which cluster this is, since another may have taken the address.
@@ -76,9 +79,25 @@ impl Operator {
                     IfTooOld::SendWholeShard,
                 )
             });
+            let exported = exported.or_else(|error| match (&error, &previous) {
+                (Error::Refused(Cause::Conflict(_) | Cause::Other(_)), Some(previous)) if is_in_doubt => {
+                    let name = delta_index(next_number(previous));
+                    if location.exists(&name)? { ExportIndex::read(location, &name) } else { Err(error) }
+                }
+                _ => Err(error),
+            });
             match exported {
-                Ok(exported) => on_export(previous.insert(exported), began.elapsed()),
+                Ok(exported) => {
+                    (has_written, is_in_doubt) = (true, false);
+                    on_export(previous.insert(exported), began.elapsed());
+                }
                 Err(Error::Unavailable(why)) => {
+                    tracing::warn!(%why, "the next delta will make up for this one")
+                }
+                Err(why @ Error::Refused(Cause::File { fault: FileFault::Inaccessible, .. }))
+                    if has_written =>
+                {
+                    is_in_doubt = true;
                     tracing::warn!(%why, "the next delta will make up for this one")
                 }
                 Err(error) => return Err(error),
@@ -200,8 +219,11 @@ fn continuation(previous: &ExportIndex, next: &ExportIndex) -> Result<Since> {
             previous.dtype, next.dtype
         )));
     }
-    let number = previous.since.as_ref().map_or(0, |since| since.number) + 1;
-    Ok(Since { number, positions: previous.cursor.positions.clone() })
+    Ok(Since { number: next_number(previous), positions: previous.cursor.positions.clone() })
+}
+
+fn next_number(previous: &ExportIndex) -> u64 {
+    previous.since.as_ref().map_or(0, |since| since.number) + 1
 }
 
 /// A folder holds one sequence of exports, so a new one must come after all that are there.

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_admin::{Checkpoint, Location, Operator, SaveOptions, Transfers};
-use embank_wire::size;
+use embank_admin::{Checkpoint, Error, Location, Operator, SaveOptions, Transfers};
+use embank_wire::{Cause, FileFault, size};
 use serde_json::{Value, json};
 
 use crate::flags::ClusterArgs;
@@ -102,13 +102,19 @@ impl TransferArgs {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.transfer.run_at(&args.url, |transfers, location| {
-        let saved = transfers.checkpoint(
-            location,
-            SaveOptions { full: args.full, relay: args.relay, replaces_earlier: false },
-        )?;
-        if let Some(keep) = args.keep {
-            transfers.prune(location, keep as usize)?;
+        let options = SaveOptions { full: args.full, relay: args.relay, replaces_earlier: false };
+        let saved = transfers.checkpoint(location, options);
+        match (args.keep, &saved) {
+            (Some(keep), Ok(_)) => drop(transfers.prune(location, keep as usize)?),
+            // The place may be full of what only a prune removes, and then no later checkpoint would fit either.
+            (Some(keep), Err(Error::Refused(Cause::File { fault: FileFault::Inaccessible, .. }))) => {
+                if let Err(why) = transfers.prune(location, keep as usize) {
+                    tracing::warn!(%why, "the prune has failed too");
+                }
+            }
+            _ => {}
         }
+        let saved = saved?;
         let written = size::show(saved.bytes_written);
         Ok((format!("saved {} to {location}, writing {written}", describe(&saved)), json!(saved.summary())))
     })
