@@ -195,6 +195,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A hook could not keep a gradient for a log](bug-hook-cannot-keep-a-gradient.md)
 - [Clipping in a hook after the dense step clipped the rows](bug-clipping-after-the-dense-step.md)
 - [`zero_grad()` in a hook of a separate dense optimizer missed the rows](bug-zero-grad-in-a-step-hook.md)
+- [Gradients that were set aside and put back never trained the rows](bug-gradients-set-aside-never-train-the-rows.md)
 - [Clipping by hand in a hook misses the rows](bug-clipping-by-hand-in-a-hook.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)

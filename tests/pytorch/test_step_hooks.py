@@ -3,6 +3,7 @@
 import copy
 import io
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -475,3 +476,71 @@ def test_a_subclass_may_count_its_steps(twins):
     optimizer = Optimizer(model)
     optimizer._step = 0  # As in most code for a warm-up.
     train(model, [optimizer])
+
+
+def setting_aside(model, *, in_callback_too=False, then=lambda _: None):
+    """An optimizer with a hook that puts back the gradients which a hook or a callback has taken."""
+    kept = {}
+
+    def take(_):
+        kept.update({it: it.grad for it in model.parameters()})
+        model.zero_grad()
+
+    def put_back(dense, *_):
+        for it in list(kept):
+            it.grad = kept.pop(it)
+        then(dense)
+
+    if not in_callback_too:
+        dense = hooked(model, take)
+        dense.register_step_pre_hook(put_back)
+        return dense, None
+    return in_callback(model, take), put_back
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_gradients_that_a_callback_sets_aside_train_the_rows_once_put_back(twins, order):
+    model, plain = twins
+    for it in twins:
+        dense, put_back = setting_aside(it, in_callback_too=True)
+        optimizers = in_order(order, it, dense) if it is model else [dense]
+        train(it, [SimpleNamespace(step=partial(put_back, dense)), *optimizers])
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("passes", [1, 2])
+def test_a_sum_of_gradients_that_were_taken_during_the_pass_is_refused_before_any_step(twins, order, passes):
+    def add_to_sum(_):
+        for it in model.parameters():
+            sums[it], it.grad = sums.get(it, 0) + it.grad, None
+
+    model, plain = twins
+    sums = {}
+    optimizers = in_order(order, model, in_callback(model, add_to_sum))
+    for _ in range(passes):
+        loss_of(model(torch.arange(ROWS))).backward()
+    for it in model.parameters():
+        it.grad = sums[it]
+    with pytest.raises(WeightError, match="was assigned"):
+        optimizers[0].step()
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize(
+    ("order", "then"), [*((it, gradients_of) for it in ORDERS), *((it, halve) for it in ORDERS[:2])]
+)
+def test_gradients_that_a_hook_sets_aside_train_the_rows_if_the_next_puts_them_back(twins, order, then):
+    model, plain = twins
+    train(plain, [setting_aside(plain, then=then)[0]])
+    train(model, in_order(order, model, setting_aside(model, then=then)[0]))
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("next_hook", ["does nothing", "steps the rows"])
+def test_gradients_that_a_hook_drops_stay_dropped_if_another_follows(twins, next_hook):
+    model, plain = twins
+    dense, sparse = hooked(model, lambda it: it.zero_grad()), Optimizer(model)
+    dense.register_step_pre_hook(lambda *_: sparse.step() if next_hook == "steps the rows" else None)
+    train(model, [dense, sparse])
+    assert_same_weights(model, plain)

@@ -241,7 +241,7 @@ def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
     put_back(list(stepping), [stepped_anchor(it) for it in stepping])
     for module, watched in stepping.items():
         module._gradients.note_dense_step()
-        if watched is not None:
+        if watched is not None and not getattr(watched, "was_dropped", False):
             stepped_anchor(module).grad = watched
             AnchorGradient.watch(watched, module._gradients)
 

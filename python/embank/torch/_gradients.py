@@ -76,7 +76,8 @@ class BackwardPass:
     def __init__(self) -> None:
         self._modules: dict[PendingGradients, Any] = {}
         self._parts: list[tuple[PendingGradients, int, Batch, Tensor]] = []
-        self._complete: set[PendingGradients] = set()
+        self._complete: dict[PendingGradients, tuple[Tensor, Tensor]] = {}
+        """Those whose anchors have got this pass's gradient, with the anchor and that gradient."""
         self._at_end: dict[Callable[[list[Any]], None], list[Any]] = {}
         # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
         after_backward(lambda: after_backward(self._finish))
@@ -107,7 +108,7 @@ class BackwardPass:
         """The anchor's hook. Other hooks and callbacks may use its gradient before the pass is over."""
         found, gradients = cls._running.get(torch._C._current_graph_task_id()), pending()
         if found and gradients and gradients in found._modules and anchor.grad is not None:
-            found._complete.add(gradients)
+            found._complete[gradients] = anchor, anchor.grad
             gradients.attach(anchor, anchor.grad)
             anchor.grad.was_zeroed = gradients.has_dense_stepped = False  # type: ignore[attr-defined]
 
@@ -160,20 +161,25 @@ class BackwardPass:
                 function(items)
             with _LOCK:
                 self._hand_over()
-                self._follow_zero_grad()
-                self._leave(anchors)
+                self._leave(anchors, [*map(self._follow_zero_grad, self._modules, anchors)])
                 BackwardPass.ended += 1
 
-    def _follow_zero_grad(self) -> None:
-        """Of a hook or callback. If a dense optimizer has stepped first, the rows have yet to."""
-        for pending in self._complete:
-            gradient = self._modules[pending].anchor.grad
-            is_cleared = gradient is None or getattr(gradient, "was_zeroed", False)
-            if is_cleared and pending.is_alone() and not pending.has_dense_stepped:
-                pending.clear()
+    def _follow_zero_grad(self, pending: PendingGradients, anchor: Tensor) -> Tensor | None:
+        """Of a hook or callback. Returns the anchor's gradient, or the one that was taken from it.
 
-    def _leave(self, anchors: list[Tensor]) -> None:
-        gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
+        That may yet be put back, so the rows' is kept until it is next used, as after the pass.
+        If a dense optimizer has stepped first, the rows have yet to.
+        """
+        owner, taken = self._complete.get(pending, (None, None))
+        if owner is not anchor or pending.has_dense_stepped or not pending.is_alone():
+            return anchor.grad
+        gradient = taken if anchor.grad is None else anchor.grad
+        if getattr(gradient, "was_zeroed", False):
+            pending.clear()
+        return gradient
+
+    def _leave(self, anchors: list[Tensor], gradients: list[Tensor | None]) -> None:
+        """An anchor has no gradient while FSDP accumulates without synchronising."""
         is_known = [it is not None and not is_sharded(it) for it in gradients]
         values = _joined(list(compress(gradients, is_known))) if any(is_known) else None
         position = 0

@@ -8,9 +8,10 @@ the dense weights move, so that a push which raises changes nothing. Only hooks 
 from __future__ import annotations
 
 import inspect
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from itertools import dropwhile
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
@@ -51,23 +52,37 @@ class _Hook:
 class _PreHook(_Hook):
     has_run = False
     """Whether it has done so ahead of the push, for the step that comes next."""
+    handed_on: list[tuple[TableModule, bool, bool]] | None = None
+    """From the hook before it: whether each gradient was cleared, and was pushed, before the step's first."""
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> Any:
         if self.has_run:
             self.has_run = False
             return None
-        modules = list(STEPPING.get(optimizer, ()))
-        before = [(it, _is_cleared(it), it._gradients.awaits_dense()) for it in modules]
-        with _watched_for_hooks(modules):
+        stepping, following = STEPPING.get(optimizer, {}), self._following(optimizer)
+        now = [(it, _is_cleared(it), it._gradients.awaits_dense()) for it in stepping]
+        at_first, self.handed_on = self.handed_on or now, None
+        with _watched_for_hooks(list(stepping), stepping):
             result = self.hook(optimizer, args, kwargs)
-        for module, was_cleared, was_pushed in before:
+        for module, was_cleared, was_pushed in at_first:
             pending, has_cleared = module._gradients, _is_cleared(module) and not was_cleared
-            if was_pushed and (has_cleared or pending.is_waiting):
+            is_dropped = has_cleared and not following  # Until then, another hook may put it back.
+            if was_pushed and (is_dropped or pending.is_waiting):
                 raise too_late(pending.names)
-            if has_cleared and pending.is_waiting:
+            if is_dropped and pending.is_waiting:
                 pending.clear()
+        for module, was_cleared, _ in now:
+            if _is_cleared(module) != was_cleared:
+                module._gradients.is_due = was_cleared and module._gradients.is_waiting
+        if following:
+            following.handed_on = at_first
         return result
+
+    def _following(self, optimizer: torch.optim.Optimizer) -> _PreHook | None:
+        hooks = [*_global_optimizer_pre_hooks.values(), *optimizer._optimizer_step_pre_hooks.values()]
+        later = dropwhile(lambda it: it is not self, hooks)
+        return next((it for it in later if isinstance(it, _PreHook) and not (it is self or it.has_run)), None)
 
 
 def _is_cleared(module: TableModule) -> bool:
@@ -149,7 +164,7 @@ class EarlyHooks:
 def _run(hooks: list[_PreHook], dense: torch.optim.Optimizer, modules: Sequence[TableModule]) -> Any:
     """Returns the arguments for the step, which a hook may replace."""
     arguments: Any = (dense,), {}
-    with _watched_for_hooks(modules):
+    with _watched_for_hooks(modules, {}):
         for it in hooks:
             if (result := it.hook(dense, *arguments)) is not None:
                 if not (isinstance(result, tuple) and len(result) == 2):
@@ -170,11 +185,15 @@ def _identities(gradients: list[tuple[Tensor, int]]) -> list[tuple[int, int]]:
 
 
 @contextmanager
-def _watched_for_hooks(modules: Sequence[TableModule]) -> Iterator[None]:
+def _watched_for_hooks(
+    modules: Sequence[TableModule], first: Mapping[TableModule, Tensor | None]
+) -> Iterator[None]:
     """Ranks without DDP or FSDP may average gradients in a hook, which must not divide the rows' again."""
     classes: list[tuple[Any, type]] = []
     for module in modules:
         gradient: Any = stepped_anchor(module).grad
+        if gradient is None:  # The hook may put back the one that the step began with.
+            gradient = first.get(module)
         if _rows_of(gradient) is not None:
             classes.append((gradient, type(gradient)))
             plain: Any = getattr(gradient, "_plain_class", type(gradient))
