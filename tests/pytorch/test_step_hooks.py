@@ -544,3 +544,21 @@ def test_gradients_that_a_hook_drops_stay_dropped_if_another_follows(twins, next
     dense.register_step_pre_hook(lambda *_: sparse.step() if next_hook == "steps the rows" else None)
     train(model, [dense, sparse])
     assert_same_weights(model, plain)
+
+
+def clip_all_at_once(optimizer):
+    nn.utils.clip_grad_norm_(optimizer.param_groups[0]["params"], 0.01, foreach=True)
+
+
+@pytest.mark.parametrize("order", ORDERS[:2])
+@pytest.mark.parametrize("kind", [hooked, in_callback])
+@pytest.mark.parametrize(
+    "action",
+    [clip_all_at_once, by_hand(lambda gradients: sum(torch._foreach_norm(gradients, ord=2)))],
+    ids=["clip_grad_norm_", "by hand"],
+)
+def test_a_norm_of_a_list_of_gradients_in_a_hook_has_the_rows(twins, order, kind, action):
+    model, plain = twins
+    train(plain, [kind(plain, action)])
+    train(model, in_order(order, model, kind(model, action)))
+    assert_same_weights(model, plain)

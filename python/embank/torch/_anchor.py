@@ -443,6 +443,7 @@ class InHook(AnchorGradient):
 def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
         lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
+        kwargs = {"p" if key == "ord" else key: it for key, it in kwargs.items()}  # As `Tensor.norm` has it.
         return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
     if name == "zero_":
         for it in args[0], _itself(args[0]):
@@ -480,7 +481,7 @@ def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> A
             return plain.clone() if name == "__deepcopy__" else plain.__reduce_ex__(*args[1:])
         if not is_in_backward():  # It may be kept for a log, and read once the hook is over.
             return _as_alias(plain, args[0])
-    if name in _READING or (name == "_foreach_norm" and not kwargs):
+    if name in _READING or name == "_foreach_norm":
         try:
             return _strictly(function, name, args, kwargs)
         except WeightError:
