@@ -197,6 +197,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`zero_grad()` in a hook of a separate dense optimizer missed the rows](bug-zero-grad-in-a-step-hook.md)
 - [Gradients that were set aside and put back never trained the rows](bug-gradients-set-aside-never-train-the-rows.md)
 - [`clip_grad_norm_(foreach=True)` in a hook left the rows out of the norm](bug-foreach-clipping-in-a-hook.md)
+- [`embank.torch.clip_grad_norm_` was wrong in a hook or callback](bug-own-clipping-in-a-hook.md)
 - [Clipping by hand in a hook misses the rows](bug-clipping-by-hand-in-a-hook.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)

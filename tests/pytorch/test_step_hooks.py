@@ -562,3 +562,26 @@ def test_a_norm_of_a_list_of_gradients_in_a_hook_has_the_rows(twins, order, kind
     train(plain, [kind(plain, action)])
     train(model, in_order(order, model, kind(model, action)))
     assert_same_weights(model, plain)
+
+
+def hooked_after(model, action):
+    dense = torch.optim.SGD(model.parameters(), 1.0)
+    dense.register_step_post_hook(lambda it, *_: action(it))
+    return dense
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("kind", [hooked, hooked_after, in_callback])
+def test_our_own_clipping_in_a_hook_does_as_pytorchs_or_raises(twins, order, kind):
+    model, plain = twins
+    dense = kind(model, lambda _: embank.torch.clip_grad_norm_(model, sparse, 0.01))
+    optimizers = in_order(order, model, dense)
+    (sparse,) = (it for it in optimizers if it is not dense)
+    if (kind, order) == (hooked, "rows first"):
+        with pytest.raises(WeightError, match="already taken"):
+            train(model, optimizers)
+        assert torch.equal(model[1].weight, plain[1].weight)
+        return
+    train(plain, [kind(plain, clip)])
+    train(model, optimizers)
+    assert_same_weights(model, plain)

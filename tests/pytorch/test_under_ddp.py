@@ -511,7 +511,25 @@ def scale_in_a_callback(client):
     return job.weights()
 
 
+def backward_with(job, action):
+    """The ``action`` gets the job, after the callbacks of DDP and FSDP."""
+    queue = torch.autograd.Variable._execution_engine.queue_callback
+    loss = job.loss()
+    loss.register_hook(lambda _: queue(lambda: queue(lambda: action(job))))
+    loss.backward()
+
+
+def clip_in_a_callback(client):
+    for wrap in (DistributedDataParallel, sharded) if client else ():
+        with pytest.raises(embank.torch.WeightError, match="after backward"):
+            backward_with(
+                Job(client, wrap), lambda job: embank.torch.clip_grad_norm_(job.model, job.optimizer, 0.1)
+            )
+    return []
+
+
 SCRIPTS = [
+    clip_in_a_callback,
     clip,
     clip_under_fsdp,
     sparse_gradients,

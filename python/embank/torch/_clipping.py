@@ -12,8 +12,10 @@ from torch.distributed.algorithms.join import Join
 from embank.torch._anchor import WeightError
 from embank.torch._dense import dense_parameters
 from embank.torch._fsdp import stepped_anchor
+from embank.torch._gradients import BackwardPass
 from embank.torch._optimizer import Optimizer
 from embank.torch._sharded import gather, is_sharded
+from embank.torch._step_hooks import left_to_clip
 from embank.torch._table_module import TableModule
 
 
@@ -38,8 +40,15 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
                 "their gradient would be neither counted nor clipped. Use one embank.torch.Optimizer for the "
                 "whole model, clip only the optimizer's part of it, or freeze those tables."
             )
-    for module in sparse._table_modules:
-        module._gradients.before_use()
+    clipped = left_to_clip(sparse._owners)
+    for pending in (it._gradients for it in sparse._table_modules):
+        if pending.is_reduced() and BackwardPass.holds(pending):
+            raise WeightError(
+                f"clip_grad_norm_ cannot reach the gradient of the rows of {pending.names} during a backward "
+                "pass under DDP or FSDP. Clip after backward() has returned."
+            )
+        BackwardPass.catch_up(pending)
+        pending.before_use()
     dense = [parameter for parameter in dense_parameters(model) if parameter.grad is not None]
     # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
     sharded = [parameter for parameter in dense if is_sharded(parameter)]
@@ -62,8 +71,8 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     for group in sharded, plain:
         nn.utils.clip_grads_with_norm_(group, max_norm, norm)
     factor = (max_norm / (norm + 1e-6)).clamp(max=1.0)  # As PyTorch computes it.
-    for gradient in (it for module in sparse._owners for it in module._gradients.values()):
+    for gradient in (it for module in clipped for it in module._gradients.values()):
         gradient.mul_(factor.to(gradient.device))
-    for module in sparse._owners:
+    for module in clipped:
         module._gradients.scale_size(stepped_anchor(module).grad, lambda it: it.mul_(factor.to(it.device)))
     return norm

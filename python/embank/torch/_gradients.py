@@ -122,6 +122,12 @@ class BackwardPass:
                 pending.leave_pass(_AsLeft(anchor, anchor.grad, None, 0))
 
     @classmethod
+    def holds(cls, pending: PendingGradients) -> bool:
+        """Whether this pass has a part of these gradients that it has yet to hand over."""
+        found = cls._running.get(torch._C._current_graph_task_id())
+        return bool(found and any(it[0] is pending for it in found._parts))
+
+    @classmethod
     def preview(cls, pending: PendingGradients) -> list[Tensor] | None:
         """What :meth:`catch_up` would make of these gradients, if it has anything to do."""
         found = cls._running.get(torch._C._current_graph_task_id())
@@ -327,7 +333,11 @@ class PendingGradients:
 
     def is_alone(self) -> bool:
         """Whether nothing averages the anchor's gradient with other ranks'."""
-        return not (self.membership or self.is_under_ddp or self._is_under_fsdp)
+        return not (self.membership or self.is_reduced())
+
+    def is_reduced(self) -> bool:
+        """Whether DDP or FSDP does that, during the backward pass."""
+        return self.is_under_ddp or self._is_under_fsdp
 
     def follow_bucket(self) -> None:
         """At a lookup. Under ``replicate``, or DDP's ``forward`` itself, no hook hears of that copy."""

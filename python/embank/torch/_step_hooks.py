@@ -104,6 +104,16 @@ class _PostHook(_Hook):
             refuse_changes(module)
 
 
+def left_to_clip(modules: Sequence[TableModule]) -> list[TableModule]:
+    """Leaves out those whose dense step is over, and raises if it is under way and the rows' is over."""
+    left = [it for it in modules if it._gradients not in _STEPPED.get()]
+    stepping = {it._gradients for held in list(STEPPING.values()) for it in held}
+    for pending in (it._gradients for it in left):
+        if pending in stepping and pending.awaits_dense():
+            raise too_late(pending.names)
+    return left
+
+
 def wrap_hooks(optimizer: torch.optim.Optimizer) -> None:
     for hooks, kind in (
         (_global_optimizer_pre_hooks, _PreHook),
