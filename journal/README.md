@@ -198,6 +198,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Gradients that were set aside and put back never trained the rows](bug-gradients-set-aside-never-train-the-rows.md)
 - [`clip_grad_norm_(foreach=True)` in a hook left the rows out of the norm](bug-foreach-clipping-in-a-hook.md)
 - [`embank.torch.clip_grad_norm_` was wrong in a hook or callback](bug-own-clipping-in-a-hook.md)
+- [Under DDP and FSDP2, `.grad.data.mul_()` and `zero_grad()` in a callback missed the rows](bug-aliases-under-ddp-miss-the-rows.md)
 - [Clipping by hand in a hook misses the rows](bug-clipping-by-hand-in-a-hook.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)

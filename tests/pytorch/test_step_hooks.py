@@ -327,8 +327,9 @@ def assign(optimizer):
         (hooked, on_each(lambda it: it[:].mul_(0.5))),
         (hooked, by_hand(lambda gradients: sum(it.abs().sum() for it in gradients))),
         (hooked, by_hand(lambda gradients: torch.cat([it.flatten() for it in gradients]).norm())),
+        (hooked, by_hand(lambda gradients: sum(it.double().pow(2).sum() for it in gradients) ** 0.5)),
     ],
-    ids=["assign in a hook", "assign in a callback", "slice", "absolute values", "joined"],
+    ids=["assign in a hook", "assign in a callback", "slice", "absolute values", "joined", "another dtype"],
 )
 def test_other_arithmetic_in_a_hook_reaches_the_rows_or_raises(twins, kind, action):
     model, plain = twins
@@ -364,9 +365,12 @@ def test_a_norm_by_hand_has_the_rows_or_raises(twins, when):
 def use_gradients_on_a_rank(table, _rank):
     """Returns whether each use was right or refused. The ranks have the same data, and use no DDP."""
 
-    def scales_in_a_callback(model, plain):
-        train(plain, [in_callback(plain, halve)], steps=1)
-        train(model, optimizers := in_order("wrapped", model, in_callback(model, halve)), steps=1)
+    def zeroes_in_a_callback(model, plain):
+        return scales_in_a_callback(model, plain, lambda it: it.zero_grad())
+
+    def scales_in_a_callback(model, plain, action=halve):
+        train(plain, [in_callback(plain, action)], steps=1)
+        train(model, optimizers := in_order("wrapped", model, in_callback(model, action)), steps=1)
         optimizers[0].drain()
         return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
 
@@ -381,7 +385,7 @@ def use_gradients_on_a_rank(table, _rank):
         return torch.allclose(*norms)
 
     results = {}
-    for use in scales_in_a_callback, takes_a_norm_in_a_hook:
+    for use in scales_in_a_callback, zeroes_in_a_callback, takes_a_norm_in_a_hook:
         torch.manual_seed(0)
         plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
         settings = {"optimizer": embank.Sgd(1.0), "staleness": embank.Staleness(slack=0)}
@@ -394,7 +398,7 @@ def use_gradients_on_a_rank(table, _rank):
 
 
 @known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize("use", ["scales_in_a_callback", "takes_a_norm_in_a_hook"])
+@pytest.mark.parametrize("use", ["scales_in_a_callback", "zeroes_in_a_callback", "takes_a_norm_in_a_hook"])
 def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
     results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)
     expect(all(it[use] for it in results), "it missed the rows")
@@ -585,3 +589,31 @@ def test_our_own_clipping_in_a_hook_does_as_pytorchs_or_raises(twins, order, kin
     train(plain, [kind(plain, clip)])
     train(model, optimizers)
     assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("kind", [hooked, in_callback])
+def test_a_hook_may_add_up_gradients_for_a_log(twins, order, kind):
+    def add_up(optimizer):
+        for number, it in enumerate(gradients_of(optimizer)):
+            if number in sums:
+                sums[number] += it.detach().cpu()
+            else:
+                sums[number] = it.detach().cpu()
+
+    model, plain = twins
+    sums = {}
+    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
+    train(model, in_order(order, model, kind(model, add_up)))
+    assert_same_weights(model, plain)
+
+
+@known_issue("A post-hook of the dense optimizer cannot pickle a table's `.grad`")
+def test_a_hook_after_the_dense_step_may_pickle_gradients(twins):
+    model, _ = twins
+    dense = hooked_after(model, lambda it: torch.save(gradients_of(it), io.BytesIO()))
+    try:
+        train(model, in_order("wrapped", model, dense))
+    except TypeError as error:
+        expect("pickle" not in str(error), error)
+        raise

@@ -3,8 +3,10 @@
 They share one launch, because starting the ranks takes far longer than the scripts do.
 """
 
+import copy
 import inspect
 import itertools
+import pickle
 import traceback
 import warnings
 from contextlib import nullcontext
@@ -528,7 +530,75 @@ def clip_in_a_callback(client):
     return []
 
 
+def on_each_gradient(action):
+    return lambda job: [action(it.grad) for it in job.model.parameters()]
+
+
+def scale_an_alias_in_a_callback(client):
+    ways = (
+        lambda it: it.data.div_(2),
+        lambda it: it.detach().mul_(0.5),
+        lambda it: torch.mul(it, 0.5, out=it),
+    )
+    cases = [*itertools.product((DistributedDataParallel, sharded), ways)]
+    cases.append((DistributedDataParallel, lambda it: it.view(-1).mul_(0.5)))
+    for wrap, way in cases if client else ():
+        with pytest.raises(embank.torch.WeightError, match="after backward"):
+            backward_with(Job(client, wrap), on_each_gradient(way))
+    return []
+
+
+def zero_grad_in_a_callback(client):
+    weights = []
+    for wrap, set_to_none in itertools.product((DistributedDataParallel, sharded), (True, False)):
+        job = Job(client, wrap)
+        backward_with(job, lambda job, set_to_none=set_to_none: job.model.zero_grad(set_to_none))
+        job.optimizer.step()
+        job.train(steps=1)
+        weights.append(job.weights())
+    return weights
+
+
+def zero_grad_before_ddp_fills_the_gradients(client):
+    job, queue = Job(client), torch.autograd.Variable._execution_engine.queue_callback
+    loss = job.loss()
+    loss.register_hook(lambda _: queue(lambda: job.model.zero_grad(set_to_none=False)))
+    loss.backward()
+    job.optimizer.step()
+    return job.weights()
+
+
+def keep_gradients_in_a_callback(client):
+    def keep(gradient):
+        kept.append(gradient.detach())
+        pickle.dumps([gradient, gradient.data]), copy.deepcopy(gradient.detach())
+
+    weights = []
+    for wrap in DistributedDataParallel, sharded:
+        job, kept = Job(client, wrap), []
+        for _ in range(2):
+            job.optimizer.zero_grad()
+            backward_with(job, on_each_gradient(keep))
+            job.optimizer.step()
+        [it.abs().sum() for it in kept]
+        weights.append(job.weights())
+    return weights
+
+
+def scale_a_view_in_a_hook(client):
+    job = Job(client)
+    dense, halve = job.optimizer.dense if client else job.optimizer, lambda it: it.view(-1).mul_(0.5)
+    dense.register_step_pre_hook(lambda *_: (on_each_gradient(halve)(job), None)[1])
+    job.train()
+    return job.weights()
+
+
 SCRIPTS = [
+    scale_an_alias_in_a_callback,
+    zero_grad_in_a_callback,
+    zero_grad_before_ddp_fills_the_gradients,
+    keep_gradients_in_a_callback,
+    scale_a_view_in_a_hook,
     clip_in_a_callback,
     clip,
     clip_under_fsdp,

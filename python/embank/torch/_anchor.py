@@ -440,6 +440,17 @@ class InHook(AnchorGradient):
         return _leniently(function, name_of(function), args, kwargs or {})
 
 
+class FromBackward(AnchorGradient):
+    """An alias that a hook or callback of the backward pass has made under DDP or FSDP, and may keep."""
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name = name_of(function)
+        answer = _in_backward if is_in_backward() and not name.endswith("zero_") else _leniently
+        return answer(function, name, args, kwargs or {})
+
+
 def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
         lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
@@ -472,9 +483,10 @@ def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> A
         if not (args and _itself(args[0]) is _itself(out) and hasattr(Tensor, name + "_")):
             return _strictly(function, name, args, kwargs)
         return getattr(out, name + "_")(*args[1:], **{key: it for key, it in kwargs.items() if key != "out"})
-    if _writes(name) and _targets(args):
+    is_passed_on = name.removeprefix("_foreach_") in _SCALING | _CLAMPING | {"zero_"}
+    if _writes(name) and any(is_passed_on or not _is_over(it) for it in _targets(args)):
         return _strictly(function, name, args, kwargs)
-    if name in ("detach", "__deepcopy__", "__reduce_ex__") and args and args[0]._plain_class is Tensor:
+    if name in _COPYING or (name == "detach" and args and args[0]._plain_class is Tensor):
         with torch._C.DisableTorchFunctionSubclass():
             plain = args[0].detach()
         if name != "detach":
@@ -491,18 +503,34 @@ def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> A
         result = function(*args, **kwargs)
     gradient = args[0] if args else None
     rows = gradient._rows() if isinstance(gradient, AnchorGradient) else None
-    if rows and rows.is_alone() and type(result) is Tensor and not result.requires_grad:
-        if name in _RESHAPING and result.dtype == args[0].dtype and result.data_ptr() == args[0].data_ptr():
-            return _as_alias(result, args[0])
-        if _squares(name, args) and "out" not in kwargs:
-            with suppress(WeightError):  # Their sum is then that of the rows, as for a norm by hand.
-                result.fill_(_strictly(Tensor.norm, "norm", args[:1], {}).square() / result.numel())
+    if rows and name in _RESHAPING and _is_view(result, args[0]):
+        return _as_alias(result, args[0])
+    is_plain = type(result) is Tensor and not result.requires_grad
+    if rows and rows.is_alone() and is_plain and _squares(name, args) and "out" not in kwargs:
+        with suppress(WeightError):  # Their sum is then that of the rows, as for a norm by hand.
+            result.fill_(_strictly(Tensor.norm, "norm", args[:1], {}).square() / result.numel())
     return result
 
 
-def _as_alias(view: Any, gradient: AnchorGradient) -> Any:
+def _is_view(result: Any, gradient: Any) -> bool:
+    """Whether the ``result`` of reshaping or detaching a ``gradient`` is a new tensor with its numbers."""
+    if type(result) is not gradient._plain_class or result.requires_grad or result.dtype != gradient.dtype:
+        return False
+    if is_sharded(result):
+        result, gradient = result._local_tensor, gradient._local_tensor
+    return bool(result.data_ptr() == gradient.data_ptr())
+
+
+def _is_over(gradient: AnchorGradient) -> bool:
+    """Whether it was kept from an earlier step, so that a log may add to it."""
+    rows, past = gradient._rows(), gradient.past
+    return bool(rows and past and rows.is_stale(gradient) and not past.awaits_dense)
+
+
+def _as_alias(view: Any, gradient: AnchorGradient, kind: type[AnchorGradient] = InHook) -> Any:
     """Has a ``view`` of the whole ``gradient`` stand for the rows too."""
-    view.__class__ = InHook
+    plain: Any = type(view)
+    view.__class__ = watched_class(kind, plain)
     vars(view).update(vars(gradient), is_in_step=gradient.is_in_step, alias_of=_itself(gradient))
     return view
 
@@ -523,17 +551,24 @@ def _squares(name: str, args: Any) -> bool:
 def _in_backward(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     """DDP, FSDP and ranks that average by hand move gradients about then, which is not meant for the rows."""
     targets = [(it, rows) for it in _targets(args) if (rows := it._rows())]
-    if targets and all(rows.is_alone() for _, rows in targets):
+    if name in _COPYING or (targets and all(rows.is_alone() for _, rows in targets)):
         return _leniently(function, name, args, kwargs)
-    if name.removeprefix("_foreach_") in _SCALING | _CLAMPING:
-        for gradient, rows in targets:
-            if rows.is_under_ddp or is_sharded(gradient):
-                raise WeightError(
-                    f"`{name}` cannot reach the gradient of the rows of {rows.names} during a backward pass "
-                    f"under DDP or FSDP. Scale or clip after backward() has returned. {LEAVE_IT_OUT}"
-                )
+    in_place = name.removeprefix("_foreach_")
+    if outputs := [(it, rows) for it in _targets([kwargs.get("out")]) if (rows := it._rows())]:
+        targets, in_place = outputs, name + "_"
+    reduced = [
+        (it, rows) for it, rows in targets if (rows.is_under_ddp or is_sharded(it)) and not rows.is_stale(it)
+    ]
+    if reduced and in_place in _SCALING | _CLAMPING:
+        raise WeightError(
+            f"`{name}` cannot reach the gradient of the rows of {reduced[0][1].names} during a backward pass "
+            f"under DDP or FSDP. Scale or clip after backward() has returned. {LEAVE_IT_OUT}"
+        )
     with torch._C.DisableTorchFunctionSubclass():
-        return function(*args, **kwargs)
+        result = function(*args, **kwargs)
+        if reduced and name in _RESHAPING | {"data", "detach"} and _is_view(result, args[0]):
+            return _as_alias(result, args[0], FromBackward)
+    return result
 
 
 def _targets(args: Any) -> list[AnchorGradient]:
@@ -574,6 +609,7 @@ def watched_class(kind: Any, plain: Any) -> type[AnchorGradient]:
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}
 _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
+_COPYING = {"__deepcopy__", "__reduce_ex__"}
 _RESHAPING = {"view", "reshape", "flatten", "ravel"}
 _READING = {"data", "detach", "to", "float", "cpu", "contiguous", "norm", "linalg_vector_norm"}
 # Clipping a second time to the same norm scales by a little less than 1.

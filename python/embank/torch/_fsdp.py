@@ -53,14 +53,14 @@ def share_overflows(modules: Sequence[Any]) -> None:
 
 def _on_reduced(pending: ref[PendingGradients], anchor: Any) -> None:
     if gradients := pending():
-        BackwardPass.current().at_end(_share, (gradients, anchor))
+        BackwardPass.current().at_end(_share, (gradients, anchor.grad))  # A callback may take it.
         BackwardPass.note_accumulated(pending, anchor)
 
 
 def _share(reduced: list[tuple[PendingGradients, Any]]) -> None:
-    for mesh in dict.fromkeys(anchor.device_mesh for _, anchor in reduced):
-        ours = [(pending, anchor) for pending, anchor in reduced if anchor.device_mesh == mesh]
-        parts: list[Tensor] = [size_column(anchor.grad).float().sum() / len(anchor) for _, anchor in ours]
+    for mesh in dict.fromkeys(it.device_mesh for _, it in reduced):
+        ours = [(pending, it) for pending, it in reduced if it.device_mesh == mesh]
+        parts: list[Tensor] = [size_column(it).float().sum() / len(it) for _, it in ours]
         # Under CPU offloading the gradients are not where the collective runs.
         totals = torch.stack(parts).to(mesh.device_type)
         for dimension in range(mesh.ndim):

@@ -177,12 +177,16 @@ class BackwardPass:
         If a dense optimizer has stepped first, the rows have yet to.
         """
         owner, taken = self._complete.get(pending, (None, None))
-        if owner is not anchor or pending.has_dense_stepped or not pending.is_alone():
+        may_average_by_hand = pending.membership and not pending.is_reduced()
+        if owner is not anchor or pending.has_dense_stepped or may_average_by_hand:
             return anchor.grad
-        gradient = taken if anchor.grad is None else anchor.grad
-        if getattr(gradient, "was_zeroed", False):
+        gradient: Any = taken if anchor.grad is None else anchor.grad
+        # What was zeroed before DDP's own callback, that has filled again.
+        if getattr(gradient, "was_zeroed", False) and (
+            not pending.is_under_ddp or is_sharded(gradient) or _is_plus_zero(gradient[0, 0].item())
+        ):
             pending.clear()
-        return gradient
+        return gradient  # type: ignore[no-any-return]
 
     def _leave(self, anchors: list[Tensor], gradients: list[Tensor | None]) -> None:
         """An anchor has no gradient while FSDP accumulates without synchronising."""
