@@ -365,6 +365,9 @@ def test_a_norm_by_hand_has_the_rows_or_raises(twins, when):
 def use_gradients_on_a_rank(table, _rank):
     """Returns whether each use was right or refused. The ranks have the same data, and use no DDP."""
 
+    def adds_in_a_callback(model, plain):
+        return scales_in_a_callback(model, plain, on_each(lambda it: it.add_(it)))
+
     def zeroes_in_a_callback(model, plain):
         return scales_in_a_callback(model, plain, lambda it: it.zero_grad())
 
@@ -385,7 +388,7 @@ def use_gradients_on_a_rank(table, _rank):
         return torch.allclose(*norms)
 
     results = {}
-    for use in scales_in_a_callback, zeroes_in_a_callback, takes_a_norm_in_a_hook:
+    for use in scales_in_a_callback, adds_in_a_callback, zeroes_in_a_callback, takes_a_norm_in_a_hook:
         torch.manual_seed(0)
         plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
         settings = {"optimizer": embank.Sgd(1.0), "staleness": embank.Staleness(slack=0)}
@@ -398,7 +401,9 @@ def use_gradients_on_a_rank(table, _rank):
 
 
 @known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize("use", ["scales_in_a_callback", "zeroes_in_a_callback", "takes_a_norm_in_a_hook"])
+@pytest.mark.parametrize(
+    "use", ["scales_in_a_callback", "adds_in_a_callback", "zeroes_in_a_callback", "takes_a_norm_in_a_hook"]
+)
 def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
     results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)
     expect(all(it[use] for it in results), "it missed the rows")
