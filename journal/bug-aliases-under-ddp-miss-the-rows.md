@@ -11,6 +11,7 @@ So did scaling a view in a pre-hook. Two regressions lay beside these: pickling 
 **The cost.** Ranks that are wrapped in DDP but average `.grad.data` by hand in a callback now get the error too. They must do it after `backward()`.
 
 **What stays.** The README's known issues list a sum of squares in another dtype, pickling in a post-hook, `add_` or `copy_` in a callback on several ranks, and zeroing there on ranks that use neither wrapper. The last two are also how ranks average gradients by hand.
+They also list `gradient_as_bucket_view`: in the first two passes DDP gives the anchor a new view, which is not watched until the pass is over.
 PyTorch's `clip_grad_norm_` in a post-hook on several ranks still raises on purpose, since the norm that it returned lacked the rows.
 
-**The tests.** `scale_an_alias_in_a_callback` and the four scripts after it in `tests/pytorch/test_under_ddp.py`, and `test_a_hook_may_add_up_gradients_for_a_log` in `test_step_hooks.py`.
+**The tests.** `scale_an_alias_in_a_callback` and the five scripts after it in `tests/pytorch/test_under_ddp.py`, and `test_a_hook_may_add_up_gradients_for_a_log` in `test_step_hooks.py`.

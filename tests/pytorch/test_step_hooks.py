@@ -363,10 +363,23 @@ def test_a_norm_by_hand_has_the_rows_or_raises(twins, when):
 
 
 def use_gradients_on_a_rank(table, _rank):
-    """Returns whether each use was right or refused. The ranks have the same data, and use no DDP."""
+    """Returns whether each use was right or refused. The ranks have the same data, and most use no DDP."""
 
     def adds_in_a_callback(model, plain):
         return scales_in_a_callback(model, plain, on_each(lambda it: it.add_(it)))
+
+    def scales_a_bucket_view(model, plain):
+        queue = torch.autograd.Variable._execution_engine.queue_callback
+        for it in plain, model:
+            parallel = nn.parallel.DistributedDataParallel(it, gradient_as_bucket_view=True)
+            dense = torch.optim.SGD(it.parameters(), 1.0)
+            optimizer = Optimizer(it, dense=dense) if it is model else dense
+            loss = loss_of(parallel(torch.arange(ROWS)))
+            loss.register_hook(lambda _, dense=dense: queue(lambda: queue(lambda: halve(dense))))
+            loss.backward()
+            optimizer.step()
+        optimizer.drain()
+        return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
 
     def zeroes_in_a_callback(model, plain):
         return scales_in_a_callback(model, plain, lambda it: it.zero_grad())
@@ -388,7 +401,8 @@ def use_gradients_on_a_rank(table, _rank):
         return torch.allclose(*norms)
 
     results = {}
-    for use in scales_in_a_callback, adds_in_a_callback, zeroes_in_a_callback, takes_a_norm_in_a_hook:
+    in_callbacks = scales_in_a_callback, adds_in_a_callback, zeroes_in_a_callback, scales_a_bucket_view
+    for use in *in_callbacks, takes_a_norm_in_a_hook:
         torch.manual_seed(0)
         plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
         settings = {"optimizer": embank.Sgd(1.0), "staleness": embank.Staleness(slack=0)}
@@ -402,7 +416,14 @@ def use_gradients_on_a_rank(table, _rank):
 
 @known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
 @pytest.mark.parametrize(
-    "use", ["scales_in_a_callback", "adds_in_a_callback", "zeroes_in_a_callback", "takes_a_norm_in_a_hook"]
+    "use",
+    [
+        "scales_in_a_callback",
+        "adds_in_a_callback",
+        "zeroes_in_a_callback",
+        "scales_a_bucket_view",
+        "takes_a_norm_in_a_hook",
+    ],
 )
 def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
     results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)

@@ -559,6 +559,24 @@ def zero_grad_in_a_callback(client):
     return weights
 
 
+def set_gradients_aside_in_a_callback(client):
+    def take(job):
+        kept.update({it: it.grad for it in job.model.parameters()})
+        job.model.zero_grad()
+
+    weights = []
+    for has_views in False, True:
+        job, kept = Job(client, partial(DistributedDataParallel, gradient_as_bucket_view=has_views)), {}
+        for _ in range(3):
+            job.optimizer.zero_grad()
+            backward_with(job, take)
+            for parameter, gradient in kept.items():
+                parameter.grad = gradient
+            job.optimizer.step()
+        weights.append(job.weights())
+    return weights
+
+
 def zero_grad_before_ddp_fills_the_gradients(client):
     job, queue = Job(client), torch.autograd.Variable._execution_engine.queue_callback
     loss = job.loss()
@@ -596,6 +614,7 @@ def scale_a_view_in_a_hook(client):
 SCRIPTS = [
     scale_an_alias_in_a_callback,
     zero_grad_in_a_callback,
+    set_gradients_aside_in_a_callback,
     zero_grad_before_ddp_fills_the_gradients,
     keep_gradients_in_a_callback,
     scale_a_view_in_a_hook,

@@ -38,6 +38,8 @@ def _before_forward(parallel: Any, _args: Any) -> None:
     if parallel.gradient_as_bucket_view and not parallel._has_rebuilt_buckets:
         modules = (it for it in parallel.modules() if isinstance(it, TableModule))
         _BEFORE_REBUILD[parallel] = [(it, it.anchor.grad) for it in modules]
+        for module, _ in _BEFORE_REBUILD[parallel]:
+            module._gradients.has_bucket_views = True
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

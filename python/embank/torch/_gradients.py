@@ -197,7 +197,9 @@ class BackwardPass:
             if gradient is None:
                 pending.leave_pass(None)
                 continue
-            pending.leave_pass(_AsLeft(anchor, gradient, values if known else None, position))
+            left = _AsLeft(anchor, gradient, values if known else None, position)
+            left.may_return_as_view = pending.has_bucket_views and anchor.grad is None
+            pending.leave_pass(left)
             position += gradient.shape[0] if known else 0
             pending.attach(anchor, gradient)
             gradient.was_zeroed = False  # type: ignore[attr-defined]
@@ -212,6 +214,8 @@ class PendingGradients:
         self.has_optimizer = False
         self.has_had_gradient = False
         self.is_under_ddp = self._is_under_fsdp = False
+        self.has_bucket_views = False
+        """Whether DDP may put a view of a bucket in place of the anchor's gradient during a pass."""
         self.is_waiting = False
         """Whether there are gradients that no step has taken yet."""
         self.membership: Membership | None = None
@@ -453,11 +457,13 @@ class _AsLeft:
     The value is read only if something has written to the gradient since, because a GPU must be waited for.
     """
 
-    __slots__ = ("_parameter", "_position", "_tensor", "_values", "_version")
+    __slots__ = ("_parameter", "_position", "_tensor", "_values", "_version", "may_return_as_view")
 
     def __init__(self, parameter: Tensor, gradient: Tensor, values: Tensor | None, position: int) -> None:
         self._parameter, self._tensor, self._version = parameter, gradient, gradient._version
         self._values, self._position = values, position
+        self.may_return_as_view = False
+        """Whether a callback has taken it, perhaps after DDP had replaced it."""
 
     def follow_copy(self, old: Tensor, new: Tensor) -> None:
         if old is self._tensor:
@@ -497,7 +503,10 @@ class _AsLeft:
             self._tensor.was_dropped = not getattr(self._tensor, "was_zeroed", False)  # type: ignore[attr-defined]
 
     def was_replaced(self) -> bool:
-        return self._values is not None and self._parameter.grad is not self._tensor
+        now = self._parameter.grad
+        if self.may_return_as_view and now is not None and now._base is not None:
+            return False
+        return self._values is not None and now is not self._tensor
 
 
 def check_anchors(modules: Sequence[Any]) -> None:
