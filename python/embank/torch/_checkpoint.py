@@ -28,7 +28,7 @@ from embank.torch import _fingerprint, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
 from embank.torch._optimizer_state import Loaded, await_left_out, naming_save, noting_loads
-from embank.torch._past import past_of
+from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import (
     between_jobs,
@@ -241,7 +241,7 @@ def _resume(
         restore_tables(
             models, saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}, group=group
         )
-        ranks.on_first(lambda: restored.write(_fingerprint.origins(modules[0].tables[0].client)))
+        ranks.on_first(lambda: restored.write(origins(modules[0].tables[0].client)))
     else:
         names = names_on_any_rank((it for module in modules for it in module.tables), ranks)
         ranks.on_first(lambda: check_the_rest() if is_checked and "rows" in saved else None)

@@ -24,6 +24,7 @@ import embank
 from embank import Batch, Table
 from embank._batch import Versions
 from embank.torch._job import flush_before_read
+from embank.torch._past import origins, past_of
 
 # Loaders want every state dict of a model to have the same shapes.
 _BYTES_PER_TABLE = 2048
@@ -94,12 +95,6 @@ def is_stored(versions: Versions) -> NDArray[np.bool_]:
     return stored
 
 
-def origins(client: embank.Client) -> dict[str, list[int]]:
-    """The ``origin`` of each of the cluster's tables."""
-    status = client.status()
-    return {it["name"]: [status["cluster"], it["id"], status["history"]] for it in status["tables"]}
-
-
 def take_if_readable(table: Table, recent: Batch | None) -> Fingerprint:
     """For ``state_dict()``, which loaders also call on a model whose table has just been restored."""
     if not table.client.closed and not _SKIPPING.get():
@@ -120,6 +115,15 @@ def is_same(saved: Fingerprint, now: Fingerprint) -> bool:
     return saved.sample_updates > 0 or saved.origin == now.origin or saved.counts == now.counts == [0, 0]
 
 
+def _is_restored_but_for_removals(table: Table, saved: Fingerprint, now: Fingerprint) -> bool:
+    """Whether ``restore_tables`` has brought that moment back, and only retention has acted since."""
+    past = past_of(table)
+    if not (past.is_just_restored and saved.moment in (past.restored or ()) and saved.counts and now.counts):
+        return False
+    retention = table.client.table(table.name).info.retention
+    return bool(retention.ttl or retention.max_rows) and saved.counts[1] == now.counts[1]
+
+
 def was_loaded_by_this_version(table: Table, now: Fingerprint) -> bool:
     """Whether a load has set rows of the table ``now``, and so after anything that an earlier version saved.
 
@@ -130,7 +134,7 @@ def was_loaded_by_this_version(table: Table, now: Fingerprint) -> bool:
 
 def require_same(table: Table, saved: Fingerprint) -> None:
     now = take_afresh(table, saved)
-    if not is_same(saved, now):
+    if not (is_same(saved, now) or _is_restored_but_for_removals(table, saved, now)):
         raise RowsMismatch(
             f"a state dict does not hold the rows of embank's tables. This one belongs with {saved}, but the "
             f"model has other rows: {now}. To keep dense weights and rows together, use embank.torch.save "

@@ -40,6 +40,8 @@ class Membership:
     """Of those."""
     assumes_all_ranks = False
     """Whether the rows' gradients are averaged over all ranks only because no group was given."""
+    is_between_jobs = False
+    """Whether a save or a restore has ended the job, and has not declared the next."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
@@ -88,7 +90,16 @@ class Membership:
             self.job.close()
             raise
 
+    def awaits_job(self) -> bool:
+        """Whether the next job is still to be declared, and no other has taken the tables meanwhile."""
+        return self.is_between_jobs and not any(table.job for table in self.tables)
+
     def open_job(self) -> Job:
+        if self.awaits_job() and not self.tables[0].client.closed:
+            raise RuntimeError(
+                "a save or a restore has failed after it ended this optimizer's job, and before it could "
+                "declare the next. Repeat that call on all ranks, and then train on."
+            )
         if self.job.closed and not self.tables[0].client.closed:
             raise RuntimeError(
                 "this optimizer's job is over. A table is in one job at a time, so a later "
@@ -151,7 +162,7 @@ class Membership:
             reasons = [reason for theirs in ranks.gather(why_not) for reason in theirs]
             if reasons:
                 return reasons[0]
-            self.job = declared.pop()
+            self.job, self.is_between_jobs = declared.pop(), False
             _OF_OPTIMIZERS[self.job] = found
             return None
         finally:

@@ -4,10 +4,13 @@ from __future__ import annotations
 
 from collections import Counter
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
 from weakref import WeakKeyDictionary
 
 from embank import Client, Table
-from embank.torch._fingerprint import Fingerprint, origins
+
+if TYPE_CHECKING:
+    from embank.torch._fingerprint import Fingerprint
 
 
 @dataclass
@@ -74,6 +77,12 @@ _PASTS: WeakKeyDictionary[Client, dict[str, Past]] = WeakKeyDictionary()
 def past_of(table: Table) -> Past:
     pasts = _PASTS.setdefault(table.client, {})
     return pasts.get(table.name) or pasts.setdefault(table.name, Past())
+
+
+def origins(client: Client) -> dict[str, list[int]]:
+    """The fingerprint's ``origin`` of each of the cluster's tables."""
+    status = client.status()
+    return {it["name"]: [status["cluster"], it["id"], status["history"]] for it in status["tables"]}
 
 
 def forget_past(table: Table) -> None:

@@ -13,10 +13,10 @@ from torch import nn
 
 from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
 from embank.torch import _anchor, _handed_out
-from embank.torch._fingerprint import Fingerprint, RowsMismatch, origins
+from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
-from embank.torch._past import past_of
+from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
 from embank.torch._shutting_out import keep_dates_of_host, refuse_if_shut_out
 from embank.torch._table_module import TableModule, table_modules
@@ -58,6 +58,7 @@ def save_rows(
     own: set[tuple[str, int, int]] = set()
     with ranks.in_step():
         ranks.on_all(lambda: _refuse_changes(modules))
+        ranks.on_first(client.tables)  # While no coordinator answers, leave the job to train on.
         ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
         ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
         needed = sorted(set().union(*ranks.gather(own)))
@@ -228,8 +229,11 @@ def between_jobs(modules: Sequence[TableModule], *, rolls_back: bool = False) ->
     goes on from the same state as one that resumes: the same step, and an empty cache.
     """
     everyone = dict.fromkeys(module._gradients.membership for module in modules)
-    members = [it for it in everyone if it and not it.job.closed]
-    reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in members]
+    members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]
+    running = [it for it in members if not it.job.closed]
+    reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in running]
+    for member in members:
+        member.is_between_jobs = True
     set_first_step(modules, max([first_step_of(modules), *reached]))
     try:
         yield

@@ -1,0 +1,114 @@
+"""A save meets an outage of the coordinator, and a restored table's rows expire before the load."""
+
+import os
+import signal
+from copy import deepcopy
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_model_state_dict
+
+import embank
+from embank.torch import Embedding, Optimizer, RowsMismatch, convert, restore_tables, save, save_tables
+from harness import Cluster, wait_until
+from harness.process import pause
+from known_issues import STEADY, expect, known_issue
+
+COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
+
+
+def add_one(model, optimizer, ids=(7,)):
+    optimizer.zero_grad()
+    (-model(torch.tensor(ids)).sum()).backward()
+    optimizer.step()
+
+
+def save_in_an_outage(coordinator, folder, is_midway, table, rank):
+    model = Embedding(table)
+    optimizer, end_jobs = Optimizer(model), embank.torch._table_checkpoint.end_jobs
+
+    def stop():
+        if rank == 0:
+            pause(coordinator)
+        dist.barrier()
+
+    def end_jobs_and_stop(*arguments, **options):
+        reached = end_jobs(*arguments, **options)
+        stop()
+        return reached
+
+    add_one(model, optimizer)
+    optimizer.drain()
+    if not is_midway:
+        stop()
+    with (
+        patch("embank.torch._table_checkpoint.end_jobs", end_jobs_and_stop if is_midway else end_jobs),
+        pytest.raises(embank.Unavailable),
+    ):
+        save(folder, {"model": model})
+    dist.barrier()
+    os.kill(coordinator, signal.SIGCONT)
+    if is_midway:
+        with pytest.raises(RuntimeError, match="Repeat that call"):
+            add_one(model, optimizer)
+        save(folder, {"model": model})
+    add_one(model, optimizer)
+    optimizer.drain()
+    return table.read([7])[0].item()
+
+
+@pytest.mark.parametrize("is_midway", [False, True])
+def test_ranks_train_on_after_a_save_that_met_an_outage_of_the_coordinator(tmp_path, is_midway):
+    with (
+        Cluster(tmp_path, servers=1, shards=1, coordinator_flags=STEADY) as cluster,
+        embank.connect(cluster.address, timeout=10) as client,
+    ):
+        job = partial(save_in_an_outage, cluster.coordinators[0].pid, tmp_path / "saved", is_midway)
+        assert on_ranks(2, job, client.table("ads", **COUNTING), tmp_path) == [2, 2]
+
+
+@pytest.fixture
+def client():
+    with embank.local(shards=1, cache=embank.CacheConfig(bytes=0)) as client:
+        yield client
+
+
+def wait_for_expiry(client, name):
+    wait_until(lambda: client.table_stats(name)[0] == 0, "the rows have expired")
+
+
+def test_a_state_dict_loads_after_the_restore_of_its_rows_though_they_have_expired(client, tmp_path):
+    model = Embedding(client.table("ads", **COUNTING, retention=embank.Retention(ttl=3)))
+    add_one(model, optimizer := Optimizer(model))
+    earlier = deepcopy(model.state_dict())
+    add_one(model, optimizer)
+    saved, state = save_tables(model, tmp_path), deepcopy(model.state_dict())
+    restore_tables(model, saved)
+    wait_for_expiry(client, "ads")
+    with pytest.raises(RowsMismatch):
+        model.load_state_dict(earlier)
+    model.load_state_dict(state)
+    with embank.connect(client.address) as stranger:
+        stranger.table("ads").update([8], [[1.0]])
+    with pytest.raises(RowsMismatch):
+        model.load_state_dict(state)
+
+
+@known_issue("`set_state_dict` refuses a restored small table that has ids beyond its size and loses rows")
+def test_so_does_a_small_table_with_larger_ids_under_distributed_checkpoint(client, tmp_path):
+    model = convert(nn.Sequential(nn.Embedding(4, 64)), client, optimizer=embank.Sgd(1.0))
+    add_one(model, Optimizer(model), ids=(1, 2**40))
+    saved, state = save_tables(model, tmp_path), deepcopy(get_model_state_dict(model))
+    assert not state["0.weight"].isfinite().any()
+    restore_tables(model, saved)
+    client.table("0", retention=embank.Retention(ttl=1))  # Only now, so that no row goes too early.
+    wait_for_expiry(client, "0")
+    try:
+        set_model_state_dict(model, state)
+    except RowsMismatch as error:
+        expect(False, error)
