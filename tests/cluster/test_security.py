@@ -6,6 +6,7 @@ import random
 import resource
 import select
 import socket
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,9 +14,10 @@ from pathlib import Path
 import pytest
 
 import embank
-from harness import Cluster, Load, Node, run_embank
+from harness import Cluster, Load, Node, run_embank, wait_until
 from harness.certificates import Authority
-from harness.process import PATIENCE_S
+from harness.process import PATIENCE_S, free_port
+from known_issues import STEADY, expect, known_issue, within
 
 OPERATOR, WORKER = "operator-secret", "worker-secret"
 
@@ -151,3 +153,92 @@ def test_a_coordinator_sends_etcds_password_to_no_other_machine_without_tls(tmp_
             etcd.accept()[0].close()
         finally:
             consenting.kill()
+
+
+def presenting(files: tuple[Path, Path]) -> dict[str, str]:
+    return {"EMBANK_TLS_CERT": str(files[0]), "EMBANK_TLS_KEY": str(files[1])}
+
+
+def test_a_server_whose_certificate_does_not_name_it_does_not_start(tmp_path: Path) -> None:
+    authority = Authority(tmp_path / "authority")
+    env = {"EMBANK_TOKEN": OPERATOR, "EMBANK_TLS_CA": str(authority.certificate)}
+    for certified, advertised, may_start in (
+        ("other.test", "127.0.0.1", False),
+        ("127.0.0.1", "localhost", False),
+        ("*.embank.svc", "server-0.nodes.embank.svc", False),
+        ("*.nodes.embank.svc", "server-0.nodes.embank.svc", True),
+        ("box.test", "Box.Test.:7401", True),
+        ("10.0.0.7", "10.0.0.7:7401", True),
+        ("::1", "[::1]", True),
+    ):
+        flags = ["--data", tmp_path / "server", "--coordinator", "127.0.0.1:1", "--advertise", advertised]
+        server = Node(
+            tmp_path / "server", ["server", *flags], env | presenting(authority.issue("node", certified))
+        )
+        if may_start:
+            server.start().kill()
+        else:
+            try:
+                with pytest.raises(AssertionError, match="did not start"):
+                    server.start()
+                assert server.wait() == 1
+            finally:
+                server.kill()
+            assert f'--tls-cert does not name "{advertised}"' in server.log.read_text()
+
+
+def test_pings_do_not_excuse_a_backup_whose_certificate_is_refused(tmp_path: Path) -> None:
+    ours, other = Authority(tmp_path / "ours"), Authority(tmp_path / "other")
+    env = {"EMBANK_TOKEN": OPERATOR, "EMBANK_TLS_CA": str(ours.certificate)} | presenting(ours.issue("node"))
+    # Pings would excuse it for 150 s.
+    with Cluster(tmp_path, 2, 1, coordinator_flags=["--failure-timeout", 5], env=env) as cluster:
+        primary, backup = cluster.holders()
+        bad, good = cluster.new_server(), cluster.new_server()
+        bad.env = env | presenting(other.issue("node"))
+        cluster.id_of(bad.start())
+        backup.kill()
+        wait_until(lambda: "invalid peer certificate" in primary.log.read_text(), "it is tried as the backup")
+        good.start()
+        cluster.wait_until_redundant(without=[bad])
+
+
+@contextlib.contextmanager
+def passing_only_pings(outside: int, inside: int) -> Iterator[None]:
+    """Stands for a firewall that opens a port for UDP alone. It serves one caller."""
+    is_over = threading.Event()
+
+    def relay() -> None:
+        node = caller = ("127.0.0.1", inside)
+        while not is_over.is_set():
+            with contextlib.suppress(TimeoutError):
+                datagram, sender = door.recvfrom(1024)
+                caller = caller if sender == node else sender
+                door.sendto(datagram, caller if sender == node else node)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as door:
+        door.bind(("127.0.0.1", outside))
+        door.settimeout(0.1)
+        thread = threading.Thread(target=relay)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            thread.join()
+
+
+@known_issue("A server that others cannot dial looks healthy, and can stall writes after another's crash")
+def test_a_backup_whose_port_is_open_only_to_pings_is_soon_replaced(tmp_path: Path) -> None:
+    outside, inside = free_port(), free_port()
+    with (
+        passing_only_pings(outside, inside),
+        Cluster(tmp_path, 2, 1, coordinator_flags=STEADY) as cluster,
+    ):
+        primary, backup = cluster.holders()
+        blocked, good = cluster.new_server(), cluster.new_server()
+        blocked.args += ["--listen", f"127.0.0.1:{inside}", "--advertise", f"127.0.0.1:{outside}"]
+        cluster.id_of(blocked.start())
+        backup.kill()
+        wait_until(lambda: f"127.0.0.1:{outside}" in primary.log.read_text(), "it is tried as the backup")
+        wanted = cluster.id_of(good.start())
+        expect(within(20, lambda: wanted in cluster.status()["shards"][0]["in_sync"]), cluster.run("status"))

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use embank_wire::{Hello, Secret, Welcome};
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ServerConfig};
 use subtle::ConstantTimeEq;
 
@@ -70,18 +71,22 @@ pub struct Security {
     worker_token: Option<Secret>,
     pub(crate) tls_client: Option<Arc<ClientConfig>>,
     pub(crate) tls_server: Option<Arc<ServerConfig>>,
+    certificate: Option<CertificateDer<'static>>,
     insecure: bool,
 }
 
 impl SecurityArgs {
     /// Reads the files named. A token that has no file comes from the environment.
     pub fn load(&self) -> Result<Security, Error> {
-        let certificate = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let (tls_server, certificate) =
+            files.map(|(cert, key)| tls::server_config(cert, key)).transpose()?.unzip();
         Ok(Security {
             token: find_token(self.token_file.as_deref(), "EMBANK_TOKEN")?,
             worker_token: find_token(self.worker_token_file.as_deref(), "EMBANK_WORKER_TOKEN")?,
             tls_client: self.tls_ca.as_deref().map(tls::client_config).transpose()?,
-            tls_server: certificate.map(|(cert, key)| tls::server_config(cert, key)).transpose()?,
+            tls_server,
+            certificate,
             insecure: self.insecure,
         })
     }
@@ -91,6 +96,11 @@ impl Security {
     /// The same, but calling with `token`.
     pub fn with_token(self, token: &str) -> Result<Self, Error> {
         Ok(Self { token: Some(checked_token(token, "the token")?), ..self })
+    }
+
+    /// Refuses a certificate that those who dial this node at `address` would refuse for its names.
+    pub fn check_advertised(&self, address: &str) -> Result<(), Error> {
+        self.certificate.as_ref().map_or(Ok(()), |own| tls::check_name(own, address))
     }
 
     pub(crate) fn check_listening(&self, address: SocketAddr) -> Result<(), Error> {

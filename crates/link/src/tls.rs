@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::Error;
@@ -24,22 +25,41 @@ pub(crate) fn client_config(ca: &Path) -> Result<Arc<ClientConfig>, Error> {
     Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
 }
 
-pub(crate) fn server_config(cert: &Path, key: &Path) -> Result<Arc<ServerConfig>, Error> {
+/// Also returns the node's own certificate, which is the first in the file `cert`.
+pub(crate) fn server_config(
+    cert: &Path,
+    key: &Path,
+) -> Result<(Arc<ServerConfig>, CertificateDer<'static>), Error> {
     // The parser's errors quote the offending line, which here would be a line of a private key.
     let private =
         PrivateKeyDer::from_pem_file(key).map_err(|_| unusable(key, "no readable PEM private key"))?;
     let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
     let builder = builder.expect("ring supports TLS 1.3").with_no_client_auth();
-    let mut config =
-        builder.with_single_cert(certificates(cert)?, private).map_err(|error| unusable(key, error))?;
+    let chain = certificates(cert)?;
+    let own = chain[0].clone();
+    let mut config = builder.with_single_cert(chain, private).map_err(|error| unusable(key, error))?;
     config.send_tls13_tickets = 0;
-    Ok(Arc::new(config))
+    Ok((Arc::new(config), own))
 }
 
 /// The name that the certificate of the node at `host:port` must bear.
 pub(crate) fn server_name(address: &str) -> Result<ServerName<'static>, Error> {
     let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
     ServerName::try_from(host.to_owned()).map_err(|_| Error::Settings(format!("{host:?} is not a host name")))
+}
+
+/// Checks the names of a node's `own` certificate as those who dial `address` will.
+///
+/// Their clocks and authorities may differ from ours, so its dates and its signature are left to them.
+pub(crate) fn check_name(own: &CertificateDer<'_>, address: &str) -> Result<(), Error> {
+    let name = server_name(address)?;
+    ParsedCertificate::try_from(own).and_then(|own| rustls::client::verify_server_name(&own, &name)).map_err(|error| {
+        Error::Settings(format!(
+            "--tls-cert does not name {:?}, so nobody could dial this server. Add that host to the certificate, or \
+             --advertise one that is in it ({error})",
+            name.to_str()
+        ))
+    })
 }
 
 /// AES-128 first, because encryption is paid for every row and it takes ten rounds, not fourteen.

@@ -33,8 +33,8 @@ mod reports;
 mod witness;
 mod workers;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -46,7 +46,7 @@ use embank_placement::{ClusterMap, Contact, Incarnation, Mark, Member, Reporter}
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
 use embank_store::SharedReserve;
-use embank_wire::Role;
+use embank_wire::{Role, ServerId};
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, mpsc, watch};
@@ -119,6 +119,8 @@ struct Server {
     from_primaries: mpsc::Sender<Vec<Mark>>,
     /// `None` for a replica whose disk is being opened.
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
+    /// The peers whose last handshake with us was denied. Their silence is no congestion, so pings do not excuse it.
+    denied_peers: RwLock<BTreeSet<ServerId>>,
     /// Shared by the disk threads while they write, and taken by one that is about to end the process.
     disk_batches: RwLock<()>,
     disk_reserve: SharedReserve,
@@ -157,6 +159,8 @@ pub async fn run(
     let mut data_dir = DataDir::open(&settings.data, settings.machine)?;
     let (addresses, security) = (settings.addresses.clone(), settings.security.clone());
     let mut listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
+    // It could join, since it dials the coordinators, and nothing would show until it is needed as a backup.
+    settings.security.check_advertised(&listeners.address)?;
     let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
     let incarnation = Incarnation(embank_link::random());
     let starting = watch::Sender::new(Join {
@@ -235,6 +239,7 @@ pub async fn run(
         from_coordinators,
         from_primaries,
         replicas: RwLock::default(),
+        denied_peers: RwLock::default(),
         disk_batches: RwLock::default(),
         disk_reserve: SharedReserve::default(),
         opened: Notify::new(),

@@ -111,7 +111,13 @@ async fn send_until_broken(
     hello: &PeerHello,
     messages: &Mailbox<PeerMessage>,
 ) -> Result<(), Error> {
-    let mut link = dial(address, &server.security).await?;
+    let link = dial(address, &server.security).await;
+    match link {
+        Ok(_) => _ = server.denied_peers.write().remove(&hello.to.server),
+        Err(Error::Denied(_)) => _ = server.denied_peers.write().insert(hello.to.server),
+        Err(_) => {}
+    }
+    let mut link = link?;
     link.sender.queue(hello)?;
     let mut shortener = PeerShortener::default();
     loop {

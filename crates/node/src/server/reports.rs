@@ -141,7 +141,11 @@ pub(super) async fn run(
     loop {
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
         let replicas = summaries.iter().map(|it| it.report).collect();
-        pinger.answers().into_iter().for_each(|(from, at)| reporter.handle_pong(at, from));
+        for (from, at) in pinger.answers() {
+            if !server.denied_peers.read().contains(&from.server) {
+                reporter.handle_pong(at, from);
+            }
+        }
         let max_copies = server.open_files.max_copies(server.replica_files, true);
         reporter.set_free_space(server.capacity.free_space(max_copies as u32));
         reporter.set_map_saves_fail(map_file.keeps_failing());
