@@ -17,10 +17,11 @@ from harness.process import PATIENCE_S, pause
 
 @contextmanager
 def follower(
-    address: str, name: str, folder: Path, timeout: float = 60
+    address: str, name: str, folder: Path, timeout: float = 60, since: Path | None = None
 ) -> Iterator["subprocess.Popen[bytes]"]:
     """What it says goes to `folder.log`."""
     words = ["export", address, name, folder, "--follow", "--every", 0.5, "--timeout", timeout]
+    words += ["--since", since] if since else []
     with folder.with_suffix(".log").open("w") as log:
         process = subprocess.Popen([*embank_command(), *map(str, words)], stdout=log, stderr=log)
     try:
@@ -100,3 +101,31 @@ def test_a_follower_ends_when_another_cluster_takes_the_address(tmp_path: Path) 
             process.send_signal(signal.SIGCONT)
             assert process.wait(60) == 1
     assert "another cluster" in (tmp_path / "served.log").read_text()
+
+
+def test_a_follower_that_began_at_a_cursor_starts_again_with_the_same_command(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    full, served = tmp_path / "full", tmp_path / "served"
+    fill(cluster.address, name)
+    cluster.run("export", name, full)
+    reader = embank.serving.Reader(full, deltas=served)
+    for run in range(3):
+        if run == 2:
+            (full / "index.json").unlink()  # Old files may go once the readers are past them.
+        with embank.connect(cluster.address, cache=NO_CACHE) as client:
+            train(client, 1, IDS[:100], name)
+            expected = client.table(name).read(IDS[:100])[0]
+        awaited = served / f"delta-{len(list(served.glob('delta-*.json'))) + 1:06}.json"
+        with follower(cluster.address, name, served, since=full / "index.json") as process:
+            wait_until(lambda it=awaited: it.exists() or process.poll() is not None, "it goes on")
+            assert process.poll() is None, served.with_suffix(".log").read_text()
+        reader.refresh()
+        assert (reader.lookup(IDS[:100]) == expected).all()
+
+    other = f"{name}-other"
+    fill(cluster.address, other)
+    cluster.run("export", other, tmp_path / "other")
+    with follower(cluster.address, name, served, since=tmp_path / "other") as process:
+        assert process.wait(PATIENCE_S) == 1
+    assert "another table" in served.with_suffix(".log").read_text()

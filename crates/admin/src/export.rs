@@ -49,7 +49,7 @@ enum IfTooOld {
 impl Operator {
     /// Adds a delta to `location` at every `interval`, and shows each to `on_export` with the time that it took.
     ///
-    /// Unless told otherwise it carries on from the latest export there, or starts with a full one. It waits out an
+    /// It carries on from the latest export there, or else starts at `since` or with a full one. It waits out an
     /// outage of the cluster, even from the start, and one of `location` once it has written there. It ends with any
     /// other error, such as [`Error::Interrupted`].
     pub fn follow(
@@ -61,10 +61,7 @@ impl Operator {
         mut on_export: impl FnMut(&ExportIndex, Duration),
     ) -> Result<std::convert::Infallible> {
         let interrupted = self.control.options().interrupted;
-        let mut previous = options.previous(interrupted)?;
-        if previous.is_none() && (location.exists(INDEX)? || !delta_numbers(location)?.is_empty()) {
-            previous = Some(ExportIndex::latest(location)?);
-        }
+        let mut previous = options.first_followed(location, interrupted)?;
         // An index that could not be written may appear all the same, at any time until another has its name.
         let (mut has_written, mut is_in_doubt) = (false, false);
         loop {
@@ -205,6 +202,23 @@ impl ExportOptions {
             (location, None) => ExportIndex::latest(&location),
         };
         self.since.as_deref().map(read).transpose()
+    }
+
+    /// What a follower's first delta in `location` follows. One that is started again has moved on from `since`.
+    fn first_followed(&self, location: &Location, interrupted: fn() -> bool) -> Result<Option<ExportIndex>> {
+        let (named, has_deltas) = (self.previous(interrupted), !delta_numbers(location)?.is_empty());
+        match named {
+            Ok(None) if has_deltas || location.exists(INDEX)? => ExportIndex::latest(location).map(Some),
+            Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) if has_deltas => {
+                ExportIndex::latest(location).map(Some)
+            }
+            Ok(Some(named)) if has_deltas => {
+                let is_alike =
+                    |it: &ExportIndex| it.dtype == named.dtype && it.cursor.mismatch(&named.cursor).is_none();
+                Ok(Some(ExportIndex::latest(location).ok().filter(is_alike).unwrap_or(named)))
+            }
+            named => named,
+        }
     }
 }
 

@@ -33,7 +33,7 @@ pub(crate) struct Args {
     // speed, but as little as 84% if the deltas went to the servers' disk (docs/serving.md).
     // Turn on: to serve a model that goes on training. Give the exporter a disk of its own, or S3.
     // Journal: journal/deltas.md.
-    /// Keep adding deltas until Ctrl-C. It carries on from the latest export in URL, or starts with a full one
+    /// Keep adding deltas until Ctrl-C. It carries on from the latest export in URL, or starts with a full one or at --since
     #[arg(long)]
     follow: bool,
     /// How often --follow starts a delta
