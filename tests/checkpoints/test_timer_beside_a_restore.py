@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from trained import IDS, contents, open_table, train
 
@@ -236,6 +237,24 @@ def test_a_prune_spares_the_last_checkpoint_of_a_table_that_was_dropped_for_its_
     assert embank.prune_checkpoints(url, keep=1) == [2]
     client.restore(url, checkpoint=1, overwrite=True)
     assert contents(client) == expected
+
+
+def test_the_guides_steps_erase_a_dropped_table(client: embank.Client, tmp_path: Path) -> None:
+    row = np.array([[1.2345, 6.789, 3.3, 4.4]], np.float32)
+
+    def copies() -> int:
+        return sum(file.read_bytes().count(row.tobytes()) for file in tmp_path.rglob("*") if file.is_file())
+
+    client.table("secret", 4).overwrite(IDS[:100], row.repeat(100, 0))
+    client.checkpoint(tmp_path)
+    client.drop_table("secret")
+    client.checkpoint(tmp_path)
+    assert copies() == 100
+    client.checkpoint(tmp_path, full=True)
+    for hold in tmp_path.glob("restoring-*"):
+        hold.unlink()
+    embank.prune_checkpoints(tmp_path, keep=1)
+    assert copies() == 0
 
 
 def test_a_roll_back_does_not_use_up_that_hold(client: embank.Client, tmp_path: Path) -> None:
