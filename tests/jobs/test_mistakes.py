@@ -9,6 +9,7 @@ import pytest
 from trainers import IDS, ONES, open_table, step
 
 import embank
+from known_issues import expect, known_issue
 
 
 def assert_saved(tables: list[embank.Table], updates: int) -> None:
@@ -262,6 +263,26 @@ def test_a_short_job_that_never_drains_is_warned_and_a_reader_is_not(join, conne
         table.job.close()
         table.client.close()
     assert len(caught) == 1
+
+
+@known_issue("An outside write in a run's last second can bring no `StalenessWarning`")
+def test_a_run_whose_last_lookups_were_all_cached_is_warned(connect, name):
+    def is_warned(name):
+        client, stranger = connect(max_read_delay=600), open_table(connect(), name)
+        table = open_table(client, name)
+        with staleness_warnings() as caught:
+            job = client.job(name, [table])
+            for number in range(300):
+                job.step([(table, IDS, table.lookup(IDS) * 0)])
+                if number == 298:
+                    stranger.update(IDS, -ONES)
+                    stranger.flush()
+            job.drain()
+            client.close()
+        return bool(caught)
+
+    # A read may happen to fall between the write and the end.
+    expect(all(is_warned(f"{name}-{attempt}") for attempt in range(20)), "no warning")
 
 
 def test_a_short_run_that_drops_its_client_is_warned(cluster, connect, name):
