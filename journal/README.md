@@ -312,6 +312,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A follower that began at a cursor did not start again](bug-follower-with-a-cursor-never-restarts.md)
 - [The guide's steps for erasing a dropped table erased nothing](bug-guide-did-not-erase-a-dropped-table.md)
 - [An outside write in a run's last second brings no warning](bug-late-outside-write-is-not-warned-of.md)
+- [An earlier development build refused the map after a power cut](bug-earlier-build-refuses-the-map.md)
 - [Renewing certificates made a wrong key](bug-renewal-makes-a-wrong-key.md)
 - [`embank.local(path)` hung on a damaged folder](bug-local-hangs-on-a-damaged-folder.md)
 - [`embank.local(path)` could not reopen a folder with another number of shards](bug-local-cannot-reopen-other-shards.md)
