@@ -241,3 +241,40 @@ fn what_a_host_says_of_its_wait_keeps_its_bytes() {
         embank_wire::activity::WorkerReport { jobs: vec![embank_wire::JobId(3)], ..Default::default() };
     assert!(hex(&encoded(&report)).ends_with("18030c"), "{}", hex(&encoded(&report)));
 }
+
+#[test]
+fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
+    use embank_wire::control::{DeletionId, DeletionTicket, ServerCall};
+    use embank_wire::{Fingerprint, TableInfo};
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let (cluster, shard, history, fingerprint) = (ClusterId(9), ShardId(3), History(0), Fingerprint(7));
+    let body = RequestBody::Open(RequestId(5));
+    let request = Request { shard, cluster, history, body, seen: Default::default(), fingerprint };
+    let ticket = DeletionTicket { id: DeletionId(4), history, position: LogIndex(0) };
+    let (table, ids, abandoned) = (TableId(1), Vec::new(), Vec::new());
+    let delete = ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned, fingerprint };
+    assert_eq!(
+        [hex(&encoded(&request)), hex(&encoded(&delete))],
+        ["0b080310092308052430070c", "0b1b0809100318012b08042c38071c0c"]
+    );
+    survives((request, delete));
+
+    // A worker and a server each work these out, so two releases must agree on them.
+    let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.5), init: Init::Zeros };
+    let info = TableInfo {
+        id: table,
+        name: "t".into(),
+        spec,
+        staleness: Default::default(),
+        revision: 1,
+        loading: false,
+        retention: Default::default(),
+        is_imported: false,
+        starts_with_short_leases: false,
+    };
+    assert_eq!(info.fingerprint(), Fingerprint(3_973_549_179));
+    assert_eq!(
+        Fingerprint::of([u32::MAX, 3].map(|it| Some(Fingerprint(it))).into_iter()),
+        Some(Fingerprint(2))
+    );
+}
