@@ -15,5 +15,5 @@ A server that is only a backup could vouch for them, but hosts have no connectio
 
 **The cost.** A new field in a worker's report. After a job's crash under a `ttl`, each server calls each coordinator every 10 s until it has given the job up.
 
-**The test.** `a_coordinator_names_one_job_for_each_worker_...` in `crates/node/tests/misbehaving_callers.rs` covers the coordinator's part. The whole case takes over three minutes, so it was run by hand:
-all 400 rows were kept, and with the coordinator blocked as well, 398 went and the job was told. No test covers the host's report or the server's call.
+**The test.** `a_coordinator_names_one_job_for_each_worker_...` in `crates/node/tests/misbehaving_callers.rs` covers the coordinator's part, and `crates/cli/tests/workers_reports.rs` the host's. The whole case takes over three minutes, so it was run by hand:
+all 400 rows were kept, and with the coordinator blocked as well, 398 went and the job was told. No test covers the server's call.
