@@ -14,4 +14,7 @@ and `torch.clamp(grad, out=grad)` and `grad.view(-1).mul_()` missed them. Nothin
 **What stays open.** Other norms by hand, such as of `abs()` or after `torch.cat`, and writes to a slice. The way of the fix does not reach them: ten numbers cannot have every norm of the rows, and a slice names no rows.
 Two other ways were weighed, and not built. To raise on a scaling that follows a read would refuse a hook that logs and then scales by a constant. To answer reads in the rows' shape would break one that keeps a running mean.
 
-**The tests.** `test_clipping_by_hand_in_a_hook_reaches_the_rows` in `tests/pytorch/test_step_hooks.py`. The three after it are expected to fail, and have each case of the README's entry.
+A norm in a post-hook can be wrong too, though no weight is. Once both steps are over the rows' gradient is gone: [keeping it was tried](bug-kept-gradient-stands-for-the-next.md), and held on to its memory.
+Clipping in a post-hook must leave alone a gradient that may have yet to be pushed, so a second norm there has the rows unclipped. That would take a copy of it, which was not built.
+
+**The tests.** `test_clipping_by_hand_in_a_hook_reaches_the_rows` in `tests/pytorch/test_step_hooks.py`. The four after it are expected to fail, and have each case of the README's entry.

@@ -360,6 +360,28 @@ def test_a_norm_by_hand_has_the_rows_or_raises(twins, when):
     expect(torch.allclose(found, expected), f"the norm is {found}, not {expected}")
 
 
+@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
+@pytest.mark.parametrize("when", ["after clipping there", "after both steps"])
+def test_pytorchs_norm_in_a_post_hook_is_right_or_raises(twins, when):
+    def norm_of(it, wrap):
+        norms, dense = [], torch.optim.SGD(it.parameters(), 1.0)
+        optimizer = wrap(dense)
+        if when == "after clipping there":
+            dense.register_step_post_hook(clip)
+        owner = dense if when == "after clipping there" else optimizer
+        owner.register_step_post_hook(lambda *_: norms.append(nn.utils.get_total_norm(gradients_of(dense))))
+        train(it, [optimizer], steps=1)
+        return norms[0]
+
+    model, plain = twins
+    expected = norm_of(plain, lambda it: it)
+    try:
+        found = norm_of(model, lambda it: Optimizer(model, dense=it))
+    except WeightError:
+        return
+    expect(torch.allclose(found, expected), f"the norm is {found}, not {expected}")
+
+
 def use_gradients_on_a_rank(table, _rank):
     """Returns whether each use was right or refused. The ranks have the same data, and use no DDP."""
 
@@ -445,6 +467,20 @@ def test_a_hook_may_keep_gradients_for_a_log(twins, order, keep):
     train(model, in_order(order, model, hooked(model, on_each(lambda it: kept.append(keep(it))))))
     assert all(it.abs().mean().isfinite() for it in kept)
     torch.save(kept, io.BytesIO())
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("use", [torch.norm, torch.abs, lambda it: torch.save(it, io.BytesIO())])
+def test_data_that_a_hook_has_kept_says_what_to_do_and_harms_nothing(twins, use):
+    model, plain = twins
+    kept = []
+    optimizers = in_order("wrapped", model, hooked(model, on_each(lambda it: kept.append(it.data))))
+    train(model, optimizers, steps=2)
+    with pytest.raises(WeightError, match="dense_parameters"):
+        use(kept[0])
+    kept[0].mul_(0.5)
+    train(model, optimizers, steps=1)
+    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
     assert_same_weights(model, plain)
 
 
