@@ -187,6 +187,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
 - [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
+- [Ranks that had taken unequal steps raised for a write once they were wrapped](bug-unequal-steps-passed-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
 - [Gradients that were scaled before `backward()` had returned missed the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A scheduler parted an unfrozen table from its group](bug-unfrozen-table-and-a-scheduler.md)

@@ -364,6 +364,23 @@ def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(cl
     expect(not any(raised), "a WeightError for a write")
 
 
+def mix_by_hand_after_unequal_steps(table, rank):
+    model = convert(plain(), table.client, optimizer=embank.Sgd(1.0))
+    optimizer = Optimizer(model, synchronous=False)
+    for _ in range(1 + rank):
+        optimizer.step()
+    optimizer.drain()
+    for parameter in model.parameters():
+        dist.broadcast(parameter.data, 0)
+    return bool(refusal(WeightError, lambda: outputs(model)))
+
+
+@known_issue("Ranks that have taken unequal steps cannot broadcast or average `parameters()` by hand")
+def test_ranks_that_ran_free_may_broadcast_their_parameters(client, tmp_path):
+    raised = on_ranks(2, mix_by_hand_after_unequal_steps, client.table("unused", 1), tmp_path)
+    expect(not any(raised), "a WeightError for a write")
+
+
 def padded(client, device="cpu"):
     model = nn.Sequential(nn.Embedding(len(IDS), 4, padding_idx=1, device=device))
     return convert(model, client, optimizer=embank.Sgd(1.0), if_exists="keep")
