@@ -289,6 +289,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A frame of many requests kept a server from answering anybody else](bug-long-frame-keeps-a-servers-thread.md)
 - [A worker could make a shard impossible to copy](bug-rates-make-a-shard-impossible-to-copy.md)
 - [Under `int8` a row with one dominant column erred by several percent](bug-int8-errs-on-a-dominant-column.md)
+- [An `int8` export served a row of tiny weights as zeros](bug-int8-export-zeroed-tiny-rows.md)
 - [`step_all_rows` ended a job of several hosts in its first step](bug-step-all-rows-ends-a-job.md)
 - [An oversized step of a free-running host brought no warning](bug-oversized-free-running-step-is-silent.md)
 - [Checkpoints went on building on a damaged file that all of them shared](bug-checkpoints-build-on-unseen-damage.md)

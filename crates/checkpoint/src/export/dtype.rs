@@ -67,7 +67,7 @@ impl Dtype {
                 }
             }
             Self::Int8 => {
-                let scale = (largest_magnitude(values) / 127.0).max(f32::MIN_POSITIVE);
+                let scale = int8_scale(largest_magnitude(values));
                 // Adding 1.5 * 2^23 rounds to a whole number and leaves it in the low bits. Unlike `round`, it is vectorised.
                 weights.extend(values.iter().map(|value| (value / scale + 12_582_912.0).to_bits() as u8));
                 return scale;
@@ -97,6 +97,13 @@ impl Dtype {
     }
 }
 
+/// A subnormal scale is coarse, so it is rounded up, which keeps the `largest` weight's code within 127.
+fn int8_scale(largest: f32) -> f32 {
+    let scale = largest / 127.0;
+    let scale = if scale < f32::MIN_POSITIVE && scale * 127.0 < largest { scale.next_up() } else { scale };
+    if scale > 0.0 { scale } else { f32::MIN_POSITIVE }
+}
+
 impl fmt::Display for Dtype {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
@@ -119,6 +126,36 @@ impl FromStr for Dtype {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The largest error under `int8` in a row whose `largest` weight has these bits, as a share of that.
+    fn int8_error(largest: u32) -> f64 {
+        let share = |lane: i32| (f64::from(f32::from_bits(largest)) * f64::from(lane) / 1000.0) as f32;
+        let values = Vec::from_iter((-1000..=1000).map(share));
+        let (mut weights, mut decoded) = (Vec::new(), values.clone());
+        let scale = Dtype::Int8.encode(&values, &mut weights);
+        Dtype::Int8.decode(StoredRow { weights: &weights, scale }, &mut decoded);
+        let errors = values.iter().zip(decoded).map(|(&value, it)| (f64::from(value) - f64::from(it)).abs());
+        errors.fold(0.0, f64::max) / f64::from(f32::from_bits(largest))
+    }
+
+    #[test]
+    fn int8_keeps_its_bound_in_rows_of_tiny_weights() {
+        let large = (9_000..1e-30f32.to_bits()).step_by(99_991);
+        for largest in (1..=127).chain(8_000..9_000).chain(large) {
+            assert!(int8_error(largest) <= 0.004, "{:e}: {}", f32::from_bits(largest), int8_error(largest));
+        }
+    }
+
+    #[test]
+    #[should_panic(
+        expected = "known issue: An int8 export can miss its bound in a row of weights under 1.2e-41"
+    )]
+    fn int8_keeps_its_bound_where_no_scale_is_fine_enough() {
+        assert!(
+            int8_error(128) <= 0.004,
+            "known issue: An int8 export can miss its bound in a row of weights under 1.2e-41"
+        );
+    }
 
     #[test]
     fn every_type_gives_back_the_nearest_value_that_it_can_hold() {
