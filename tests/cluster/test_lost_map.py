@@ -562,3 +562,63 @@ def test_a_server_that_cannot_save_its_map_is_relieved_and_named(tmp_path: Path,
         wait_until(lambda: advice not in cluster.run("status"), "it has saved the map")
         cluster.wait_until_redundant()
         assert read(cluster.address, "ads", "new") == [2, 5]
+
+
+@pytest.mark.parametrize(
+    "store",
+    [
+        "etcd",
+        pytest.param(
+            "folder",
+            marks=known_issue(
+                "After a lost map, empty servers and a trainer that all come before the old servers "
+                "begin a new cluster"
+            ),
+        ),
+    ],
+)
+def test_a_new_cluster_under_another_leader_gives_way_to_the_old_servers(tmp_path: Path, store: str) -> None:
+    with Etcd(tmp_path / "etcd") as etcd, contextlib.ExitStack() as stack:
+        cluster = Cluster(tmp_path / "cluster", 2, 2, coordinators=2, etcd=etcd if store == "etcd" else ())
+        stack.push(cluster)
+        (first, second), old = cluster.coordinators, list(cluster.servers)
+        for node in first, *old:
+            node.start()
+        write(cluster.address, ads=222)
+        cluster.kill_all()
+        etcd.ctl("del", "/embank/map")
+        second.start()
+        new = [cluster.new_server().start() for _ in old]
+        cluster.wait_until_redundant()
+        for server in new:
+            wait_until(partial(has_saved, server, server.address), "it has saved the new map")
+        if store == "etcd":
+            first.start()  # It stands by.
+
+        for server in old:
+            server.spawn()
+        wait_until(
+            lambda: not all(it.running for it in old) or not any(it.running for it in new), "some exit"
+        )
+        expect(all(server.running for server in old), "the old servers were refused")
+        wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is back")
+        for server in new:
+            server.start()
+            wait_until(partial(cluster.describe, server), "it has joined")
+        assert read(cluster.address, "ads") == [222]
+
+
+def test_a_stray_server_of_another_prefix_does_not_stop_a_cluster_with_no_table(tmp_path: Path) -> None:
+    flags = ["--etcd-prefix", "/theirs"]
+    with (
+        Etcd(tmp_path / "etcd") as etcd,
+        Cluster(tmp_path / "ours", 1, 1, etcd=etcd) as ours,
+        Cluster(tmp_path / "theirs", 1, 1, etcd=etcd, coordinator_flags=flags) as theirs,
+    ):
+        write(theirs.address, ads=222)
+        (stray,) = theirs.servers
+        stray.kill()
+        done = run_embank("server", "--coordinator", ours.address, "--data", stray.data)
+        assert "belongs to another cluster" in done.stderr
+        write(ours.address, ads=1)
+        assert read(ours.address, "ads") == [1]

@@ -439,12 +439,13 @@ impl ClusterMap {
 
     /// Whether this map is taken for what a coordinator created when the store had lost `other`, of another cluster.
     ///
-    /// Empty servers may have got its shards placed. Then only the leader tells `other` from a stray server's map.
+    /// Empty servers may have got its shards placed. Then only the leader or the store tells `other` from a stray server's map.
     pub fn stands_in_for(&self, other: &ClusterMap) -> bool {
         let has_same_leader = self.leader.is_some() && self.leader == other.leader;
+        let has_its_place = has_same_leader || self.cluster.shares_store_with(other.cluster);
         self.cluster != other.cluster
             && !other.is_blank()
-            && (self.is_blank() || (self.is_unused() && !other.is_unused() && has_same_leader))
+            && (self.is_blank() || (self.is_unused() && !other.is_unused() && has_its_place))
     }
 
     /// How this map stands to `other`. It is older than one that it [stands in for](Self::stands_in_for).

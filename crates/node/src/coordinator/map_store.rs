@@ -182,8 +182,8 @@ fn load_or_create(
     }
     let shards = (SHARDS_PER_SERVER * new_cluster.servers).min(MAX_DEFAULT_SHARDS);
     let settings = new_cluster.over(ClusterSettings::new(shards, new_cluster.servers));
-    // Few enough bits to survive every reader of JSON.
-    let map = Arc::new(ClusterMap::new(ClusterId(embank_link::random_range(1..1 << 53)), settings));
+    let id = ClusterId(embank_link::random_range(1..1 << ClusterId::BITS));
+    let map = Arc::new(ClusterMap::new(register.name().map_or(id, |name| id.in_store(name)), settings));
     let stored = Stored { map, last_server: ServerId(0) };
     Ok(register.swap(0, &encode(&stored)?)?.map(|revision| (revision, stored)))
 }
