@@ -412,3 +412,17 @@ def test_a_follower_outlives_a_primary_that_is_newer_than_its_cursor(tmp_path: P
             catch_up(reader)
         assert rows_of(reader) == rows_of(client) and reader.rows == len(IDS) - len(IDS[::3])
     assert any(0 in json.loads(it.read_text())["since"]["positions"] for it in folder.glob("delta-*.json"))
+
+
+def test_tiny_weights_are_served_by_a_process_that_flushes_subnormal_numbers(tmp_path: Path) -> None:
+    rows = np.array([[1e-39, -4e-40], [-1e-37, 1e-39], [1, -1]], np.float32)
+    with embank.local() as client:
+        client.table("tiny", dim=2, **SGD).overwrite([0, 1, 2], rows)
+        client.export("tiny", tmp_path / "export", dtype="int8")
+    script = (
+        "import sys, numpy, torch, embank.serving; assert torch.set_flush_denormal(True); "
+        "numpy.save(sys.argv[2], embank.serving.Reader(sys.argv[1]).lookup([0, 1, 2]))"
+    )
+    subprocess.run([sys.executable, "-c", script, tmp_path / "export", tmp_path / "served.npy"], check=True)
+    errors = abs(np.load(tmp_path / "served.npy").astype(float) - rows)
+    assert (errors <= 0.004 * abs(rows.astype(float)).max(1, keepdims=True)).all()

@@ -88,6 +88,11 @@ impl Dtype {
                     halves.convert_to_f32_slice(values);
                 }
             }
+            Self::Int8 if row.scale.to_bits() < f32::MIN_POSITIVE.to_bits() => {
+                for (value, &code) in values.iter_mut().zip(row.weights) {
+                    *value = times_subnormal(code as i8, row.scale);
+                }
+            }
             Self::Int8 => {
                 for (value, &code) in values.iter_mut().zip(row.weights) {
                     *value = f32::from(code as i8) * row.scale;
@@ -102,6 +107,14 @@ fn int8_scale(largest: f32) -> f32 {
     let scale = largest / 127.0;
     let scale = if scale < f32::MIN_POSITIVE && scale * 127.0 < largest { scale.next_up() } else { scale };
     if scale > 0.0 { scale } else { f32::MIN_POSITIVE }
+}
+
+/// Their product, by way of integers. A reader's CPU may be set to flush it to zero, which would fail the checksum.
+fn times_subnormal(code: i8, scale: f32) -> f32 {
+    // In units of the smallest float, 2^-149, which are also the bits of a subnormal one.
+    let units = u32::from(code.unsigned_abs()) * scale.to_bits();
+    let bits = if units < 1 << 23 { units } else { (units as f32).to_bits() - (149 << 23) };
+    f32::from_bits(bits | (u32::from(code < 0) << 31))
 }
 
 impl fmt::Display for Dtype {
@@ -155,6 +168,15 @@ mod tests {
             int8_error(128) <= 0.004,
             "known issue: An int8 export can miss its bound in a row of weights under 1.2e-41"
         );
+    }
+
+    #[test]
+    fn a_product_by_way_of_integers_has_the_bits_of_the_plain_one() {
+        for scale in (0..1 << 23).step_by(1009).chain([1, 1 << 22, (1 << 23) - 1]).map(f32::from_bits) {
+            for code in i8::MIN..=i8::MAX {
+                assert_eq!(times_subnormal(code, scale).to_bits(), (f32::from(code) * scale).to_bits());
+            }
+        }
     }
 
     #[test]
