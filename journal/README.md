@@ -384,6 +384,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
 - [A host that had not stepped a table saved after a load had shut its job out](bug-idle-host-saves-after-a-load.md)
+- [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](bug-idle-trainer-forgets-its-jobs-dates.md)
+- [After a load every `save` raised, even with a new optimizer](bug-every-save-raised-after-a-load.md)
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)

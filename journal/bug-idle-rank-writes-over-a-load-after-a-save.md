@@ -6,6 +6,7 @@ Another process loaded a state dict, and the other rank's first gradient landed 
 **The cause.** Ranks that share a cache have its date. A save gives them a new cache, and only a rank that has stepped the table could tell it the date.
 
 **The fix.** At a save, the other ranks keep the old cache's date too. As for idle hosts, it counts from their first gradient. A table that no rank of the host has stepped gets none.
+[A wider rule](bug-idle-trainer-forgets-its-jobs-dates.md) has since taken the place of this one, and of its cost.
 
 **What it cost.** One more meeting of the ranks in a save, and one call to a shard for each such table, once.
 

@@ -30,7 +30,7 @@ class Training:
     told: object = None
     """Which cache was last told of them, and of how many."""
     is_idle: bool = False
-    """Whether so far only other hosts of its job can have had gradients for the table."""
+    """Whether so far only other trainers of its job can have had gradients for the table."""
 
     def earlier_of(self, of_job: dict[int, int]) -> dict[int, int]:
         """Only a job's cache knows when all of its trainers had come. They ask later, maybe after a load."""

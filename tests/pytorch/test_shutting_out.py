@@ -655,6 +655,79 @@ def test_no_host_saves_after_a_load_of_a_table_that_one_of_them_has_trained(clie
         assert not is_saved(1, hosts[1])
 
 
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("tables", [[0], [0, 1], [1, 0], [1, 1, 1, 0]], ids=str)
+@pytest.mark.parametrize("loader", ["both", "another"])
+def test_an_idle_trainer_is_shut_out_of_its_save_and_next_job(client, tmp_path, shares_cache, tables, loader):
+    def job(number, name):
+        own = [it.table for it in models[number]]
+        return own[0].client.job(name, own, **place_of(number, shares_cache))
+
+    def train(number):
+        with job(number, "first"):
+            for table in tables:
+                step_on(models[number][table if number else 1], optimizers[number], IDS)
+            optimizers[number].drain()
+
+    def train_again(number):
+        with job(number, "second"):
+            return is_refused(models[number][number], optimizers[number])
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        clients = [stack.enter_context(embank.connect(client.address, cache=EXACT)) for _ in range(2)]
+        models = list(map(two_counters, clients))
+        # A dense optimizer that is made from all parameters holds the anchors.
+        optimizers = [Optimizer(it, dense=torch.optim.SGD(it.parameters(), 1.0)) for it in models]
+        list(pool.map(train, range(2)))
+        for model in [it[:1] for it in models] if loader == "both" else [counter(client)]:
+            load(model, 10)
+        with shut_out() if loader == "another" else ExitStack():
+            save(tmp_path, {"model": models[0]})
+        assert list(pool.map(train_again, range(2))) == [loader == "another", False]
+    assert values(client) == {10 if loader == "another" else 11}
+
+
+def step_after_a_save_that_raised(folder, table, rank):
+    with embank.connect(table.client.address) as restarted:
+        model, other = two_counters(table.client), counter(restarted)
+        for is_load_first in False, True:
+            add_one(model[rank], optimizer := Optimizer(model))
+            if is_load_first and rank == 0:
+                load(other, 10)
+            with shut_out() if is_load_first else pytest.raises(embank.Refused):
+                save(folder / "run", {"model": model}, tables_url=None if is_load_first else f"{folder}/file")
+            if not is_load_first and rank == 0:
+                load(other, 10)
+            dist.barrier()
+            with suppress(embank.UpdatesLost):
+                is_refused(model[1 - rank], optimizer)
+            with suppress(embank.UpdatesLost):
+                optimizer.job.close()
+            assert values(table.client) == {10}
+
+
+def test_an_idle_rank_is_shut_out_also_after_a_save_that_raised(client, tmp_path):
+    (tmp_path / "file").touch()
+    on_ranks(2, partial(step_after_a_save_that_raised, tmp_path), client.table("unused", 1), tmp_path)
+
+
+def save_with_a_new_optimizer_after_a_load(folder, table, rank):
+    with embank.connect(table.client.address) as restarted:
+        other = counter(restarted)
+        model = embank.torch.Embedding(table.client.table("0"))
+        for value in 10, 20:
+            add_one(model, Optimizer(model))
+            save(folder, {"model": model})
+            if rank == 0:
+                load(other, value)
+            dist.barrier()
+
+
+def test_ranks_save_after_a_load_and_a_new_optimizer_also_if_their_module_is_not_converted(client, tmp_path):
+    ranks = partial(save_with_a_new_optimizer_after_a_load, tmp_path / "run")
+    on_ranks(2, ranks, client.table("unused", 1), tmp_path)
+
+
 @known_issue("A job can be shut out of a table that none of its hosts has trained")
 def test_a_job_trains_a_table_that_was_loaded_before_any_of_its_hosts_had(client):
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:

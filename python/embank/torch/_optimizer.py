@@ -309,7 +309,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "divide_by_initial_world_size=False. Leave that option out."
             )
         exchange = (self._early and self._early.vote) or self._exchange
-        return EmptySteps(self._membership, exchange, self._owners, self._date_for_other_hosts)
+        return EmptySteps(self._membership, exchange, self._owners, self._date_for_other_trainers)
 
     @property
     def join_device(self) -> torch.device:
@@ -456,7 +456,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         _shutting_out.before_step(
             it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
         )
-        self._date_for_other_hosts()
+        self._date_for_other_trainers()
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(self._client)
@@ -476,13 +476,12 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
                 _shutting_out.date_training(job.tables)
 
-    def _date_for_other_hosts(self) -> None:
-        _shutting_out.date_for_other_hosts(it.table for it in self._by_table if self._may_be_trained(it))
+    def _date_for_other_trainers(self) -> None:
+        trained = (table for it in self._owners if it.anchor.requires_grad for table in it.tables)
+        _shutting_out.date_for_other_trainers(filter(self._is_small_and_shared, trained))
 
-    def _may_be_trained(self, it: _TableGradients) -> bool:
-        """Whether it is a small table for which another rank may have a gradient."""
-        is_shared = not self._membership or self._membership.is_shared(it.table)
-        return it.table.name in self._loadable and is_shared and any(one.requires_grad for one in it.anchors)
+    def _is_small_and_shared(self, table: Table) -> bool:
+        return table.name in self._loadable and (not self._membership or self._membership.is_shared(table))
 
     def _job_on(self, client: Client) -> Job | None:
         if self._membership:

@@ -51,19 +51,23 @@ def note_arrival(tables: Iterable[Table]) -> None:
             table._open().date_arrival(arrival.dates)
 
 
-def date_for_other_hosts(tables: Iterable[Table]) -> None:
-    """Before a step, for tables that another host of a synchronous job may be training in it.
+def date_for_other_trainers(tables: Iterable[Table]) -> None:
+    """Before a step, for tables that another trainer of this host or synchronous job may be training in it.
 
-    The date counts only once this trainer has a gradient for the table too.
+    Their dates count for a step only once this trainer has a gradient for the table too. On one host it needs
+    none of its own: it takes over those of the cache when it saves, or declares the next job.
     """
     for table in tables:
-        job = table.job
-        if not (job and job.synchronous and job.hosts > 1) or _training(table, or_idle=True):
+        if not (job := table.job):
             continue
-        if not admits_late_trainers(job) or job._native.handovers() >= 2:
-            training = Training(table._open().identity(), is_idle=True)
+        has_other_hosts = job.synchronous and job.hosts > 1
+        if not (has_other_hosts or job.trainers > 1):
+            continue
+        training = _training(table, or_idle=True) or Training(table._open().identity(), is_idle=True)
+        table.client._trainings[table.name] = training
+        is_undated = has_other_hosts and training.is_idle and not training.dates
+        if is_undated and (not admits_late_trainers(job) or job._native.handovers() >= 2):
             _date_on([0], table, training)
-            table.client._trainings[table.name] = training
 
 
 def before_step(updates: Iterable[tuple[Table, Batch]]) -> None:
@@ -104,21 +108,13 @@ def refuse_if_shut_out(tables: Iterable[Table]) -> None:
             dates = training.dates | earlier
             _refuse_if_loaded(table, dates, {*sorted(training.dates)[:1], *earlier})
             training.dates = dates
-        elif idle := _training(table, or_idle=True):
-            shard = min(idle.dates)
-            is_loaded = idle.dates[shard] < _last_load(table, shard).shuts_out_before
-            if is_loaded and table.client._connect().is_trained(table.name):  # Perhaps by another host.
-                _refuse_if_loaded(table, idle.dates, [shard])
-
-
-def keep_dates_of_host(tables: Iterable[Table]) -> None:
-    """Once a save has ended their job, whose cache alone knew of the steps of this host's other trainers."""
-    for table in tables:
-        if _training(table, or_idle=True) or not (dates := table._open().job_trains_since()):
-            continue
-        # A trainer that has stepped it reports an earlier load, unless that was the job's own.
-        if dates[min(dates)] >= _last_load(table, min(dates)).shuts_out_before:
-            table.client._trainings[table.name] = Training(table._open().identity(), dates, is_idle=True)
+        elif (idle := _training(table, or_idle=True)) and (
+            dates := idle.dates | _earlier_dates_of_job(table, idle)
+        ):
+            shard = min(dates)
+            is_loaded = dates[shard] < _last_load(table, shard).shuts_out_before
+            if is_loaded and table.client._connect().is_trained(table.name):  # Perhaps by another trainer.
+                _refuse_if_loaded(table, dates, [shard])
 
 
 def _earlier_dates_of_job(table: Table, training: Training) -> dict[int, int]:

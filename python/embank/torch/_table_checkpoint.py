@@ -18,7 +18,7 @@ from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
 from embank.torch._past import past_of
 from embank.torch._ranks import Ranks
-from embank.torch._shutting_out import keep_dates_of_host, refuse_if_shut_out
+from embank.torch._shutting_out import refuse_if_shut_out
 from embank.torch._table_module import TableModule, table_modules
 
 _MOMENTS = "; at "
@@ -61,12 +61,10 @@ def save_rows(
         ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
         ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
         needed = sorted(set().union(*ranks.gather(own)))
-        on_host = [it for it in tables if it.job and it.job.trainers > 1]
         with between_jobs(modules):
             ranks.on_all(lambda: client.flush(tables), is_long=True)
             checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
             ranks.on_all(lambda: refuse_if_shut_out(tables))
-            ranks.on_all(lambda: keep_dates_of_host(it for it in on_host if not it.job))
         assert checkpoint is not None
         # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
         details = (
