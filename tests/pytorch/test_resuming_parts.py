@@ -95,6 +95,31 @@ def test_keeping_going_knows_every_ranks_rows_again_after_a_restore(client, tmp_
         on_ranks(2, job, client.table("unused", 1), tmp_path)
 
 
+def keep_going_from_a_save_without_a_step(folder, address, table, rank):
+    def model_on(client):
+        return embank.torch.Embedding(client.table(f"of-{rank}", 4))
+
+    optimizer = Optimizer(model := model_on(table.client))
+    model(IDS + 10**9).sum().backward()
+    optimizer.step()
+    save(folder, {"model": model})
+    for tables in "keep going", "roll back":
+        Optimizer(model := model_on(table.client))
+        resume(folder, {"model": model}, tables=tables)
+        save(folder, {"model": model})
+    with embank.connect(address) as other:
+        if rank == 0:
+            other.restore(folder / "tables")
+        dist.barrier()
+        resume(folder, {"model": model_on(other)}, tables="keep going")
+
+
+def test_and_also_if_the_save_came_right_after_a_resume(client, tmp_path):
+    with embank.local() as other:
+        job = partial(keep_going_from_a_save_without_a_step, tmp_path / "run", other.address)
+        on_ranks(2, job, client.table("unused", 1), tmp_path)
+
+
 class Choosy:
     """Loads only the keys that its model had at first."""
 
@@ -173,9 +198,9 @@ class Momentum(torch.optim.Optimizer):
 
 
 class Trainer:
-    def __init__(self, client, kind):
-        self.model = fully_shard(start(client))
-        self.optimizer = Optimizer(self.model, dense=kind(dense_parameters(self.model), 0.1))
+    def __init__(self, client, kind, parameters=dense_parameters, prefix=""):
+        self.model = fully_shard(start(client, prefix))
+        self.optimizer = Optimizer(self.model, dense=kind(parameters(self.model), 0.1))
 
     def state_dict(self):
         return {"model": self.model.state_dict(), "optimizer": self.optimizer.state_dict()}
@@ -186,11 +211,16 @@ class Trainer:
 
 
 def resume_a_sharded_trainer(folder, table, _rank):
-    for kind in torch.optim.Adam, partial(Momentum, is_whole=False), partial(Momentum, is_whole=True):
-        first = Trainer(table.client, kind)
+    for kind in (
+        (torch.optim.Adam, nn.Module.parameters),
+        (torch.optim.Adam, dense_parameters),
+        (partial(Momentum, is_whole=False), dense_parameters),
+        (partial(Momentum, is_whole=True), dense_parameters),
+    ):
+        first = Trainer(table.client, *kind)
         train(first.model, first.optimizer)
         save(folder, {"trainer": first})
-        expected, later = train(first.model, first.optimizer), Trainer(table.client, kind)
+        expected, later = train(first.model, first.optimizer), Trainer(table.client, *kind)
         for _ in range(2):
             resume(folder, {"trainer": later}, tables="roll back")
             assert train(later.model, later.optimizer) == pytest.approx(expected, rel=1e-5)

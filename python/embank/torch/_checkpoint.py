@@ -247,6 +247,7 @@ def _resume(
         ranks.on_first(lambda: check_the_rest() if is_checked and "rows" in saved else None)
         with between_jobs(modules):
             ranks.on_all(lambda: reopen(modules, saved["tables"]))
+    _keep_samples(modules, saved.get("rows", {}))
     for table in (it for module in modules for it in module.tables):
         past_of(table).resumed = saved["id"]
     return dict(saved["plain"])
@@ -281,6 +282,15 @@ def _samples_on_any_rank(modules: Sequence[TableModule], ranks: Ranks) -> dict[s
     for theirs in ranks.gather({name: ids for name, ids in own.items() if name not in samples}):
         samples = theirs | samples
     return samples
+
+
+def _keep_samples(modules: Sequence[TableModule], rows: Mapping[str, Any]) -> None:
+    """For a save before the next step. A load does this only where it checks the rows, on rank 0."""
+    for module in modules:
+        for number, table in enumerate(module.tables):
+            sample = rows.get(table.name, {}).get("sample")
+            if sample and (module._calls.recent[number] is None or _fingerprint.current_check()):
+                module._calls.recent[number] = Batch(sample)
 
 
 def _open(own: Sequence[Table], name: str) -> Table:
