@@ -387,6 +387,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](bug-idle-trainer-forgets-its-jobs-dates.md)
 - [After a load every `save` raised, even with a new optimizer](bug-every-save-raised-after-a-load.md)
 - [`"keep going"` refused the very rows of a save that came right after a resume](bug-save-after-a-resume-samples-no-rows.md)
+- [A job of one step that closes without a drain can lose it to its own late loader](bug-job-of-one-step-with-a-late-loader.md)
+- [Under FSDP2 an optimizer of your own can fail to step after `resume`](bug-sharded-keys-are-of-the-process.md)
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)

@@ -230,6 +230,31 @@ def test_an_optimizer_inside_an_object_gets_its_state_sharded(client, tmp_path):
     on_ranks(3, partial(resume_a_sharded_trainer, tmp_path / "run"), client.table("unused", 1), tmp_path)
 
 
+def resume_two_sharded_trainers(folder, table, _rank):
+    def trainers():
+        return {
+            str(it): Trainer(table.client, partial(Momentum, is_whole=it), prefix=f"{it}.") for it in (0, 1)
+        }
+
+    for it in (first := trainers()).values():
+        train(it.model, it.optimizer)
+    save(folder, first)
+    resume(folder, later := trainers(), tables="roll back")
+    try:
+        for it in later.values():
+            train(it.model, it.optimizer)
+    except RuntimeError as error:
+        assert "mixed torch.Tensor and DTensor" in str(error)
+        return False
+    return True
+
+
+@known_issue("Under FSDP2 an optimizer of your own can fail to step after `resume`")
+def test_two_optimizers_may_keep_state_of_one_name_whole_and_sharded(client, tmp_path):
+    ranks = partial(resume_two_sharded_trainers, tmp_path / "run")
+    expect(all(on_ranks(2, ranks, client.table("unused", 1), tmp_path)), "the whole state was sharded")
+
+
 @known_issue("An uncopied state dict is refused after a restore even if its dense weights never moved")
 def test_a_state_dict_loads_after_a_restore_if_only_the_rows_were_trained(client, tmp_path):
     optimizer = Optimizer(model := start(client))

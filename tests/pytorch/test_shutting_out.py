@@ -738,6 +738,22 @@ def test_a_job_trains_a_table_that_was_loaded_before_any_of_its_hosts_had(client
         expect(not any(list(pool.map(lambda it: is_refused(it[0][0], it[1]), hosts))), "it was shut out")
 
 
+@known_issue("A job of one step that closes without a drain can lose it to its own late loader")
+def test_a_job_of_one_step_with_a_late_loader_closes_without_a_drain(client):
+    for attempt in range(50):
+        with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+            jobs = []
+            for number in range(2):
+                model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+                optimizer = Optimizer(model)
+                load(model, 10)
+                jobs.append(own.job(f"run-{attempt}", model[0].tables, host=number, hosts=2))
+                step_on(model, optimizer, IDS)
+            errors = [it.exception() for it in [pool.submit(job.close) for job in jobs]]
+        assert all(isinstance(it, embank.UpdatesLost | None) for it in errors)
+        expect(not any(errors), (attempt, errors))
+
+
 def test_one_that_looked_up_just_before_a_load_trains_all_shards_after_a_first_step_on_one(client):
     loader = counter(client)
     with embank.connect(client.address, cache=EXACT) as own:
