@@ -104,6 +104,9 @@ class FetchTogether:
     Otherwise modules that are called one after the other would each wait for the servers in turn.
     """
 
+    _job: str | None = None
+    """The latest job of several hosts in which the model has trained."""
+
     def __init__(self, modules: Sequence[TableModule]) -> None:
         self._modules, self._guesser, self._evaluation_guesser = (
             list(modules),
@@ -142,6 +145,8 @@ class FetchTogether:
         if is_in_backward() or all(module._calls.ready for module in self._modules):
             return
         trains = any(module._is_training_call() for module in self._modules)
+        if trains:
+            self._forget_in_a_new_job()
         guesser = self._guesser if trains else self._evaluation_guesser
         guesses = guesser.guess((args, kwargs))
         if not (guesses or trains):  # An evaluation needs guesses of its own only if training's are wrong.
@@ -155,6 +160,12 @@ class FetchTogether:
         for training, wanted in by_mode.items():
             if wanted:
                 self._fetch(wanted, training)
+
+    def _forget_in_a_new_job(self) -> None:
+        """A job that resumes has learnt nothing yet, and the one that saved must read its rows alike."""
+        job = next((job for module in self._modules if (job := module.tables[0].job)), None)
+        if job and job.hosts > 1 and job.name != self._job:
+            self._guesser, self._job = Guesser(self._modules), job.name
 
     def _fetch(self, wanted: list[Request], training: bool) -> None:
         calls, modules = begin_calls(wanted, training), [module for module, _ in wanted]

@@ -180,15 +180,19 @@ class _Offer(NamedTuple):
     first_step: int
 
 
+def jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
+    return list(dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS))
+
+
 def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached.
 
     That is 0 if all the tables have since been replaced. Steps seed the rounding, so a second trial would
     otherwise not repeat the first.
     """
-    jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
+    jobs = jobs_of_optimizers(tables)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
-    reached = end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    reached = end_jobs(jobs, ranks, drain=ranks.size > 1)
     earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))
     kept: list[bool] = []
     ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))

@@ -194,7 +194,13 @@ def _meet(
     names = ranks.gather(own)
     if all(name is None for name in names):
         return None
-    ranks.on_all(membership.job.drain)
+    # A job that a restore has just declared holds nothing, and must go on from the step that was saved.
+    job = membership.job
+    is_new = job._drained_at == job.next_step and all(
+        past_of(it).is_just_restored for it in membership.tables
+    )
+    if not all(ranks.gather(is_new)):
+        ranks.on_all(job.drain)
     tables = [weight.table] if weight is not None else []
     others = [it for it in membership.tables if it.name in names and it.name != own]
     is_first = _writers(membership, call, names).get(own) == ranks.rank

@@ -15,7 +15,7 @@ from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
 from embank.torch import _anchor, _handed_out
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._fsdp import stepped_anchor
-from embank.torch._job import drain_declared_jobs, end_jobs, refuse_declared_jobs
+from embank.torch._job import drain_declared_jobs, end_jobs, jobs_of_optimizers, refuse_declared_jobs
 from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
 from embank.torch._shutting_out import refuse_if_shut_out
@@ -126,6 +126,8 @@ def restore_tables(
                 named[name] |= settings
         with between_jobs(modules, rolls_back=True):
             ranks.on_first(restore)
+            # Another model's, over the same tables. Their handles would stay in its job, and its history.
+            end_jobs(jobs_of_optimizers(tables), ranks, drain=False, may_lose=True)
             ranks.on_all(keep_named_rates)
             ranks.on_all(lambda: reopen(modules, saved))
         _handed_out.guard()

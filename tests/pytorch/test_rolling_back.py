@@ -1,0 +1,113 @@
+"""Ways to roll back other than `resume` on a model with one call for each table."""
+
+from copy import deepcopy
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+
+import embank
+from embank.torch import Optimizer, convert, restore_tables, resume, save, save_tables
+from known_issues import expect, known_issue
+
+
+class Pairs(nn.Module):
+    def __init__(self, asks_twice):
+        super().__init__()
+        torch.manual_seed(0)
+        self.users, self.items, self.asks_twice = nn.Embedding(200, 16), nn.Embedding(100, 16), asks_twice
+
+    def forward(self, ids):
+        if self.asks_twice:
+            good, bad = self.items(ids[:, 1]), self.items(ids[:, 2])
+        else:
+            good, bad = self.items(ids[:, 1:]).unbind(1)
+        return nn.functional.softplus((self.users(ids[:, 0]) * (bad - good)).sum(1)).mean()
+
+
+def make(client, asks_twice=False):
+    return convert(Pairs(asks_twice), client, optimizer=embank.Adagrad(0.1), if_exists="keep")
+
+
+def train(model, optimizer, rank, steps):
+    for step in steps:
+        draws = torch.rand(32, 3, generator=torch.Generator().manual_seed(2 * step + rank))
+        optimizer.zero_grad()
+        model((draws**2 * torch.tensor([200, 100, 100])).long()).backward()
+        optimizer.step()
+
+
+def rows_of(model):
+    return torch.cat([model.users.weight.detach(), model.items.weight.detach()])
+
+
+def own_host(table, rank):
+    return embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}"))
+
+
+def go_on_and_roll_back(folder, way, table, rank):
+    results = []
+    for rolls_back in False, True:
+        with own_host(table, rank) as client:
+            model = make(client, asks_twice=way == "two calls")
+            optimizer = Optimizer(model)
+            if not rolls_back:
+                train(model, optimizer, rank, range(60))
+            if way == "two calls":
+                call = partial(resume, tables="roll back") if rolls_back else save
+                call(folder, {"model": model, "optimizer": optimizer})
+            elif not rolls_back:
+                saved, state = save_tables(model, folder), deepcopy(model.state_dict())
+            else:
+                restore_tables(model, saved)
+                model.load_state_dict(state)
+            train(model, optimizer, rank, range(60, 120))
+            optimizer.drain()
+            results.append(rows_of(model))
+            dist.barrier()
+        dist.barrier()
+    return results
+
+
+@pytest.mark.parametrize("way", ["two calls", "state dict"])
+def test_a_job_that_rolls_back_has_the_bits_of_the_one_that_went_on(tmp_path, way):
+    with embank.local() as client:
+        job = partial(go_on_and_roll_back, tmp_path / "saved", way)
+        went_on, rolled_back = on_ranks(2, job, client.table("unused", 1), tmp_path)[0]
+    assert torch.equal(went_on, rolled_back)
+
+
+def load_into_a_second_model(folder, table, rank):
+    optimizer = Optimizer(first := make(table.client))
+    train(first, optimizer, rank, range(5))
+    saved, state, rows = save_tables(first, folder), deepcopy(first.state_dict()), rows_of(first)
+    train(first, optimizer, rank, range(5))
+    restore_tables(second := make(table.client), saved)
+    second.load_state_dict(state)
+    assert torch.equal(rows_of(second), rows)
+    dist.barrier()
+    train(second, optimizer := Optimizer(second), rank, range(5))
+    optimizer.drain()
+    assert not torch.equal(rows_of(second), rows)
+
+
+def test_a_second_model_is_rolled_back_while_the_first_has_its_job(tmp_path):
+    with embank.local() as client:
+        table = make(client).users.table  # With no other table, the restore begins a new history.
+        on_ranks(2, partial(load_into_a_second_model, tmp_path / "saved"), table, tmp_path)
+
+
+@known_issue("Lightning's `load_from_checkpoint` fails on several ranks if it comes before the `Trainer`")
+def test_ranks_roll_back_one_by_one_before_they_have_a_process_group(tmp_path):
+    with embank.local() as client, embank.connect(client.address) as other:
+        saved = save_tables(first := make(client), tmp_path)
+        restore_tables(first, saved)
+        restore_tables(make(other), saved)
+        try:
+            train(first, optimizer := Optimizer(first), 0, range(1))
+            optimizer.drain()
+        except (embank.HistoryChanged, embank.TableDropped, embank.UpdatesLost) as error:
+            expect(False, error)
