@@ -40,6 +40,8 @@ class Membership:
     """Of those."""
     assumes_all_ranks = False
     """Whether the rows' gradients are averaged over all ranks only because no group was given."""
+    is_between_jobs = False
+    """Whether a save or a restore has ended the job, and has not declared the next."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
@@ -88,7 +90,16 @@ class Membership:
             self.job.close()
             raise
 
+    def awaits_job(self) -> bool:
+        """Whether the next job is still to be declared, and no other has taken the tables meanwhile."""
+        return self.is_between_jobs and not any(table.job for table in self.tables)
+
     def open_job(self) -> Job:
+        if self.awaits_job() and not self.tables[0].client.closed:
+            raise RuntimeError(
+                "a save or a restore has failed after it ended this optimizer's job, and before it could "
+                "declare the next. Repeat that call on all ranks, and then train on."
+            )
         if self.job.closed and not self.tables[0].client.closed:
             raise RuntimeError(
                 "this optimizer's job is over. A table is in one job at a time, so a later "
@@ -151,7 +162,7 @@ class Membership:
             reasons = [reason for theirs in ranks.gather(why_not) for reason in theirs]
             if reasons:
                 return reasons[0]
-            self.job = declared.pop()
+            self.job, self.is_between_jobs = declared.pop(), False
             _OF_OPTIMIZERS[self.job] = found
             return None
         finally:
@@ -169,15 +180,19 @@ class _Offer(NamedTuple):
     first_step: int
 
 
+def jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
+    return list(dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS))
+
+
 def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached.
 
     That is 0 if all the tables have since been replaced. Steps seed the rounding, so a second trial would
     otherwise not repeat the first.
     """
-    jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
+    jobs = jobs_of_optimizers(tables)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
-    reached = end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+    reached = end_jobs(jobs, ranks, drain=ranks.size > 1)
     earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))
     kept: list[bool] = []
     ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
