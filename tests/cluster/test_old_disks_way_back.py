@@ -8,9 +8,10 @@ from pathlib import Path
 
 import embank
 from harness import Cluster, Node, wait_until
-from known_issues import IDS, counting_table, ones
+from known_issues import IDS, STEADY, counting_table, ones
 
 SHARDS = 6
+RUNBOOK = Path(__file__).parents[2] / "docs/runbook.md"
 
 
 def add(table: embank.Table, amount: int) -> None:
@@ -106,3 +107,55 @@ def test_the_right_disks_bring_back_every_shard_wherever_it_has_moved(tmp_path: 
         cluster.wait_until_redundant()
         assert values(cluster) == {11 + 10 * rounds}
         assert not warned_of(cluster)
+
+
+def test_the_way_back_gives_up_no_sound_shard_that_has_moved_to_those_servers(tmp_path: Path) -> None:
+    steps = RUNBOOK.read_text().split("### Old disks were noticed late")[1].lower()
+    lists_first = steps.index("list the shards") < steps.index("start the coordinators")
+
+    def in_state(state: str) -> set[int]:
+        return {it["id"] for it in cluster.status()["shards"] if it["state"] == state}
+
+    def on_both(disks: str) -> set[int]:
+        return set.intersection(*(shards_in(Path(f"{server.data}{disks}")) for server in pair))
+
+    with Cluster(tmp_path, servers=3, shards=SHARDS, coordinator_flags=STEADY) as cluster:
+        pair = cluster.holders(0)
+        (third,) = (server for server in cluster.servers if server not in pair)
+        third_id = cluster.id_of(third)
+        with embank.connect(cluster.address) as client:
+            table = counting_table(client)
+            add(table, 1)
+            for server in pair:
+                server.pause()
+                shutil.copytree(server.data, f"{server.data}-right")
+                server.resume()
+        theirs = on_both("-right")
+        sound = set(range(SHARDS)) - theirs
+        cluster.run("drain", third_id)
+        cluster.wait_until_redundant()
+        # Later epochs show that the copied disks are not those that the shards went on from.
+        for node in cluster.coordinators + cluster.servers:
+            node.kill()
+        for node in cluster.coordinators + pair:
+            node.start()
+        with embank.connect(cluster.address) as client:
+            add(client.table("counts"), 100)
+        wait_until(lambda: all(it["id"] != third_id for it in cluster.status()["servers"]), "it is forgotten")
+
+        listed = on_both("-right")
+        restart_with(cluster, pair, "right", keep_as="out")
+        wait_until(lambda: len(in_state("lost")) == len(on_both("")) == SHARDS, "all are lost")
+        cluster.run("accept-loss", *(listed if lists_first else on_both("")))
+        wait_until(lambda: theirs <= in_state("healthy"), "the listed shards serve")
+        assert in_state("lost") == sound != set()
+
+        # Step 6.
+        for server in pair:
+            server.kill()
+        for server in pair:
+            for name in (f"shard-{it}" for it in sound):
+                shutil.rmtree(server.data / name)
+                shutil.copytree(f"{server.data}-out/{name}", server.data / name)
+            server.start()
+        assert values(cluster) == {1, 101}
