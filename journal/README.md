@@ -271,6 +271,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`accept-loss` chose a damaged former copy, and wiped a sound one](bug-damaged-former-copy-wiped-a-sound-one.md)
 - [A restart just after `accept-loss` set the chosen former copy aside](bug-restart-orphaned-the-chosen-former-copy.md)
 - [A restart on a nearly full disk deleted the chosen former copy](bug-full-disk-deleted-the-chosen-former-copy.md)
+- [The chosen former copy was deleted if its server had not saved the choice](bug-unsaved-choice-of-a-former-copy.md)
 - [A sound copy was given up for one that had not been read yet](bug-sound-copy-gave-way-to-an-unread-one.md)
 - [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
 - [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)

@@ -9,6 +9,6 @@ The rows were deleted, and the next `accept-loss` started the shard EMPTY.
 
 **What it cost.** One more read of that file for each former copy.
 
-**What stays.** A former copy that is not known to be chosen still gives way on a nearly full disk, so that it never keeps the new copy out. That includes one whose server stopped before it had saved the choice.
+**What stays.** A former copy that is not known to be chosen still gives way on a nearly full disk, so that it never keeps the new copy out. One whose server stopped before it had saved the choice did too, until [a later fix](bug-unsaved-choice-of-a-former-copy.md) replaced this one.
 
 **The test.** `test_old_rows_that_were_chosen_outlast_a_restart_on_a_nearly_full_disk` in `tests/cluster/test_former_copies.py`.

@@ -221,7 +221,10 @@ def test_old_rows_that_were_chosen_outlast_a_restart_and_a_loss_of_long_ago(tmp_
         assert counts(cluster) == {1}
 
 
-def test_old_rows_that_were_chosen_outlast_a_restart_on_a_nearly_full_disk(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_saved_choice", [True, False])
+def test_old_rows_that_were_chosen_outlast_a_restart_on_a_nearly_full_disk(
+    tmp_path: Path, has_saved_choice: bool
+) -> None:
     cluster = Cluster(tmp_path, servers=3, shards=1, server_flags=SLOW_COPIES)
     disks = {node: FaultyDisk(node, slow_sync_ms=200) for node in cluster.servers + cluster.coordinators}
     with cluster:
@@ -230,6 +233,7 @@ def test_old_rows_that_were_chosen_outlast_a_restart_on_a_nearly_full_disk(tmp_p
         lose_in_mid_copy(cluster, stale)
         cluster.id_of(backup.start())
 
+        map_before = (stale.data / "map").read_bytes()
         disks[stale].refuse_new_names("orphan-0")
         assert f"from the copy on server {stale_id}," in accept_loss(cluster)
         wait_until(disks[stale].has_refused, "it is about to go back")
@@ -237,6 +241,8 @@ def test_old_rows_that_were_chosen_outlast_a_restart_on_a_nearly_full_disk(tmp_p
             client.table("later-table", dim=1)
         wait_until(lambda: b"later-table" in (stale.data / "map").read_bytes(), "it has saved the choice")
         stale.kill()
+        if not has_saved_choice:
+            (stale.data / "map").write_bytes(map_before)
         disks[stale].make_room()
         stale.args += nearly_full(tmp_path)
         # So the server goes without a map for a while.

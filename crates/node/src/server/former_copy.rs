@@ -24,8 +24,6 @@ pub(super) struct FormerCopy {
     /// Where its log ends, unless the run that left it could not note that.
     tip: Option<Position>,
     bytes: u64,
-    /// Whose former copy the shard was to start from, by the saved map. That holds until this run has a map.
-    chosen_before: Option<ServerId>,
 }
 
 impl FormerCopy {
@@ -45,16 +43,17 @@ impl FormerCopy {
         server.capacity.count_reclaimable(0, bytes);
         hosted.drive(|replica, _| replica.note_former(tip));
         tracing::info!(shard = shard.0, bytes, "keeping a replica's old rows until the new ones are here");
-        let chosen_before = server.data_dir.saved_map().and_then(|map| chosen(&map, shard));
-        Ok(Some(Self { shard, tip, bytes, chosen_before }))
+        Ok(Some(Self { shard, tip, bytes }))
     }
 
     /// Whether it is time to [`Self::end`] it.
     pub fn is_due(&self, server: &Server, hosted: &HostedReplica) -> bool {
         let report = hosted.drive(|replica, _| replica.report());
         let has_rows = report.is_some_and(|it| it.rows == RowsHeld::Ready && it.tip.index.0 > 0);
+        // The saved map may lack the choice of this copy, and no new one arrives before this run has a map.
+        let Some(map) = server.map() else { return has_rows };
         // Until a shard has started from a former copy, its loss may have to be accepted again, from this one or another.
-        let chosen = server.map().map_or(self.chosen_before, |map| chosen(&map, self.shard));
+        let chosen = chosen(&map, self.shard);
         has_rows
             || (server.capacity.is_disk_nearly_full() && chosen != Some(server.member.server))
             || (self.was_given_up(server) && chosen.is_none())
