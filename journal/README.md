@@ -391,6 +391,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [The way back from old disks left shards behind, and cleared their warnings](bug-way-back-from-old-disks-left-shards-behind.md)
 - [The way back from old disks gave up sound shards](bug-way-back-gave-up-sound-shards.md)
+- [Restarts of the cluster wiped the warnings about old disks](bug-restarts-wiped-old-disk-warnings.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)

@@ -52,6 +52,8 @@ pub(crate) fn note(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId, prim
     }
     map.cold_starts.retain(|it| it.history == history && (it.shard, it.ended) != (shard, ended));
     map.cold_starts.insert(0, ColdStart { shard, ended, tip: log.tip, history, lost_through: None });
+    // Known losses stay.
+    map.cold_starts.sort_by_key(|it| it.lost_through.is_none());
     map.cold_starts.truncate(MAX_COLD_STARTS);
 }
 

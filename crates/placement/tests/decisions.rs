@@ -5,9 +5,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use embank_placement::{
-    Change, ClusterMap, ClusterSettings, Contact, Coordinator, CoordinatorId, FollowerStatus, Incarnation,
-    MAX_MAP_BYTES, Member, Pair, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, SlowDisk,
-    Space, Twin,
+    Change, ClusterMap, ClusterSettings, ColdStart, Contact, Coordinator, CoordinatorId, FollowerStatus,
+    Incarnation, MAX_MAP_BYTES, Member, Pair, Position, ReplicaReport, Report, Reporter, RowsHeld,
+    ServerState, SlowDisk, Space, Twin,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
@@ -400,6 +400,35 @@ fn giving_up_an_awaited_learner_does_not_hide_an_epoch_that_only_its_log_remembe
         }
         assert_eq!(cluster.map().shards[0].newest().unwrap().primary.server, next_primary);
     }
+}
+
+#[test]
+fn a_restart_of_many_shards_keeps_the_warning_about_old_disks() {
+    let mut cluster = Cluster::new(300, 2, 1);
+    let mut map = cluster.map().clone();
+    map.revision += 1;
+    map.cold_starts.push(ColdStart {
+        shard: ShardId(0),
+        ended: Pair { epoch: Epoch(0), ..map.shards[0].active.unwrap() },
+        tip: Position::default(),
+        history: map.catalog.history,
+        lost_through: Some(LogIndex(7)),
+    });
+    cluster.coordinator.handle_stored(cluster.now, Arc::new(map));
+    cluster.run(1);
+    let disks = [0, 1].map(|server| cluster.report(server).replicas);
+    for _ in 0..100 {
+        cluster.now = cluster.now + Duration::from_millis(100);
+        for (server, replicas) in (0..).zip(disks.clone()) {
+            let member = Member { incarnation: Incarnation(2), ..member(server) };
+            let report = Report { member, replicas, clean_start: true, ..cluster.report(server) };
+            cluster.coordinator.handle_report(cluster.now, report);
+        }
+        if let Some(next) = cluster.coordinator.decide(cluster.now) {
+            cluster.coordinator.handle_stored(cluster.now, Arc::new(next));
+        }
+    }
+    assert_eq!((cluster.map().cold_starts.len(), cluster.map().late_losses().count()), (256, 1));
 }
 
 #[test]
