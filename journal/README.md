@@ -283,6 +283,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
 - [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)
 - [A server that could not save its map stopped its shards](bug-unsaved-map-stopped-shards.md)
+- [One saved map passed for a sound disk, and training stalled](bug-one-saved-map-passed-for-a-sound-disk.md)
 - [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
 - [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
 - [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)

@@ -42,6 +42,6 @@ pub use map::{
 };
 pub use marks::{Mark, Marks};
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space};
-pub use reporter::Reporter;
+pub use reporter::{MapSaves, Reporter};
 pub use slow_disks::SlowDisk;
 pub use twins::Twin;

@@ -33,7 +33,7 @@ pub struct Report {
     /// The room that it has for more rows.
     pub free: Space,
     /// One of its replicas has not run for seconds, though the rest of the process does. Or they all wait for
-    /// tables that it cannot save.
+    /// tables that it cannot save, or did until lately.
     pub hung: bool,
     /// Its previous run synced its logs before it stopped.
     pub clean_start: bool,

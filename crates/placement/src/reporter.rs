@@ -17,12 +17,25 @@ use crate::server_maps::ServerMaps;
 const HANG_TIMEOUTS: u32 = 4;
 const SHORTEST_HANG: Duration = Duration::from_secs(4);
 
+/// How a server's saves of the map have lately gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MapSaves {
+    /// Any failure was a passing one.
+    Work,
+    /// Every one has failed for a while.
+    Fail,
+    /// They failed, and too few have succeeded in a row since.
+    OnTrial,
+}
+
 /// Decides when a server reports, and which maps it obeys.
 #[derive(Debug)]
 pub struct Reporter {
     last: Report,
     maps: ServerMaps,
-    map_saves_fail: bool,
+    map_saves: MapSaves,
+    /// It could not save a catalog, and its saves have not come to work since.
+    is_stuck: bool,
     relay: MapRelay,
     /// Of the shards that this server is a witness for.
     marks: Marks,
@@ -60,7 +73,8 @@ impl Reporter {
         Self {
             last,
             maps: ServerMaps::new(saved),
-            map_saves_fail: false,
+            map_saves: MapSaves::Work,
+            is_stuck: false,
             relay: MapRelay::default(),
             marks: Marks::default(),
             mark_sender: MarkSender::default(),
@@ -174,16 +188,21 @@ impl Reporter {
         (self.last.free, self.last.disk_full) = (free, free.disk_bytes == 0);
     }
 
-    /// Says whether the map cannot be saved, and has not for a while.
-    pub fn set_map_saves_fail(&mut self, they_do: bool) {
-        self.map_saves_fail = they_do;
+    /// Says how the saves of the map go.
+    pub fn set_map_saves(&mut self, saves: MapSaves) {
+        self.map_saves = saves;
     }
 
     /// The report for every coordinator, if one is due or a replica has news.
     pub fn poll_report(&mut self, now: Time, mut replicas: Vec<ReplicaReport>) -> Option<Report> {
-        // A full disk has its own rule.
-        let is_stuck = self.map_saves_fail && self.maps.has_unsaved_catalog() && !self.last.disk_full;
-        self.last.hung = self.is_hung(now, &replicas) || is_stuck;
+        self.is_stuck = match self.map_saves {
+            // A full disk has its own rule.
+            _ if self.last.disk_full => false,
+            MapSaves::Work => false,
+            MapSaves::Fail => self.is_stuck || self.maps.has_unsaved_catalog(),
+            MapSaves::OnTrial => self.is_stuck,
+        };
+        self.last.hung = self.is_hung(now, &replicas) || self.is_stuck;
         self.reachability.excuse(&mut replicas, now, self.awake.0, self.settings.failure_timeout);
         let has_news = !replicas.iter().map(summary).eq(self.last.replicas.iter().map(summary));
         if !has_news && now < self.next_wake() {

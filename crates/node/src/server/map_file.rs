@@ -1,11 +1,10 @@
 //! The thread that saves each new cluster map in the data folder, so that the control thread waits for no disk.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use embank_placement::ClusterMap;
+use embank_placement::{ClusterMap, MapSaves};
 use tokio::sync::watch;
 
 use super::Server;
@@ -14,12 +13,14 @@ use super::Server;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// So many failures in a row are no passing trouble.
 const LASTING_FAILURES: u32 = 10;
+/// That trouble is over after so many saves in a row, which take 5 s. One may owe its inode to a deleted replica.
+const TRIAL_SAVES: u32 = 26;
 
 /// The newest map that a server has, and the newest that is on its disk.
 pub(super) struct MapFile {
     newest: watch::Sender<Option<Arc<ClusterMap>>>,
     wake: SyncSender<()>,
-    keeps_failing: Arc<AtomicBool>,
+    saves: watch::Receiver<MapSaves>,
     pub saved: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
@@ -28,11 +29,10 @@ impl MapFile {
     pub fn start(server: Arc<Server>, found: Option<Arc<ClusterMap>>) -> std::io::Result<Self> {
         let (newest, to_save) = watch::channel(found.clone());
         let ((wake, woken), (done, saved)) = (sync_channel(1), watch::channel(None));
-        let keeps_failing = Arc::<AtomicBool>::default();
-        let failing = keeps_failing.clone();
-        let work = move || save_maps(&server, found, &woken, &to_save, &done, &failing);
+        let (verdict, saves) = watch::channel(MapSaves::Work);
+        let work = move || save_maps(&server, found, &woken, &to_save, &done, &verdict);
         std::thread::Builder::new().name("map-file".into()).spawn(work)?;
-        Ok(Self { newest, wake, keeps_failing, saved })
+        Ok(Self { newest, wake, saves, saved })
     }
 
     /// Has `map` saved soon, unless a newer one comes first.
@@ -41,9 +41,9 @@ impl MapFile {
         let _ = self.wake.try_send(());
     }
 
-    /// Whether every save has failed for a while.
-    pub fn keeps_failing(&self) -> bool {
-        self.keeps_failing.load(Relaxed)
+    /// How the last saves went.
+    pub fn saves(&self) -> MapSaves {
+        *self.saves.borrow()
     }
 
     /// Where other tasks can see the newest map, saved or not.
@@ -58,10 +58,10 @@ fn save_maps(
     woken: &Receiver<()>,
     newest: &watch::Receiver<Option<Arc<ClusterMap>>>,
     saved: &watch::Sender<Option<Arc<ClusterMap>>>,
-    keeps_failing: &AtomicBool,
+    verdict: &watch::Sender<MapSaves>,
 ) {
-    let mut failures = 0_u32;
-    while failures > 0 || woken.recv().is_ok() {
+    let (mut failures, mut trial_left) = (0_u32, 0_u32);
+    while failures > 0 || trial_left > 0 || woken.recv().is_ok() {
         let Some(map) = newest.borrow().clone() else { continue };
         if on_disk.as_ref().is_some_and(|old| map.catalog.may_remove_rows_of(&old.catalog)) {
             server.capacity.make_way_for_removal();
@@ -69,16 +69,29 @@ fn save_maps(
         match server.data_dir.save_map(&map) {
             Ok(()) => {
                 (failures, on_disk) = (0, Some(map.clone()));
+                trial_left = trial_left.saturating_sub(1);
                 saved.send_replace(Some(map));
             }
             Err(error) => {
                 failures = failures.saturating_add(1);
-                if failures == 1 {
+                if failures >= LASTING_FAILURES || trial_left > 0 {
+                    trial_left = TRIAL_SAVES;
+                } else if failures == 1 {
                     tracing::error!("cannot save the cluster map, so changes to tables wait: {error:#}");
                 }
-                std::thread::sleep(RETRY_DELAY);
             }
         }
-        keeps_failing.store(failures >= LASTING_FAILURES, Relaxed);
+        // There each save could use up some of the room that is held for a removal.
+        if server.capacity.is_disk_nearly_full() {
+            trial_left = 0;
+        }
+        verdict.send_replace(match (failures, trial_left) {
+            (LASTING_FAILURES.., _) => MapSaves::Fail,
+            (_, 1..) => MapSaves::OnTrial,
+            _ => MapSaves::Work,
+        });
+        if failures > 0 || trial_left > 0 {
+            std::thread::sleep(RETRY_DELAY);
+        }
     }
 }

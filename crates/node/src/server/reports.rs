@@ -144,7 +144,7 @@ pub(super) async fn run(
         pinger.answers().into_iter().for_each(|(from, at)| reporter.handle_pong(at, from));
         let max_copies = server.open_files.max_copies(server.replica_files, true);
         reporter.set_free_space(server.capacity.free_space(max_copies as u32));
-        reporter.set_map_saves_fail(map_file.keeps_failing());
+        reporter.set_map_saves(map_file.saves());
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
             let mut usage = server.capacity.usage();
             usage.retention = summaries.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));

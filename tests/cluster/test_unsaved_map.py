@@ -1,0 +1,45 @@
+"""A server that could not save its map is not trusted with shards for one save that succeeds."""
+
+import itertools
+import time
+from pathlib import Path
+
+import embank
+from harness import Cluster, wait_until
+from harness.disk import FaultyDisk
+from known_issues import IDS, STEADY, counting_table, ones
+
+# The server needs room for 5 s to prove itself.
+BRIEF_S = 4
+
+
+def test_a_server_that_finds_an_inode_for_a_moment_stays_relieved(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=3, shards=1, coordinator_flags=STEADY)
+    disks = {server: FaultyDisk(server) for server in cluster.servers}
+    with cluster, embank.connect(cluster.address) as client:
+        table = counting_table(client)
+        server = cluster.holders()[0]
+        disk, advice = disks[server], f"Server {cluster.id_of(server)} is stuck"
+
+        def is_stuck() -> bool:
+            return advice in cluster.run("status")
+
+        disk.refuse_new_names("/map")
+        for attempt in itertools.count():
+            name = f"new-table-{attempt}"
+            client.table(name, dim=1)
+            wait_until(is_stuck, "it cannot save the table")
+            began = time.monotonic()
+            disk.make_room()
+            wait_until(lambda name=name: name.encode() in (server.data / "map").read_bytes(), "it has")
+            disk.refuse_new_names("/map")
+            if time.monotonic() < began + BRIEF_S:
+                break
+        # Time for a report that says otherwise, which a slow machine can only hide.
+        time.sleep(3)
+        wait_until(is_stuck, "it is still named")
+        table.update(IDS, -ones(len(IDS), 1))
+        table.flush()
+
+        disk.make_room()
+        wait_until(lambda: not is_stuck(), "its saves have succeeded for a while")
