@@ -331,6 +331,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [After a lost map, empty servers formed a new cluster and shut out the old ones](bug-empty-servers-formed-a-new-cluster.md)
+- [An empty server was taken for one with the lost map](bug-empty-server-passed-for-the-lost-cluster.md)
 - [A worker of an abandoned map read and wrote another table](bug-worker-of-an-abandoned-map.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)

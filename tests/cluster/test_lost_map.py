@@ -470,6 +470,17 @@ def test_a_stray_server_does_not_stop_a_cluster_that_has_no_table_yet(tmp_path: 
         assert all(server.running for server in ours.servers)
 
 
+def test_a_server_that_never_had_a_table_is_not_taken_for_one_with_the_lost_map(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "ours", 1, 1) as ours, Cluster(tmp_path / "theirs", 1, 1) as theirs:
+        write(ours.address, ads=1)
+        (stray,) = theirs.servers
+        wait_until(partial(has_saved, stray, stray.address), "it has saved its map")
+        stray.kill()
+        done = run_embank("server", "--coordinator", ours.address, "--data", stray.data)
+        assert "has no rows" in done.stderr
+        assert "A new cluster has formed" not in done.stderr + ours.run("status")
+
+
 def test_the_old_rows_come_back_after_a_new_cluster_has_made_a_table(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=2) as cluster:
         old, _ = lose_map_to_a_new_cluster(cluster)

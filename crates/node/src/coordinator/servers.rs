@@ -64,7 +64,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         Err(Error::Refused(why)) => {
             tracing::warn!(peer = %link.peer, %why, "refused a server");
             let has_data = !join.newest_map.as_ref().is_some_and(|map| map.is_blank())
-                && !has_stood_in(&join, &coordinator.map());
+                && !has_stood_in(&join, &coordinator.map())
+                && !has_no_rows_beside(&join, &coordinator.map());
             join.identity.filter(|_| has_data).inspect(|&server| coordinator.refusals.add(server, &why));
             return Ok(link.sender.send(&CoordinatorMessage::Refused(why.to_string())).await?);
         }
@@ -170,6 +171,14 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
         Some(_) if has_stood_in(join, &map) && !join.is_unused => {
             return Err(Cause::Other(STOOD_IN.into()).into());
         }
+        Some(Identity { cluster, .. }) if has_own_shards(join, &map) && has_no_rows_beside(join, &map) => {
+            return Err(Cause::Other(format!(
+                "the data folder belongs to another cluster ({cluster}) than the coordinator ({}), and has no rows, \
+                 since it never had a table: check --coordinator. If that is right, start this server on an empty folder",
+                map.cluster
+            ))
+            .into());
+        }
         Some(Identity { cluster, .. }) if !join.is_unused || has_own_shards(join, &map) => {
             return Err(Cause::Other(format!(
                 "the data folder belongs to another cluster ({cluster}) than the coordinator ({}): \
@@ -205,6 +214,12 @@ fn has_stood_in(join: &Join, ours: &ClusterMap) -> bool {
 /// Whether the server's cluster has shards, and is not known to have ended.
 fn has_own_shards(join: &Join, ours: &ClusterMap) -> bool {
     join.newest_map.as_ref().is_some_and(|theirs| !theirs.is_blank() && !theirs.stands_in_for(ours))
+}
+
+/// Whether the server is of another cluster and never had a table, while `ours` has. It may have stood in under an earlier leader.
+fn has_no_rows_beside(join: &Join, ours: &ClusterMap) -> bool {
+    let is_unused = |theirs: &Arc<ClusterMap>| theirs.cluster != ours.cluster && theirs.is_unused();
+    !ours.is_unused() && join.newest_map.as_ref().is_some_and(is_unused)
 }
 
 /// Takes a server's map if it is newer than `ours`, and fails if the server may not report under `ours`.
