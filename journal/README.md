@@ -390,6 +390,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
+- [A clone takes the real cluster's marks](bug-clone-takes-the-real-marks.md)
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [The way back from old disks left shards behind, and cleared their warnings](bug-way-back-from-old-disks-left-shards-behind.md)
 - [The way back from old disks gave up sound shards](bug-way-back-gave-up-sound-shards.md)
