@@ -12,7 +12,7 @@ from known_issues import IDS, counting_table, expect, known_issue, ones, within
 
 @known_issue("A snapshot of a running cluster can start with its shards `lost` if it reaches that cluster")
 def test_a_clone_whose_coordinator_is_late_serves(tmp_path: Path) -> None:
-    flags = ["--failure-timeout", 60]
+    flags = ["--failure-timeout", 20]
     clone = Cluster(tmp_path / "clone", servers=3, shards=1, coordinator_flags=flags)
     with (
         Cluster(tmp_path / "real", servers=3, shards=1, coordinator_flags=flags) as real,
