@@ -297,6 +297,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A follower that was started during an outage exited](bug-follower-exits-in-an-outage.md)
 - [A follower exited when its folder was away for a few seconds](bug-follower-exits-when-its-folder-is-away.md)
 - [A timer never pruned a disk that its checkpoints had filled](bug-timer-never-pruned-a-full-disk.md)
+- [A save in an outage of the coordinators ended the optimizer's job for good](bug-failed-save-ended-the-job.md)
+- [A load after `restore_tables` moved the job on by 62 steps](bug-load-after-a-restore-moved-the-job-on.md)
+- [A job that looks a table up twice in a step had other bits after a roll-back](bug-two-lookups-changed-a-resumed-jobs-bits.md)
+- [Lightning's `load_from_checkpoint` raised on several ranks](bug-load-from-checkpoint-on-several-ranks.md)
+- [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](bug-expiry-refused-a-restored-state-dict.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
 - [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
 - [A reader died of SIGBUS when its export was deleted on a network file system](bug-reader-dies-when-files-vanish.md)
@@ -387,6 +392,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
 - [A host that had not stepped a table saved after a load had shut its job out](bug-idle-host-saves-after-a-load.md)
+- [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](bug-idle-trainer-forgets-its-jobs-dates.md)
+- [After a load every `save` raised, even with a new optimizer](bug-every-save-raised-after-a-load.md)
+- [`"keep going"` refused the very rows of a save that came right after a resume](bug-save-after-a-resume-samples-no-rows.md)
+- [A job of one step that closes without a drain can lose it to its own late loader](bug-job-of-one-step-with-a-late-loader.md)
+- [Under FSDP2 an optimizer of your own can fail to step after `resume`](bug-sharded-keys-are-of-the-process.md)
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
