@@ -78,6 +78,11 @@ pub(crate) fn free_disk_bytes(path: &Path) -> io::Result<u64> {
     Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
+/// How many more files that file system takes, if it says.
+pub(crate) fn free_inodes(path: &Path) -> Option<u64> {
+    rustix::fs::statvfs(path).ok().filter(|disk| disk.f_files > 0).map(|disk| disk.f_favail)
+}
+
 /// Has the allocator keep up to `bytes` of freed memory for each thread, and use it for large buffers too.
 ///
 /// By default it returns most buffers of a megabyte to the kernel, which then has to find and clear every page anew.

@@ -8,6 +8,7 @@ use embank_placement::{ClusterMap, MapSaves};
 use tokio::sync::watch;
 
 use super::Server;
+use crate::host;
 
 /// A disk that is full to the last byte is tried again this often.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -15,6 +16,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const LASTING_FAILURES: u32 = 10;
 /// That trouble is over after so many saves in a row, which take 5 s. One may owe its inode to a deleted replica.
 const TRIAL_SAVES: u32 = 26;
+/// With fewer free inodes they do not count, since the next replicas would use those up.
+const AMPLE_INODES: u64 = 128;
 
 /// The newest map that a server has, and the newest that is on its disk.
 pub(super) struct MapFile {
@@ -69,7 +72,11 @@ fn save_maps(
         match server.data_dir.save_map(&map) {
             Ok(()) => {
                 (failures, on_disk) = (0, Some(map.clone()));
-                trial_left = trial_left.saturating_sub(1);
+                if trial_left > 0
+                    && host::free_inodes(server.data_dir.path()).is_none_or(|free| free >= AMPLE_INODES)
+                {
+                    trial_left -= 1;
+                }
                 saved.send_replace(Some(map));
             }
             Err(error) => {
