@@ -1,20 +1,20 @@
 # A failover while one host waits for another can end a job that has lost nothing
 
-Found by an independent tester of [the fix for a late host](bug-late-host-ended-a-healthy-job.md). It is partly fixed.
+Found by an independent tester of [the fix for a late host](bug-late-host-ended-a-healthy-job.md). It is open.
 
-**How it showed.** As that bug, with a primary killed during the wait. The waiting host got `UpdatesLost`, though none of its rows had expired.
+**How it shows.** As that bug, with a primary killed during the wait. The waiting host gets `UpdatesLost`, though none of its rows has expired.
 
-**The cause.** Any new connection counted as a cut, so the unsent half was dated by when its step was given. The shard had forgotten which ids expired since, and blamed a new id.
+Another tester saw it after a pause of 4 s and a failover 16 s later, for rows that had expired between the two.
 
-**The fix.** The wait up to the first lost connection is no delay (`crates/cache/src/shard/dating.rs`). So rows that expired before a failover end no job, as in the tester's case.
-
-**What stays open.** Rows that expire later in the wait still do, once the shard has forgotten their ids. It then sees just what it sees of a row that went in the cut.
+**The cause.** Any lost connection ends the excuse of a wait, so every expiry since the step was given counts. The shard has forgotten which ids went, and blames a new id.
+It then sees just what it sees of a row that went in the cut.
 
 **What was tried.**
 
 - Counting only the time without a connection (`dc4e15c5`). That [hid real losses](bug-wait-hid-an-expiry-in-a-cut.md), which is worse.
+- Excusing the wait up to 4 s before its first cut (`0e9c4b28`). That [hid others](bug-wait-hid-an-expiry-early-in-a-cut.md).
 - Excusing the whole wait if the round's notices never stopped for over 4 s. It passed its tests and was dropped: by reading, a row that is overdue can be swept in however short a gap.
 
-**Left to try.** A push could also say when its last cut ended and its ids were spared again. That needs another field.
+**Left to try.** A round's notice could say from which entry on it has spared the named ids, and a push could carry that stretch. That needs new fields.
 
-**The tests.** `nor_does_it_if_the_primary_changes_in_that_wait` and the test after it, in `crates/cache/tests/cache/expiry.rs`. `a_failover_ends_no_job_though_very_many_other_rows_expire_later_in_the_wait` is expected to fail.
+**The tests.** Three in `crates/cache/tests/cache/expiry.rs` are expected to fail: `nor_does_it_if_the_primary_changes_in_that_wait`, `a_long_outage_of_the_shard_in_such_a_wait_...` and `a_failover_ends_no_job_though_...`.

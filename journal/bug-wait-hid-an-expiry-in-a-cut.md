@@ -7,9 +7,9 @@ The 20 started afresh, and the job closed without an error. So it did after a pa
 
 **The cause.** The host added up all its time with a connection, and the shard excused that much from the step's date on. So a wait after a cut excused the cut itself, once the shard had forgotten the ids.
 
-**The fix.** A wait counts only until 4 s before the host first lost its connection, since a silent cut takes that long to show. If the host had missed a timer before that, as in a pause, it counts from the timer (`crates/cache/src/shard/dating.rs`).
+**The fix.** Any lost connection ends the excuse (`crates/cache/src/shard/dating.rs`). A first fix kept the wait up to the cut, which [left a hole](bug-wait-hid-an-expiry-early-in-a-cut.md).
 
-**What it cost.** The false alarm is back for rows that expire after a failover, and is a known issue again. No format has changed.
+**What it cost.** The false alarm is back, and is a known issue again. No format has changed.
 A pause that leaves the connection standing is [still open](bug-expiry-untold-under-a-waiting-step.md).
 
 **The tests.** `a_wait_after_a_cut_does_not_hide_a_forgotten_expiry_in_the_cut` and the test after it, in `crates/cache/tests/cache/expiry.rs`.

@@ -116,7 +116,7 @@ pub struct PushedRows {
     /// A primary has said that these rows were in an open round at this entry. So no expiry up to it has harmed them.
     pub spared_through: Option<LogIndex>,
     /// For so long after they were made, their synchronous host waited for others or was paused. An expiry in that time
-    /// counts only if the shard knows that it took one of these rows.
+    /// counts only if the shard knows that it took one of these rows. It is 0 once the host has lost a connection.
     pub waited_ms: u32,
 }
 

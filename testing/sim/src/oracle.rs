@@ -206,6 +206,8 @@ impl Oracle {
         for block in &mut push.tables {
             (block.rows.made_since_ms, block.rows.spared_through) = (None, None);
         }
+        // Nor whether a cut has ended the excuse of its wait, which decides no more.
+        push.tables.iter_mut().for_each(|block| block.rows.waited_ms = 0);
         let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
                 table: block.table,

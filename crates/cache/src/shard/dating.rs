@@ -13,8 +13,6 @@ use crate::stream::{Question, ReadNumber};
 
 /// No row's fate turns on a shorter wait, so pushes do not name it.
 const SHORTEST_WAIT: Duration = Duration::from_secs(1);
-/// A cut may take this long to show, since a host gives up a silent connection only then.
-const TIME_TO_NOTICE: Duration = Duration::from_secs(4);
 
 /// See [`embank_wire::PushedRows::made_by`]. It also has the host's own time. The default is none.
 #[derive(Clone, Copy, Default)]
@@ -49,8 +47,6 @@ pub(super) struct Dating {
     given: Date,
     /// Whether the connection has been lost or replaced since then.
     pub was_cut_off: bool,
-    /// When that first showed, or else the host was paused before it.
-    disturbed_at: Option<Time>,
     /// That of the step under way. A synchronous host has one only until the round has closed: from then on the shard
     /// keeps the rows whose updates it holds, or gives its job up as a whole.
     pub step: Date,
@@ -66,23 +62,14 @@ impl Dating {
     }
 
     pub fn note_given_step(&mut self, at: Time, is_connected: bool) {
-        (self.given, self.was_cut_off, self.disturbed_at) = (self.date(at), !is_connected, None);
+        (self.given, self.was_cut_off) = (self.date(at), !is_connected);
     }
 
-    /// The host has been paused since any timer that it has `missed`.
-    pub fn note_time(&mut self, now: Time, missed: Option<Time>) {
-        self.disturbed_at = self.disturbed_at.or(missed).or(self.was_cut_off.then_some(now));
-    }
-
-    /// Dates a half of a step by when it was given. A synchronous host may have waited for other hosts since. That counts
-    /// only up to its first cut, however brief: a row may go in any, and a push cannot say where in the wait they lay.
+    /// Dates a half of a step by when it was given. A synchronous host may have waited for other hosts since. Any cut
+    /// ends that excuse: a row that was spared may go at its very start, and the host cannot tell when that was.
     pub fn begin_half(&mut self, now: Time, mode: Mode) {
-        let waited = if self.was_cut_off {
-            (self.disturbed_at.unwrap_or(now) - self.given.time()).saturating_sub(TIME_TO_NOTICE)
-        } else {
-            now - self.given.time()
-        };
-        let has_waited = mode == Mode::Synchronous && waited >= SHORTEST_WAIT;
+        let waited = now - self.given.time();
+        let has_waited = mode == Mode::Synchronous && !self.was_cut_off && waited >= SHORTEST_WAIT;
         self.waited_ms = if has_waited { waited.as_millis().try_into().unwrap_or(u32::MAX) } else { 0 };
         self.step = self.given;
     }

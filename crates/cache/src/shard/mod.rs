@@ -223,7 +223,7 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
-        self.state.dating.was_cut_off = true;
+        (self.state.dating.was_cut_off, self.state.dating.waited_ms) = (true, 0);
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -243,8 +243,7 @@ impl ShardCache {
     /// Does all that can be done, except for the second half of a step.
     pub fn advance(&mut self, now: Time) {
         self.state.now = now;
-        let missed = self.state.stream.pushes.heard.note_time(now);
-        self.state.dating.note_time(now, missed);
+        self.state.stream.pushes.heard.note_time(now);
         self.leave_if_due();
         self.drop_spoiled_copies();
         if self.has_reported_wait && !self.is_in_round() {

@@ -79,14 +79,11 @@ impl Heard {
         self.next_timer = due.map(|due| due.max(now));
     }
 
-    /// Returns when the timer was due, if it is so late that the process was paused.
-    pub fn note_time(&mut self, now: Time) -> Option<Time> {
+    pub fn note_time(&mut self, now: Time) {
         self.is_waking_until.take_if(|until| *until <= now);
-        let missed = self.next_timer.take_if(|due| *due + PAUSE <= now);
-        if missed.is_some() {
+        if self.next_timer.take_if(|due| *due + PAUSE <= now).is_some() {
             (self.may_be_late, self.is_waking_until) = (true, Some(now + WAKING));
         }
-        missed
     }
 
     /// The fence before an overwrite may be this job's own, and must not stop the steps that follow it.

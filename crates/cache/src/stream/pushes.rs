@@ -263,6 +263,8 @@ impl Pushes {
         if self.last_writer.is_some() && (has_updates || self.cut_off_at.is_some()) {
             self.cut_off_at = Some(self.count());
         }
+        // A row that a wait has spared may go at once now, which that wait must not excuse.
+        self.queue.iter_mut().flat_map(|it| &mut it.blocks).for_each(|it| it.push.rows.waited_ms = 0);
     }
 
     /// Forgets a cut once the shard has taken all that was held then, so that no later expiry is laid to it.
