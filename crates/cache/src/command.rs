@@ -85,6 +85,8 @@ pub(crate) struct JointStep {
     pub steps_to_drain: u32,
     /// When the last trainer handed it over.
     pub given_at: Time,
+    /// When the last of their calls began, which may have waited for the step before. It is none if the step is incomplete.
+    pub called_at: Option<Time>,
 }
 
 /// All trainers' gradients for one table.

@@ -259,7 +259,7 @@ impl Group {
             Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
             Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
             Call::Read(batches) => return self.read(rank, batches, progress),
-            Call::Step(gradients) => return self.hand_over(now, rank, gradients, progress, *consent),
+            Call::Step(gradients) => return self.hand_over(now, rank, *began, gradients, progress, *consent),
             Call::Flush(named) => {
                 let tables = named.clone().unwrap_or_else(|| self.tables.handles());
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
@@ -422,6 +422,7 @@ impl Group {
         &mut self,
         now: Time,
         rank: Rank,
+        began: Time,
         gradients: &mut Vec<Gradients>,
         progress: &mut Progress,
         consent: fn() -> bool,
@@ -463,7 +464,7 @@ impl Group {
         parts.iter().for_each(|part| self.tables.count_accepted(part.table.handle, part.batch.rows()));
         self.turns.take(now, *ticket);
         self.batches.note_handover(rank, self.steps.current(rank));
-        self.steps.hand_over(rank, parts);
+        self.steps.hand_over(rank, parts, began);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
     }

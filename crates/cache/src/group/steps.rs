@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Error, Full, Result};
+use embank_wire::{Error, Full, Result, Time};
 
 use crate::arena::Values;
 use crate::batch::SplitBatch;
@@ -22,6 +22,8 @@ pub(super) struct Steps {
     /// The number of the step that is being handed over.
     next: u64,
     trainers: Vec<Trainer>,
+    /// When the latest call began of those that have handed a step over.
+    called_at: Time,
     /// The shards that have not yet said that they can take another step.
     unready: BTreeSet<ShardId>,
     /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
@@ -55,6 +57,7 @@ impl Steps {
             host: config.job.as_ref().map(|job| job.host),
             next: config.first_step(),
             trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
+            called_at: Time::default(),
             unready: BTreeSet::new(),
             waiting: BTreeMap::new(),
             full: BTreeMap::new(),
@@ -141,13 +144,14 @@ impl Steps {
         Ok(())
     }
 
-    pub fn hand_over(&mut self, rank: Rank, parts: Vec<Handover>) {
+    pub fn hand_over(&mut self, rank: Rank, parts: Vec<Handover>, called_at: Time) {
+        self.called_at = self.called_at.max(called_at);
         self.trainers[rank.0 as usize].handed_over = Some(parts);
     }
 
     /// Joins what has been handed over into one step, and returns it with its number.
     pub fn take(&mut self) -> (u64, JointStep) {
-        let mut tables = BTreeMap::new();
+        let (mut tables, called_at) = (BTreeMap::new(), self.is_complete().then_some(self.called_at));
         for Handover { table, batch, values, lr } in
             self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten()
         {
@@ -155,7 +159,7 @@ impl Steps {
             tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
         }
         planted!(Bug::StepInArrivalOrder, super::planted_bugs::sort_by_arrival(tables.values_mut()));
-        let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
+        let step = JointStep { tables: tables.into_values().collect(), called_at, ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
         self.unready.extend(concerned);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use embank_wire::{LogIndex, ReadKind, Time};
 
 use super::state::State;
+use crate::command::JointStep;
 use crate::config::Mode;
 use crate::stream::{Question, ReadNumber};
 
@@ -20,6 +21,12 @@ const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct Date(LogIndex, u32, Time);
 
 impl Date {
+    fn after(answer: Option<(LogIndex, Time)>, now: Time) -> Self {
+        let later_ms = |as_of: Time| (now - as_of).as_millis().try_into().unwrap_or(u32::MAX);
+        let never_heard = Self(LogIndex(0), u32::MAX, now);
+        answer.map_or(never_heard, |(position, as_of)| Self(position, later_ms(as_of), now))
+    }
+
     #[inline]
     pub fn known(self) -> Option<(LogIndex, u32)> {
         Some((self.0, self.1)).filter(|&it| it != (LogIndex(0), 0))
@@ -43,6 +50,10 @@ impl Date {
 pub(super) struct Dating {
     /// Where the shard's log ended in its latest answer, and as of when.
     answered: Option<(LogIndex, Time)>,
+    /// The same at the latest step, to date a call that has waited while more answers came.
+    at_step: Option<(LogIndex, Time)>,
+    /// When a lookup was last answered, and the same then.
+    at_lookup: (Time, Option<(LogIndex, Time)>),
     /// When the trainers gave their latest step.
     given: Date,
     /// Whether the connection has been lost or replaced since then.
@@ -61,8 +72,20 @@ impl Dating {
         self.answered = Some((position.max(known), as_of.max(known_as_of)));
     }
 
-    pub fn note_given_step(&mut self, at: Time, is_connected: bool) {
-        (self.given, self.was_cut_off) = (self.date(at), !is_connected);
+    pub fn note_lookup(&mut self, now: Time) {
+        self.at_lookup = (now, self.answered);
+    }
+
+    /// A synchronous step whose call had to wait has the date of that call, since no round has kept its rows meanwhile.
+    pub fn note_given_step(&mut self, step: &JointStep, mode: Mode, is_connected: bool) {
+        self.given = match step.called_at {
+            Some(at) if mode == Mode::Synchronous && step.given_at - at >= SHORTEST_WAIT => {
+                let before = self.at_step.max(self.at_lookup.1.filter(|_| self.at_lookup.0 <= at));
+                Date::after(before.or(self.answered), at)
+            }
+            _ => Date::after(self.answered, step.given_at),
+        };
+        (self.at_step, self.was_cut_off) = (self.answered, !is_connected);
     }
 
     /// Dates a half of a step by when it was given. A synchronous host may have waited for other hosts since. Any cut
@@ -72,12 +95,6 @@ impl Dating {
         let has_waited = mode == Mode::Synchronous && !self.was_cut_off && waited >= SHORTEST_WAIT;
         self.waited_ms = if has_waited { waited.as_millis().try_into().unwrap_or(u32::MAX) } else { 0 };
         self.step = self.given;
-    }
-
-    fn date(&self, now: Time) -> Date {
-        let later_ms = |as_of: Time| (now - as_of).as_millis().try_into().unwrap_or(u32::MAX);
-        let never_heard = Date(LogIndex(0), u32::MAX, now);
-        self.answered.map_or(never_heard, |(position, as_of)| Date(position, later_ms(as_of), now))
     }
 }
 

@@ -133,7 +133,7 @@ impl ShardCache {
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
             Order::Step(ref step) => {
-                dating.note_given_step(step.given_at, stream.is_connected);
+                dating.note_given_step(step, *mode, stream.is_connected);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -181,6 +181,9 @@ impl ShardCache {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
                 state.dating.note_answer(answer.position, as_of);
+                if self.reader.has_lookups() {
+                    state.dating.note_lookup(now);
+                }
                 for section in question.sections.iter().filter(|_| state.mode != Mode::Synchronous) {
                     if let Some(known) = state.tables.get_mut(&section.table.handle) {
                         known.training.note_answer(now, question.number, answer.position);

@@ -654,6 +654,60 @@ fn a_failover_ends_no_job_though_very_many_other_rows_expire_later_in_the_wait()
     );
 }
 
+/// The call for a step with this `id` comes 30 s after the last, whose round is still open, and waits 100 s more.
+fn is_told_after_a_blocked_call(id: u64, before: impl Fn(&mut Rig), meanwhile: impl Fn(&mut Rig)) -> bool {
+    let mut rig = Rig::in_job(fixed(1000, 1)).with_ttl(200.0);
+    rig.lookup(0, &batch([neighbour()]));
+    rig.holds_pushes = true;
+    rig.update(0, &batch([neighbour()]));
+    rig.pass(30);
+    before(&mut rig);
+    let mut pending = PendingCall::new(rig.now, Rank(0), rig.tally_step(0, &batch([id])));
+    assert!(rig.workers[0].group.poll(rig.now, &mut pending).is_pending());
+    rig.pass(100);
+    meanwhile(&mut rig);
+    rig.holds_pushes = false;
+    rig.wait(MOMENT);
+    assert!(matches!(rig.workers[0].group.poll(rig.now, &mut pending), Poll::Ready(Ok(_))));
+    rig.is_told()
+}
+
+#[test]
+fn a_synchronous_host_is_told_of_a_row_that_expired_while_its_call_waited_for_the_step_before() {
+    assert!(is_told_after_a_blocked_call(ROW.0, |_| {}, |rig| rig.remove([ROW.0], RemovalCause::Expired)));
+}
+
+#[test]
+fn such_a_wait_ends_no_job_for_a_new_id_or_for_a_row_that_had_gone_before_the_call() {
+    let new_id = (100_000..).find(|&id| shard_of(RowId(id)) == shard_of(ROW)).unwrap();
+    assert!(!is_told_after_a_blocked_call(new_id, |_| {}, |rig| rig.forget_expiry_of(ROW.0)));
+    assert!(!is_told_after_a_blocked_call(ROW.0, |rig| rig.remove([ROW.0], RemovalCause::Expired), |_| {}));
+}
+
+#[test]
+#[should_panic(expected = "known issue: A row can expire untold before its host has taken the step")]
+fn that_host_is_told_even_if_the_shard_has_forgotten_which_rows_went() {
+    assert!(
+        is_told_after_a_blocked_call(ROW.0, |_| {}, |rig| rig.forget_expiry_of(ROW.0)),
+        "known issue: A row can expire untold before its host has taken the step"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: A row can expire untold before its host has taken the step")]
+fn a_trainer_is_told_of_a_row_that_expired_while_it_waited_for_another_of_its_host() {
+    let (name, first_step) = ("job".into(), embank_wire::Step(0));
+    let job =
+        embank_cache::JobSpec { name, host: 0, hosts: 2, trainers: 2, is_synchronous: true, first_step };
+    let mut rig = Rig::as_host_of(job, fixed(1000, 1), CacheConfig::default()).with_ttl(200.0);
+    rig.update(0, &batch([ROW.0]));
+    rig.pass(100);
+    rig.remove([ROW.0], RemovalCause::Expired);
+    let mut late = PendingCall::new(rig.now, Rank(1), rig.tally_step(0, &batch([neighbour()])));
+    assert!(matches!(rig.workers[0].group.poll(rig.now, &mut late), Poll::Ready(Ok(_))));
+    assert!(rig.is_told(), "known issue: A row can expire untold before its host has taken the step");
+}
+
 #[test]
 fn a_synchronous_job_that_pauses_for_longer_than_the_ttl_is_not_ended_for_what_it_holds() {
     for call in [Call::Flush(None), Call::Leave] {
