@@ -338,6 +338,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A wait after a cut hid an expiry in the cut](bug-wait-hid-an-expiry-in-a-cut.md)
 - [A wait before a cut hid an expiry early in the cut](bug-wait-hid-an-expiry-early-in-a-cut.md)
 - [A row expired untold while its call waited to be accepted](bug-expiry-untold-under-a-blocked-call.md)
+- [A job's own flush can pass for a stranger's write](bug-own-flush-passes-for-a-stranger.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A coordinator's map cannot grow beside a program that keeps filling its disk](bug-map-cannot-grow-beside-a-writer.md)

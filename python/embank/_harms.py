@@ -38,7 +38,8 @@ class Harms:
         if stats.foreign_writes:
             harm = (
                 "someone else is writing it too, and neither sees the other's latest steps. All workers that "
-                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
+                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`. "
+                "If they have, this may be another host's flush or close, so call `drain()` before those"
             )
         elif stats.oversized_rounds:
             harm = (

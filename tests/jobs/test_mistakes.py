@@ -9,6 +9,7 @@ import pytest
 from trainers import IDS, ONES, open_table, step
 
 import embank
+from known_issues import expect, known_issue
 
 
 def assert_saved(tables: list[embank.Table], updates: int) -> None:
@@ -349,3 +350,20 @@ def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_
         table.job.close()
     assert (tables[0].read(ids)[0] == 1).all()
     tables[0].client.drop_table(tables[0].name)
+
+
+@known_issue("A job's own flush can pass for a stranger's write")
+def test_a_job_whose_other_hosts_flush_is_not_taken_for_written_by_a_stranger(join):
+    settings = {"staleness": embank.Staleness(read_bound=1000, write_bound=64, adaptive=False)}
+    tables = [join(host=host, hosts=4, settings=settings) for host in range(4)]
+    with staleness_warnings():
+        for _ in range(20):
+            step(*tables)
+        tables[0].read(IDS)
+        for table in tables[1:]:
+            table.flush()
+        tables[0].read(IDS)
+        foreign_writes = tables[0].stats().foreign_writes
+        assert_saved(tables, 20 * 4)
+        tables[0].client.close()
+    expect(foreign_writes == 0, foreign_writes)
