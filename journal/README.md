@@ -187,6 +187,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
 - [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
+- [Ranks that had taken unequal steps raised for a write once they were wrapped](bug-unequal-steps-passed-for-a-write.md)
 - [A gradient that was set aside and put back lacked the rows'](bug-gradient-that-is-put-back-lacks-the-rows.md)
 - [Gradients that were scaled before `backward()` had returned missed the rows](bug-scaling-inside-backward-misses-the-rows.md)
 - [A scheduler parted an unfrozen table from its group](bug-unfrozen-table-and-a-scheduler.md)
@@ -288,6 +289,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A frame of many requests kept a server from answering anybody else](bug-long-frame-keeps-a-servers-thread.md)
 - [A worker could make a shard impossible to copy](bug-rates-make-a-shard-impossible-to-copy.md)
 - [Under `int8` a row with one dominant column erred by several percent](bug-int8-errs-on-a-dominant-column.md)
+- [An `int8` export served a row of tiny weights as zeros](bug-int8-export-zeroed-tiny-rows.md)
 - [`step_all_rows` ended a job of several hosts in its first step](bug-step-all-rows-ends-a-job.md)
 - [An oversized step of a free-running host brought no warning](bug-oversized-free-running-step-is-silent.md)
 - [Checkpoints went on building on a damaged file that all of them shared](bug-checkpoints-build-on-unseen-damage.md)
@@ -295,6 +297,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A follower that was started during an outage exited](bug-follower-exits-in-an-outage.md)
 - [A follower exited when its folder was away for a few seconds](bug-follower-exits-when-its-folder-is-away.md)
 - [A timer never pruned a disk that its checkpoints had filled](bug-timer-never-pruned-a-full-disk.md)
+- [A save in an outage of the coordinators ended the optimizer's job for good](bug-failed-save-ended-the-job.md)
+- [A load after `restore_tables` moved the job on by 62 steps](bug-load-after-a-restore-moved-the-job-on.md)
+- [A job that looks a table up twice in a step had other bits after a roll-back](bug-two-lookups-changed-a-resumed-jobs-bits.md)
+- [Lightning's `load_from_checkpoint` raised on several ranks](bug-load-from-checkpoint-on-several-ranks.md)
+- [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](bug-expiry-refused-a-restored-state-dict.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
 - [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
 - [A reader died of SIGBUS when its export was deleted on a network file system](bug-reader-dies-when-files-vanish.md)
@@ -306,6 +313,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A stranger's idle connections kept a restarted server out](bug-idle-connections-keep-nodes-out.md)
 - [The workers' token could empty any table](bug-workers-token-empties-a-table.md)
 - [etcd's password crossed the network in the clear](bug-etcd-password-in-the-clear.md)
+- [Servers that the certificate did not name looked healthy, and one crash then stopped writes](bug-server-that-nobody-can-dial.md)
+- [A follower that began at a cursor did not start again](bug-follower-with-a-cursor-never-restarts.md)
+- [The guide's steps for erasing a dropped table erased nothing](bug-guide-did-not-erase-a-dropped-table.md)
+- [An outside write in a run's last second brings no warning](bug-late-outside-write-is-not-warned-of.md)
+- [An earlier development build refused the map after a power cut](bug-earlier-build-refuses-the-map.md)
 - [Renewing certificates made a wrong key](bug-renewal-makes-a-wrong-key.md)
 - [`embank.local(path)` hung on a damaged folder](bug-local-hangs-on-a-damaged-folder.md)
 - [`embank.local(path)` could not reopen a folder with another number of shards](bug-local-cannot-reopen-other-shards.md)
@@ -387,6 +399,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
 - [A host that had not stepped a table saved after a load had shut its job out](bug-idle-host-saves-after-a-load.md)
+- [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](bug-idle-trainer-forgets-its-jobs-dates.md)
+- [After a load every `save` raised, even with a new optimizer](bug-every-save-raised-after-a-load.md)
+- [`"keep going"` refused the very rows of a save that came right after a resume](bug-save-after-a-resume-samples-no-rows.md)
+- [A job of one step that closes without a drain can lose it to its own late loader](bug-job-of-one-step-with-a-late-loader.md)
+- [Under FSDP2 an optimizer of your own can fail to step after `resume`](bug-sharded-keys-are-of-the-process.md)
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
