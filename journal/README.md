@@ -315,6 +315,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A stranger's idle connections kept a restarted server out](bug-idle-connections-keep-nodes-out.md)
 - [The workers' token could empty any table](bug-workers-token-empties-a-table.md)
 - [etcd's password crossed the network in the clear](bug-etcd-password-in-the-clear.md)
+- [Servers that the certificate did not name looked healthy, and one crash then stopped writes](bug-server-that-nobody-can-dial.md)
+- [A follower that began at a cursor did not start again](bug-follower-with-a-cursor-never-restarts.md)
+- [The guide's steps for erasing a dropped table erased nothing](bug-guide-did-not-erase-a-dropped-table.md)
+- [An outside write in a run's last second brings no warning](bug-late-outside-write-is-not-warned-of.md)
+- [An earlier development build refused the map after a power cut](bug-earlier-build-refuses-the-map.md)
 - [Renewing certificates made a wrong key](bug-renewal-makes-a-wrong-key.md)
 - [`embank.local(path)` hung on a damaged folder](bug-local-hangs-on-a-damaged-folder.md)
 - [`embank.local(path)` could not reopen a folder with another number of shards](bug-local-cannot-reopen-other-shards.md)
@@ -346,6 +351,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An object that filters its keys kept going on other rows](bug-filtered-load-kept-going-on-other-rows.md)
 - [A failover while one host waits for another can end a job](bug-failover-in-a-wait-ends-a-job.md)
 - [A wait after a cut hid an expiry in the cut](bug-wait-hid-an-expiry-in-a-cut.md)
+- [A wait before a cut hid an expiry early in the cut](bug-wait-hid-an-expiry-early-in-a-cut.md)
+- [A row expired untold while its call waited to be accepted](bug-expiry-untold-under-a-blocked-call.md)
+- [A job's own flush can pass for a stranger's write](bug-own-flush-passes-for-a-stranger.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A coordinator's map cannot grow beside a program that keeps filling its disk](bug-map-cannot-grow-beside-a-writer.md)

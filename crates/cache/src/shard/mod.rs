@@ -133,7 +133,7 @@ impl ShardCache {
             // The question stands until the host's next step, through new primaries and rounds that have yet to open.
             Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
             Order::Step(ref step) => {
-                dating.note_given_step(step.given_at, stream.is_connected);
+                dating.note_given_step(step, *mode, stream.is_connected);
                 stream.pushes.asks_who_is_missing = false;
             }
             _ => {}
@@ -181,6 +181,9 @@ impl ShardCache {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
                 state.dating.note_answer(answer.position, as_of);
+                if self.reader.has_lookups() {
+                    state.dating.note_lookup(now);
+                }
                 for section in question.sections.iter().filter(|_| state.mode != Mode::Synchronous) {
                     if let Some(known) = state.tables.get_mut(&section.table.handle) {
                         known.training.note_answer(now, question.number, answer.position);
@@ -223,7 +226,7 @@ impl ShardCache {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
         self.state.stream.pushes.note_new_link(holds_updates);
-        self.state.dating.was_cut_off = true;
+        (self.state.dating.was_cut_off, self.state.dating.waited_ms) = (true, 0);
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -243,8 +246,7 @@ impl ShardCache {
     /// Does all that can be done, except for the second half of a step.
     pub fn advance(&mut self, now: Time) {
         self.state.now = now;
-        let missed = self.state.stream.pushes.heard.note_time(now);
-        self.state.dating.note_time(now, missed);
+        self.state.stream.pushes.heard.note_time(now);
         self.leave_if_due();
         self.drop_spoiled_copies();
         if self.has_reported_wait && !self.is_in_round() {
