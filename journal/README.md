@@ -276,6 +276,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`accept-loss` chose a damaged former copy, and wiped a sound one](bug-damaged-former-copy-wiped-a-sound-one.md)
 - [A restart just after `accept-loss` set the chosen former copy aside](bug-restart-orphaned-the-chosen-former-copy.md)
 - [A restart on a nearly full disk deleted the chosen former copy](bug-full-disk-deleted-the-chosen-former-copy.md)
+- [The chosen former copy was deleted if its server had not saved the choice](bug-unsaved-choice-of-a-former-copy.md)
 - [A sound copy was given up for one that had not been read yet](bug-sound-copy-gave-way-to-an-unread-one.md)
 - [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
 - [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)
@@ -287,6 +288,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
 - [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)
 - [A server that could not save its map stopped its shards](bug-unsaved-map-stopped-shards.md)
+- [One saved map passed for a sound disk, and training stalled](bug-one-saved-map-passed-for-a-sound-disk.md)
 - [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
 - [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
 - [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)
@@ -345,6 +347,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [After a lost map, empty servers formed a new cluster and shut out the old ones](bug-empty-servers-formed-a-new-cluster.md)
+- [An empty server was taken for one with the lost map](bug-empty-server-passed-for-the-lost-cluster.md)
 - [A worker of an abandoned map read and wrote another table](bug-worker-of-an-abandoned-map.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
@@ -352,6 +355,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An object that filters its keys kept going on other rows](bug-filtered-load-kept-going-on-other-rows.md)
 - [A failover while one host waits for another can end a job](bug-failover-in-a-wait-ends-a-job.md)
 - [A wait after a cut hid an expiry in the cut](bug-wait-hid-an-expiry-in-a-cut.md)
+- [A wait before a cut hid an expiry early in the cut](bug-wait-hid-an-expiry-early-in-a-cut.md)
+- [A row expired untold while its call waited to be accepted](bug-expiry-untold-under-a-blocked-call.md)
+- [A job's own flush can pass for a stranger's write](bug-own-flush-passes-for-a-stranger.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A coordinator's map cannot grow beside a program that keeps filling its disk](bug-map-cannot-grow-beside-a-writer.md)
@@ -408,8 +414,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
+- [A clone takes the real cluster's marks](bug-clone-takes-the-real-marks.md)
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [The way back from old disks left shards behind, and cleared their warnings](bug-way-back-from-old-disks-left-shards-behind.md)
+- [The way back from old disks gave up sound shards](bug-way-back-gave-up-sound-shards.md)
+- [Restarts of the cluster wiped the warnings about old disks](bug-restarts-wiped-old-disk-warnings.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)
