@@ -9,8 +9,9 @@ In the second there is no process group yet, so each rank restores by itself, an
 
 **The fix.** `restore_tables` also ends any other optimizer's job over its tables (`python/embank/torch/_table_checkpoint.py`).
 
-**What it cost.** That optimizer's next step says that its job is over, where it raised `HistoryChanged`.
+**What it cost.** That optimizer's next step says to roll its own model back too, where it raised `HistoryChanged`.
+At first even that gave it no new job, as a second tester found: see `test_the_first_model_trains_on_once_it_is_rolled_back_too`.
 
 **What stays open.** The second case. Such a rank looks just like the survivor of an earlier attempt, which a restore must shut out. No fix was tried.
 
-**The tests.** `test_a_second_model_is_rolled_back_while_the_first_has_its_job` in `tests/pytorch/test_rolling_back.py`. The one after it is expected to fail.
+**The tests.** `test_a_second_model_is_rolled_back_while_the_first_has_its_job` in `tests/pytorch/test_rolling_back.py`. The last one there is expected to fail.

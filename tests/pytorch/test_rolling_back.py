@@ -100,6 +100,26 @@ def test_a_second_model_is_rolled_back_while_the_first_has_its_job(tmp_path):
         on_ranks(2, partial(load_into_a_second_model, tmp_path / "saved"), table, tmp_path)
 
 
+def roll_back_a_copy_first(folder, table, rank):
+    optimizer = Optimizer(model := make(table.client))
+    train(model, optimizer, rank, range(5))
+    saved, rows = save_tables(model, folder), rows_of(model)
+    with embank.torch.accept_current_rows():
+        copy = deepcopy(model)
+    restore_tables(copy, saved)
+    with pytest.raises(RuntimeError, match="Repeat that call"):
+        optimizer.drain()
+    restore_tables(model, saved)
+    train(model, optimizer, rank, range(5))
+    optimizer.drain()
+    assert not torch.equal(rows_of(model), rows)
+
+
+def test_the_first_model_trains_on_once_it_is_rolled_back_too(tmp_path):
+    with embank.local() as client:
+        on_ranks(2, partial(roll_back_a_copy_first, tmp_path / "saved"), make(client).users.table, tmp_path)
+
+
 @known_issue("Lightning's `load_from_checkpoint` fails on several ranks if it comes before the `Trainer`")
 def test_ranks_roll_back_one_by_one_before_they_have_a_process_group(tmp_path):
     with embank.local() as client, embank.connect(client.address) as other:

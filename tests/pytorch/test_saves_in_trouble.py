@@ -99,6 +99,20 @@ def test_a_state_dict_loads_after_the_restore_of_its_rows_though_they_have_expir
         model.load_state_dict(state)
 
 
+def test_it_does_not_load_beside_other_rows_with_as_many_updates_that_another_has_restored(client, tmp_path):
+    model = Embedding(client.table("ads", **COUNTING, retention=embank.Retention(ttl=1000)))
+    optimizer, at_first, trials = Optimizer(model), save_tables(model, tmp_path), []
+    for row in 1, 2:
+        add_one(model, optimizer, ids=(row,))
+        trials.append((save_tables(model, tmp_path), deepcopy(model.state_dict())))
+        restore_tables(model, at_first)
+    restore_tables(model, trials[0][0])
+    with embank.connect(client.address) as other:
+        restore_tables(Embedding(other.table("ads")), trials[1][0])
+    with pytest.raises(RowsMismatch):
+        model.load_state_dict(trials[0][1])
+
+
 @known_issue("`set_state_dict` refuses a restored small table that has ids beyond its size and loses rows")
 def test_so_does_a_small_table_with_larger_ids_under_distributed_checkpoint(client, tmp_path):
     model = convert(nn.Sequential(nn.Embedding(4, 64)), client, optimizer=embank.Sgd(1.0))

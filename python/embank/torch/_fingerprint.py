@@ -120,6 +120,8 @@ def _is_restored_but_for_removals(table: Table, saved: Fingerprint, now: Fingerp
     past = past_of(table)
     if not (past.is_just_restored and saved.moment in (past.restored or ()) and saved.counts and now.counts):
         return False
+    if not now.origin or now.origin[1] != past.restored_id:  # Somebody else has restored it since.
+        return False
     retention = table.client.table(table.name).info.retention
     return bool(retention.ttl or retention.max_rows) and saved.counts[1] == now.counts[1]
 

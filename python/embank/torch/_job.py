@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import embank
 from embank import Job, Table
@@ -23,6 +23,8 @@ from embank.torch._ranks import Ranks, RollCall, SomeRanks
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
 _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
+# Those that a save or a restore has ended. The next one of their model declares another, if that one did not.
+_SUSPENDED: WeakSet[Job] = WeakSet()
 
 
 class Membership:
@@ -40,8 +42,6 @@ class Membership:
     """Of those."""
     assumes_all_ranks = False
     """Whether the rows' gradients are averaged over all ranks only because no group was given."""
-    is_between_jobs = False
-    """Whether a save or a restore has ended the job, and has not declared the next."""
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
@@ -92,13 +92,13 @@ class Membership:
 
     def awaits_job(self) -> bool:
         """Whether the next job is still to be declared, and no other has taken the tables meanwhile."""
-        return self.is_between_jobs and not any(table.job for table in self.tables)
+        return self.job in _SUSPENDED and not any(table.job for table in self.tables)
 
     def open_job(self) -> Job:
         if self.awaits_job() and not self.tables[0].client.closed:
             raise RuntimeError(
-                "a save or a restore has failed after it ended this optimizer's job, and before it could "
-                "declare the next. Repeat that call on all ranks, and then train on."
+                "a save or a restore has ended this optimizer's job and declared no other, since it failed "
+                "or was of another model. Repeat that call with this model on all ranks, and then train on."
             )
         if self.job.closed and not self.tables[0].client.closed:
             raise RuntimeError(
@@ -162,7 +162,7 @@ class Membership:
             reasons = [reason for theirs in ranks.gather(why_not) for reason in theirs]
             if reasons:
                 return reasons[0]
-            self.job, self.is_between_jobs = declared.pop(), False
+            self.job = declared.pop()
             _OF_OPTIMIZERS[self.job] = found
             return None
         finally:
@@ -180,8 +180,20 @@ class _Offer(NamedTuple):
     first_step: int
 
 
-def jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
+def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
     return list(dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS))
+
+
+def suspend(jobs: Sequence[Job]) -> None:
+    """For jobs that a save or a restore has just ended."""
+    _SUSPENDED.update(jobs)
+
+
+def end_jobs_of_other_models(tables: Sequence[Table], ranks: Ranks) -> None:
+    """After a restore of these tables, whose handles would stay in such a job, and in its history."""
+    jobs = _jobs_of_optimizers(tables)
+    end_jobs(jobs, ranks, drain=False, may_lose=True)
+    suspend(jobs)
 
 
 def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
@@ -190,7 +202,7 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     That is 0 if all the tables have since been replaced. Steps seed the rounding, so a second trial would
     otherwise not repeat the first.
     """
-    jobs = jobs_of_optimizers(tables)
+    jobs = _jobs_of_optimizers(tables)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
     reached = end_jobs(jobs, ranks, drain=ranks.size > 1)
     earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))

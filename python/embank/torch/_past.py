@@ -31,6 +31,8 @@ class Past:
     """The moments that the optimizer's state dicts have named since the last step."""
     restored: set[str] | None = None
     """Those moments at the save that was last restored. Saves of earlier versions do not say."""
+    restored_id: int | None = None
+    """The id that the table got in that restore."""
     resumed: str | None = None
     """The id of the save that ``resume`` has loaded, until the next step or restore."""
     owes_shut_out: bool = False

@@ -15,7 +15,13 @@ from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
 from embank.torch import _anchor, _handed_out
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._fsdp import stepped_anchor
-from embank.torch._job import drain_declared_jobs, end_jobs, jobs_of_optimizers, refuse_declared_jobs
+from embank.torch._job import (
+    drain_declared_jobs,
+    end_jobs,
+    end_jobs_of_other_models,
+    refuse_declared_jobs,
+    suspend,
+)
 from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
 from embank.torch._shutting_out import refuse_if_shut_out
@@ -114,6 +120,10 @@ def restore_tables(
             table._lr = table.optimizer.lr if "optimizer" in table._named else None
             past_of(table).note_restore(set(moments.split()) if has_moments else None)
 
+    def note_ids() -> None:
+        for table in tables:
+            past_of(table).restored_id = table._open().identity()[0]
+
     with ranks.in_step():
         names = names_on_any_rank(tables, ranks)
         found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
@@ -126,10 +136,10 @@ def restore_tables(
                 named[name] |= settings
         with between_jobs(modules, rolls_back=True):
             ranks.on_first(restore)
-            # Another model's, over the same tables. Their handles would stay in its job, and its history.
-            end_jobs(jobs_of_optimizers(tables), ranks, drain=False, may_lose=True)
+            end_jobs_of_other_models(tables, ranks)
             ranks.on_all(keep_named_rates)
             ranks.on_all(lambda: reopen(modules, saved))
+            ranks.on_all(note_ids)
         _handed_out.guard()
 
 
@@ -232,8 +242,7 @@ def between_jobs(modules: Sequence[TableModule], *, rolls_back: bool = False) ->
     members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]
     running = [it for it in members if not it.job.closed]
     reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in running]
-    for member in members:
-        member.is_between_jobs = True
+    suspend([it.job for it in running])
     set_first_step(modules, max([first_step_of(modules), *reached]))
     try:
         yield
