@@ -1,5 +1,6 @@
 """Ways to roll back other than `resume` on a model with one call for each table."""
 
+import time
 from copy import deepcopy
 from functools import partial
 
@@ -78,6 +79,27 @@ def test_a_job_that_rolls_back_has_the_bits_of_the_one_that_went_on(tmp_path, wa
         job = partial(go_on_and_roll_back, tmp_path / "saved", way)
         went_on, rolled_back = on_ranks(2, job, client.table("unused", 1), tmp_path)[0]
     assert torch.equal(went_on, rolled_back)
+
+
+@known_issue("A job of one host that rolls back agrees with the one that went on only to rounding")
+def test_so_has_a_job_of_one_host(tmp_path):
+    results = []
+    with embank.local() as cluster:
+        for rolls_back in False, True:
+            with embank.connect(cluster.address) as client:
+                optimizer = Optimizer(model := make(client))
+                if rolls_back:
+                    resume(tmp_path, {"model": model}, tables="roll back")
+                else:
+                    train(model, optimizer, 0, range(60))
+                    save(tmp_path, {"model": model})
+                for step in range(60, 120):
+                    train(model, optimizer, 0, [step])
+                    time.sleep(0.03 if rolls_back else 0)
+                optimizer.drain()
+                results.append(rows_of(model))
+    torch.testing.assert_close(*results)
+    expect(torch.equal(*results), "other bits")
 
 
 def load_into_a_second_model(folder, table, rank):
