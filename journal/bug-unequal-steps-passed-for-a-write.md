@@ -1,17 +1,12 @@
 # Ranks that had taken unequal steps raised for a write once they were wrapped
 
-This is partly fixed.
+Open. Seen in passing during tests of the stand-in parameters.
 
-**How it showed.** Ranks trained with `synchronous=False`, each for another number of steps, and then wrapped the model in DDP or FSDP2. The next lookup raised a `WeightError` for a write that nobody had made.
-Seen in passing during tests of the stand-in parameters.
+**How it shows.** Ranks train with `synchronous=False`, each for another number of steps, and then wrap the model in DDP or FSDP2, or broadcast its `parameters()`. The next lookup raises a `WeightError` for a write that nobody has made. That comes before any harm.
 
-**The cause.** An anchor's first column counts its own rank's steps. DDP broadcast the first rank's, of which the others took only the tag. FSDP2 gathered rows with several counts.
+**The cause.** An anchor's first column counts its own rank's steps. A broadcast leaves another count there, just as a copy from earlier does.
 
-**The fix.** After DDP's broadcast a rank takes the count too. When an `Optimizer` is made, each rank takes the highest count, as it does the latest tag.
+**What was tried.** `7ca46c78` had a rank take whatever count it found after DDP's broadcast. An independent tester showed that a copy of earlier `parameters()` right after wrapping was then silent on all ranks but the first,
+and that a cast to 16 bits parted the counts of ranks that had stepped equally. A silent mix is worse than a needless error, so it was undone.
 
-**What it cost.** A copy of earlier `parameters()` between wrapping and the next lookup is seen only on DDP's first rank.
-
-**What stays open.** A broadcast or an average by hand, and a lookup under FSDP2 before the new `Optimizer` is made. Each leaves another count in the anchor, just as a copy from earlier does, so to let one pass would make the other silent.
-The error comes before any harm, and names `dense_parameters`.
-
-**The tests.** `wrap_ranks_that_have_taken_unequal_steps` and `shard_ranks_...` in `tests/pytorch/test_under_ddp.py`. `test_ranks_that_ran_free_may_broadcast_their_parameters` in `test_resuming.py` is expected to fail.
+**The test.** `test_ranks_that_ran_free_may_share_their_parameters` in `tests/pytorch/test_resuming.py` is expected to fail.

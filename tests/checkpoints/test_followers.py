@@ -129,3 +129,17 @@ def test_a_follower_that_began_at_a_cursor_starts_again_with_the_same_command(
     with follower(cluster.address, name, served, since=tmp_path / "other") as process:
         assert process.wait(PATIENCE_S) == 1
     assert "another table" in served.with_suffix(".log").read_text()
+
+
+def test_a_follower_does_not_add_to_deltas_that_began_after_its_cursor(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    served = tmp_path / "served"
+    for full in "earlier", "later":
+        fill(cluster.address, name)
+        cluster.run("export", name, tmp_path / full)
+    cluster.run("export", name, served, "--since", tmp_path / "later")
+    with follower(cluster.address, name, served, since=tmp_path / "earlier") as process:
+        wait_until(lambda: process.poll() or (served / "delta-000002.json").exists(), "it ends or goes on")
+        assert process.poll() == 1
+    assert "already has" in served.with_suffix(".log").read_text()

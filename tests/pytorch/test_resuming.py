@@ -364,20 +364,22 @@ def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(cl
     expect(not any(raised), "a WeightError for a write")
 
 
-def mix_by_hand_after_unequal_steps(table, rank):
+def mix_after_unequal_steps(by_hand, table, rank):
     model = convert(plain(), table.client, optimizer=embank.Sgd(1.0))
     optimizer = Optimizer(model, synchronous=False)
     for _ in range(1 + rank):
         optimizer.step()
     optimizer.drain()
-    for parameter in model.parameters():
+    for parameter in model.parameters() if by_hand else ():
         dist.broadcast(parameter.data, 0)
-    return bool(refusal(WeightError, lambda: outputs(model)))
+    shared = model if by_hand else nn.parallel.DistributedDataParallel(model).module
+    return bool(refusal(WeightError, lambda: outputs(shared)))
 
 
-@known_issue("Ranks that have taken unequal steps cannot broadcast or average `parameters()` by hand")
-def test_ranks_that_ran_free_may_broadcast_their_parameters(client, tmp_path):
-    raised = on_ranks(2, mix_by_hand_after_unequal_steps, client.table("unused", 1), tmp_path)
+@known_issue("Ranks that have taken unequal steps cannot share their `parameters()`")
+@pytest.mark.parametrize("by_hand", [True, False])
+def test_ranks_that_ran_free_may_share_their_parameters(client, tmp_path, by_hand):
+    raised = on_ranks(2, partial(mix_after_unequal_steps, by_hand), client.table("unused", 1), tmp_path)
     expect(not any(raised), "a WeightError for a write")
 
 

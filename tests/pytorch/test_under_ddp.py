@@ -333,31 +333,6 @@ def wrap_a_trained_model_again(client):
     return job.weights()
 
 
-def wrap_ranks_that_have_taken_unequal_steps(client, wrap=DistributedDataParallel):
-    """The rate is zero until they meet, since ranks that run free share their rows."""
-    results = []
-    for steps in 1 + dist.get_rank(), RANKS - 1 - dist.get_rank():
-        job = Job(client, lambda it: it, synchronous=False)
-        for group in job.optimizer.param_groups:
-            group["lr"] = 0.0
-        job.train(steps=steps)
-        job.weights()
-        job.optimizer.zero_grad()
-        job.parallel = wrap(job.model)
-        job.optimizer = torch.optim.SGD(job.model.parameters(), LR)
-        if wrap is not sharded:
-            results.append(job.loss().detach())
-        if client:
-            job.optimizer = embank.torch.Optimizer(job.model, dense=job.optimizer)
-        job.train()
-        results.append(job.weights())
-    return results
-
-
-def shard_ranks_that_have_taken_unequal_steps(client):
-    return wrap_ranks_that_have_taken_unequal_steps(client, sharded)
-
-
 def load_on_one_rank_and_broadcast(client):
     results = []
     for by_hand in False, True:
@@ -674,8 +649,6 @@ SCRIPTS = [
     clip_by_each_ranks_own_norm_in_a_hook,
     scale_in_a_callback,
     wrap_a_trained_model_again,
-    wrap_ranks_that_have_taken_unequal_steps,
-    shard_ranks_that_have_taken_unequal_steps,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,
     clip_ranks_that_never_meet,

@@ -215,7 +215,13 @@ impl ExportOptions {
             Ok(Some(named)) if has_deltas => {
                 let is_alike =
                     |it: &ExportIndex| it.dtype == named.dtype && it.cursor.mismatch(&named.cursor).is_none();
-                Ok(Some(ExportIndex::latest(location).ok().filter(is_alike).unwrap_or(named)))
+                // The delta after it may have been deleted. If it is there, a reader of `named` must be able to apply it.
+                let next = ExportIndex::read(location, &delta_index(next_number(&named))).ok();
+                let has_gap = next.and_then(|it| it.since).is_some_and(|since| {
+                    since.positions.iter().zip(&named.cursor.positions).any(|(from, known)| from > known)
+                });
+                let latest = ExportIndex::latest(location).ok().filter(|it| is_alike(it) && !has_gap);
+                Ok(Some(latest.unwrap_or(named)))
             }
             named => named,
         }

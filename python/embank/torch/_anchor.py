@@ -82,7 +82,7 @@ class AnchorValue:
 
     stepping_thread = 0
     is_broadcast = False
-    """Whether DDP may have given the anchor another rank's value since it was last checked."""
+    """Whether DDP may have given the anchor another rank's tag since it was last checked."""
 
     def __init__(self, tables: Sequence[embank.Table]) -> None:
         self.expected = _FIRST_VALUE
@@ -120,10 +120,8 @@ class AnchorValue:
     def follow_other_ranks(self, found: list[list[float]]) -> None:
         """Takes a tag that was broadcast. Without DDP it must be this table's, after another rank's loads."""
         is_broadcast, self.is_broadcast = self.is_broadcast, False
-        if (not is_broadcast and found[0][1:] == self.others) or (tag := _tag_in(found[0])) is None:
+        if found[0][1:] == self.others or (tag := _tag_in(found[0])) is None:
             return
-        if is_broadcast and _FIRST_VALUE <= found[0][0] < 2 * _FIRST_VALUE:
-            self.expected = found[0][0]  # Ranks that ran free may have taken unequal steps.
         if is_broadcast or (torch.distributed.is_initialized() and self.is_behind(tag)):
             self.set_tag(tag)
 
@@ -174,7 +172,7 @@ def note_load(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> N
 
 
 def agree_on_tags(modules: Sequence[Any], anchors: Sequence[Any], gather: Callable[[Any], list[Any]]) -> None:
-    """One rank may have loaded a table, or stepped more. The others follow, so their anchors are equal."""
+    """One rank alone may have loaded a table. The others take its tag, so that their anchors are equal."""
     untouched = []
     for module, anchor in zip(modules, anchors, strict=True):
         if (
@@ -186,13 +184,11 @@ def agree_on_tags(modules: Sequence[Any], anchors: Sequence[Any], gather: Callab
         # A write must stay, for the next check to find.
         if not (rows and module._value.is_changed(rows, anchor.dtype, is_gathered=False)):
             untouched.append((module, anchor))
-    by_rank = gather({tuple(it._gradients.names): (it._value.tag, it._value.expected) for it in modules})
+    by_rank = gather({tuple(it._gradients.names): it._value.tag for it in modules})
     for module, anchor in untouched:
-        value = module._value
-        for tag, expected in (it.get(tuple(module._gradients.names), (-1, 0.0)) for it in by_rank):
-            if value.is_behind(tag) or (tag == value.tag and expected > value.expected):
-                value.set_tag(tag)
-                value.expected = expected
+        for tags in by_rank:
+            if module._value.is_behind(tag := tags.get(tuple(module._gradients.names), -1)):
+                module._value.set_tag(tag)
                 put_back([module], [anchor])
 
 
