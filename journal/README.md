@@ -360,6 +360,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A program that filled the disk during a removal left no room for the next](bug-disk-filled-during-a-removal.md)
 - [A drop made no room on a disk that lost its last byte while the server was down](bug-disk-filled-while-server-was-down.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
+- [The audit missed three planted bugs](bug-audit-missed-planted-bugs.md)
 - [A link that was put in at the right moment led a server out of its `--checkpoint-root`](bug-late-link-leads-out-of-the-root.md)
 - [A server refused writes for lack of memory, and neither the status nor the alert said so](bug-full-server-not-shown-as-full.md)
 - [With etcd full, the status did not say that failover cannot happen](bug-full-etcd-goes-unnoticed.md)

@@ -23,7 +23,10 @@ from testing.audit.verdict import PROMISES, Verdict, headline
 
 PLANTED = {
     "no-wait-for-backup": ("1", ["strand_primary_with_all_workers", "wipe_disk"]),
-    "no-fencing": ("1", ["strand_primary", "depose_primary_in_secret", "wake_deposed_primary"]),
+    "no-fencing": (
+        "1",
+        ["depose_primary_amid_flushes", "strand_primary", "depose_primary_in_secret", "wake_deposed_primary"],
+    ),
     "no-dedup": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "half-applied-push": ("3", ["kill_server", "wipe_disk"]),
     "ignores-clock": ("4", ["pause_worker"]),
@@ -49,11 +52,14 @@ PLANTED_IN_JOBS = {
     "joint-step-drops-gradient:solo": ("10", []),
     "in-flight-uncounted:joint": ("5", ["isolate_host:joint"] * 2),
     "joint-step-ignores-bound:joint": ("5", ["isolate_host:joint"] * 2),
-    "plain-push-leaves-twin:leased": ("2", ["kill_beside_pause:leased"] * 2),
+    "plain-push-leaves-twin:leased": ("2", ["kill_beside_lingerer:leased"] * 2),
     "lookup-overtakes-step:exact": ("10", []),
     "peek-sees-last-parts:repeatable": ("10", ["lose_acknowledgements", "lose_packets", "kill_server"] * 2),
     "round-in-arrival-order:repeatable": ("10", []),
-    "serves-early-rows:free": ("4", ["pause_host:free", "pause_trainer:free", "isolate_host:free"]),
+    "serves-early-rows:free": (
+        "4",
+        ["pause_host:free", "pause_trainer:free", "isolate_host:free", *["linger:free"] * 2],
+    ),
     "waits-for-dead-trainer:leased": ("9", ["kill_trainer:leased"]),
     "waits-for-slow-worker:free": ("9", ["pause_host:free"]),
     "round-in-arrival-order:admitting": ("10", []),

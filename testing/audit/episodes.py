@@ -6,6 +6,7 @@ of the cluster's failure timeout.
 """
 
 import random
+import signal
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -98,6 +99,18 @@ class Episode:
         """Neither it nor some workers hear of the failover, and only its backups can stop it."""
         uninformed = [self._cluster.workers[role] for role in (self._role, "cached", "observer")]
         self._hold_long(self._faults.partition([self._server, *uninformed, *self._job_hosts], self._control))
+
+    def depose_primary_amid_flushes(self) -> None:
+        """The secret lasts only until a shard moves, as its server then tells the workers of the new routes.
+
+        That may be too soon for a trainer's occasional flush, so here they flush after every step.
+        """
+        trainers = [self._cluster.workers[role] for role in workers.TRAINERS]
+        for trainer in trainers:
+            trainer.send(signal.SIGUSR2)
+        self._hold_long(self._faults.partition([self._server, *trainers], self._control))
+        for trainer in trainers:
+            trainer.send(signal.SIGUSR2)
 
     def wake_deposed_primary(self) -> None:
         """It wakes, still uninformed, to the requests that waited in its sockets."""

@@ -1,7 +1,7 @@
 """The recording workers: real clients that use the `oracle` tables and judge nothing themselves.
 
 SIGUSR1 makes a worker fall idle without flushing, which puts `flush_interval` to the test. SIGTERM makes
-it flush and leave.
+it flush and leave. SIGUSR2 makes a trainer flush after every step, until the next SIGUSR2.
 """
 
 import signal
@@ -85,13 +85,14 @@ class Worker:
             role = replace(role, job="read_cached")
         self._recorder, self._role, self._writer, self._load_factor = recorder, role, writer, load_factor
         self._random = np.random.default_rng(seed)
-        self._idle = self._leaving = False
+        self._idle = self._leaving = self._eager = False
         self._steps = 0
         self._next_rows = self._draw()
 
     def run(self, address: str, bounds: oracle.Bounds) -> None:
         signal.signal(signal.SIGUSR1, lambda *_: setattr(self, "_idle", True))
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_leaving", True))
+        signal.signal(signal.SIGUSR2, lambda *_: setattr(self, "_eager", not self._eager))
         self._table = self._open(address, bounds)
         self._recorder.note("start", writer=self._writer, **asdict(self._role), **asdict(bounds))
         print("ready", flush=True)
@@ -105,6 +106,7 @@ class Worker:
                         getattr(self, self._role.job)()
                 time.sleep(self._random.uniform(0, 2 * self._role.pause_s / self._load_factor))
         signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Python drops its handlers as it exits.
+        signal.signal(signal.SIGUSR2, signal.SIG_IGN)
         print("leaving", flush=True)
         while True:
             try:
@@ -138,7 +140,7 @@ class Worker:
         for _ in range(8 if self._random.random() < 0.05 else 1):
             self._update(rows[: self._random.integers(1, len(rows) + 1)])
         chance = self._random.random()
-        if chance < 0.05:
+        if chance < 0.05 or self._eager:
             self._flush()
         elif chance < 0.06:
             with suppress(ValueError):

@@ -117,7 +117,7 @@ class Crew:
     def start(self) -> None:
         self.team = Team(self._site, self._next, self._hosts)
         self._attempts.append(self._next)
-        self._next = replace(self._next, number=self._next.number + 1)
+        self._next = replace(self._next, number=self._next.number + 1, late_host=None)
 
     def restart(self) -> None:
         """The new attempt does not wait for the old one's caches to leave."""
@@ -126,6 +126,13 @@ class Crew:
         self.start()
         self.team.await_ready()
         self.close(old)
+
+    def restart_with_late_host(self, host: int) -> None:
+        """The attempt gets a new table with adaptive leases, whose young rows are nearly all peeked at."""
+        while self._next.table == self.team.attempt.table or not self._next.bounds.adaptive:
+            self._next = replace(self._next, number=self._next.number + 1)
+        self._next = replace(self._next, late_host=host)
+        self.restart()
 
     def close(self, team: Team) -> None:
         """Waits for an attempt's end, and records what it has left in the table."""

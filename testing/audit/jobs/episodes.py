@@ -4,9 +4,13 @@ import os
 import random
 import signal
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 
+import numpy as np
+
+import embank
+from testing.audit import oracle
 from testing.audit.cluster import Cluster
 from testing.audit.faults import Faults
 from testing.audit.hosts import Process
@@ -21,7 +25,10 @@ SCENARIOS = [
     *("isolate_host:joint", "kill_trainer:joint", "kill_agent:joint"),
     *("kill_amid_failover:fading", "pause_host:fading", "kill_agent:fading_free", "isolate_host:fading_free"),
     *("pause_trainer:admitting", "isolate_host:rough", "kill_trainer:rough"),
+    *("linger:free", "kill_beside_lingerer:leased"),
 ]
+
+_PATIENCE_S = 30.0
 
 
 class JobEpisode:
@@ -85,6 +92,39 @@ class JobEpisode:
                     time.sleep(self._attempt.timeout + 0.5)
             time.sleep(1.0)
 
+    def linger(self) -> None:
+        """The rows that were gathered for a trainer's next lookup fall more than R behind before it asks."""
+        cluster, attempt = self._cluster, self._attempt
+        facts = {"name": f"linger:{attempt.job}", "worker": self._name(self._any_host)}
+        with (
+            embank.connect(cluster.operator.address, timeout=_PATIENCE_S) as client,
+            cluster.recorder.call("episode", **facts),
+            self._lingering(self._any_host),
+        ):
+            table, hot = client.table(attempt.table), oracle.ids(np.arange(oracle.HOT_ROWS))
+            bound = table.read(hot)[1] + attempt.bounds.read_bound
+            _wait_until(lambda: bool((table.read(hot)[1] > bound).all()))
+            time.sleep(SLACK_S)  # For the onlooker to see it, and for `max_read_delay` to pass.
+
+    def kill_beside_lingerer(self) -> None:
+        """As `kill_beside_pause`, but the late host peeks at the leaver's rows while its writer is open.
+
+        A trainer that lingers is in no call, so no timeout makes it skip its lookups. And the leaver's other
+        trainer is paused, so that it cannot close their cache.
+        """
+        late = self._attempt.kind.layout.index(1)
+        self._crew.restart_with_late_host(late)
+        self._team, self._attempt = self._crew.team, self._crew.team.attempt
+        victim, survivor = self._team.on_host(self._shared_host)
+        facts = {"name": f"kill_beside_lingerer:{self._attempt.job}", "worker": self._attempt.name}
+        with self._cluster.recorder.call("episode", **facts):
+            time.sleep(SLACK_S)
+            with self._faults.pause(survivor):
+                with self._killed(self._shared_host, [victim], cache=False):
+                    time.sleep(self._attempt.timeout + SLACK_S)
+                self._team.on_host(late)[0].send(signal.SIGUSR2)
+                time.sleep(SLACK_S)
+
     def _hold(
         self, name: str, host: int, fault: AbstractContextManager[object], trainer: Process | None = None
     ) -> None:
@@ -107,6 +147,15 @@ class JobEpisode:
             self._signal(host, signal.SIGSTOP)
             yield
             self._signal(host, signal.SIGCONT)
+
+    @contextmanager
+    def _lingering(self, host: int) -> Iterator[None]:
+        trainer = self._team.on_host(host)[0]
+        times = trainer.log.read_text().count("lingering")
+        trainer.send(signal.SIGUSR2)
+        _wait_until(lambda: trainer.log.read_text().count("lingering") > times)
+        yield
+        trainer.send(signal.SIGUSR2)
 
     def _signal(self, host: int, number: int) -> None:
         for process in self._team.on_host(host):
@@ -134,3 +183,10 @@ class JobEpisode:
 
     def _name(self, host: int) -> str:
         return f"{self._attempt.name}.host{host}"
+
+
+def _wait_until(condition: Callable[[], bool]) -> None:
+    """Gives up in the end, since a job may have ended. The rules judge what did happen."""
+    deadline = time.monotonic() + _PATIENCE_S
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.05)

@@ -87,6 +87,8 @@ class Attempt:
     load_factor: float
     calm: bool = False
     """Whether this is the repetition, on a cluster that nothing disturbs."""
+    late_host: int | None = None
+    """Its first trainer lingers after step 0."""
 
     @property
     def kind(self) -> Kind:

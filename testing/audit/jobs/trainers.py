@@ -5,6 +5,7 @@ again, so timing changes nothing, except that on a counter table a trainer then 
 No barrier joins the trainers, so only embank keeps them in step.
 
 SIGUSR1 makes a trainer name a last batch, after which all drain and leave. SIGTERM makes it leave at once.
+SIGUSR2 makes it linger between two steps, with the next two batches prefetched, until the next SIGUSR2.
 """
 
 import hashlib
@@ -135,6 +136,7 @@ class _Member:
 
     def _leave(self, close: Callable[[], None]) -> None:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Python drops its handlers as it exits.
+        signal.signal(signal.SIGUSR2, signal.SIG_IGN)
         print("leaving", flush=True)
         with suppress(embank.Error), self._recorder.call("close"):
             close()
@@ -148,6 +150,8 @@ class Trainer(_Member):
         assert self._place
         self._last_batch = last_batch_file(out, attempt)
         signal.signal(signal.SIGUSR1, lambda *_: self._name_last_batch())
+        self._told_to_linger = self._place == (attempt.late_host, 0)
+        signal.signal(signal.SIGUSR2, lambda *_: setattr(self, "_told_to_linger", not self._told_to_linger))
         self._connect(address)
         host, trainer = self._place
         self._job = self._client.job(
@@ -200,7 +204,9 @@ class Trainer(_Member):
                 self._again(lambda: self._fetch("read", rows, **self._position()))
             if self._counts and draw.random() < 0.003:
                 self._again(partial(self._settle, "flush", self._table.flush))
-        if ahead := int(draw.choice([0, 1, 2], p=[0.1, 0.1, 0.8])):
+        drawn = int(draw.choice([0, 1, 2], p=[0.1, 0.1, 0.8]))
+        lingers = self._told_to_linger and self._batch >= self._blind_until
+        for ahead in filter(None, [1, 2] if lingers else [drawn]):
             with self._recorder.call("prefetch"):
                 self._table.prefetch(oracle.ids(self._rows(self._batch + ahead)), steps_ahead=ahead)
         if self._counts:
@@ -222,6 +228,10 @@ class Trainer(_Member):
                 self._job.step(updates)
 
         self._again(step)
+        if lingers:
+            print("lingering", flush=True)
+            while self._told_to_linger and not self._leaving:
+                time.sleep(0.01)
 
     def _look_up(self, rows: Rows) -> NDArray[np.float32]:
         try:
