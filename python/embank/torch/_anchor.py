@@ -20,7 +20,7 @@ import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache
-from typing import Any, Protocol, cast
+from typing import Any, Literal, Protocol, cast
 from weakref import ref
 
 import numpy as np
@@ -83,6 +83,8 @@ class AnchorValue:
     stepping_thread = 0
     is_broadcast = False
     """Whether DDP may have given the anchor another rank's value since it was last checked."""
+    unfinished_step: Literal["rows", "dense"] | None = None
+    """The step after which the anchor is yet to be put back. A signal or an error may cut it short."""
 
     def __init__(self, tables: Sequence[embank.Table]) -> None:
         self.expected = _FIRST_VALUE
@@ -104,7 +106,7 @@ class AnchorValue:
 
     def advance(self, dtype: torch.dtype) -> None:
         """The rows have taken a step."""
-        self.before_step()
+        self.before_step("rows")
         self.expected += _spacing(dtype)
         if self.expected >= 2 * _FIRST_VALUE:
             self.expected = _FIRST_VALUE
@@ -131,8 +133,15 @@ class AnchorValue:
         """Whether a few loads would lead to that tag."""
         return tag in ((self.tag + it * _TAG_STRIDE) % _TAGS for it in range(1, _LOADS_AHEAD))
 
-    def before_step(self) -> None:
-        self.stepping_thread = threading.get_ident()
+    def before_step(self, kind: Literal["rows", "dense"]) -> None:
+        self.stepping_thread, self.unfinished_step = threading.get_ident(), kind
+
+    def is_left_by_a_step(self, row: list[float]) -> bool:
+        """A dense step moves an anchor a little. An initialiser goes further, and a copy has a whole tag."""
+        if self.unfinished_step != "dense":
+            return self.unfinished_step == "rows"
+        is_copy = (tag := _tag_in(row)) is not None and row[1:] == _spell(tag)
+        return not is_copy and abs(row[0] - self.expected) < _FIRST_VALUE / 4
 
     def may_be_in_a_step(self) -> bool:
         """Whether another thread steps the anchor, which changes it for a moment, and checks it too."""
@@ -164,6 +173,8 @@ def put_back(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> No
             rows = np.array([[it.expected, *it.others] for _, it in group]).repeat(heights, axis=0)
             values = to_device(torch.from_numpy(rows).to(dtype), device)
             torch._foreach_copy_([anchor for anchor, _ in group], values.split_with_sizes(heights))
+    for module in modules:
+        module._value.unfinished_step = None
 
 
 def note_load(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> None:
@@ -208,7 +219,10 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
     if module._value.is_changed(rows, anchor.dtype, is_gathered):
         if found is None and module._value.may_be_in_a_step():
             return
+        is_excused = module._value.is_left_by_a_step(rows[0])
         put_back([module])
+        if is_excused:
+            return
         names = module._gradients.names
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
@@ -218,6 +232,8 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
             "table through state_dict() and load_state_dict(), and keep any with embank.torch.save. "
             f"{LEAVE_IT_OUT}"
         )
+    if module._value.unfinished_step and not module._value.may_be_in_a_step():
+        module._value.unfinished_step = None  # It must not excuse a later write.
 
 
 def refuse_hooks(module: Any) -> None:

@@ -162,11 +162,16 @@ def refuse_closures(dense: torch.optim.Optimizer) -> None:
 _CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
 
 
-def step_dense(step: Callable[[], object], checked: Sequence[TableModule]) -> None:
+def step_dense(
+    dense: torch.optim.Optimizer, step: Callable[[], object], checked: Sequence[TableModule]
+) -> None:
     """Takes a dense ``step``, without a second look at anchors that have just been ``checked``."""
     token = _CHECKED.set(frozenset(checked))
     try:
         step()
+    except BaseException:
+        _take_back(dense)  # PyTorch runs no hook after a step that raises.
+        raise
     finally:
         _CHECKED.reset(token)
         for module in checked:
@@ -218,7 +223,7 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     holder, refuses_dense_gradients = ref(optimizer), isinstance(optimizer, torch.optim.SparseAdam)
     for module in held:
         anchor, module._gradients.dense = stepped_anchor(module), holder
-        module._value.before_step()
+        module._value.before_step("dense")
         _refit_state(optimizer, anchor)
         stepping[module] = AnchorGradient.unwatch(anchor)
         if refuses_dense_gradients:

@@ -253,7 +253,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 self._push(self._divisor())
             self._finish_step()
             if self.dense is not None:
-                step_dense(rest_of_dense_step, self._table_modules)
+                step_dense(self.dense, rest_of_dense_step, self._table_modules)
         _handed_out.guard()
 
     def zero_grad(self, set_to_none: bool = True) -> None:
