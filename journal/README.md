@@ -301,6 +301,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A load after `restore_tables` moved the job on by 62 steps](bug-load-after-a-restore-moved-the-job-on.md)
 - [A job that looks a table up twice in a step had other bits after a roll-back](bug-two-lookups-changed-a-resumed-jobs-bits.md)
 - [Lightning's `load_from_checkpoint` raised on several ranks](bug-load-from-checkpoint-on-several-ranks.md)
+- [A new optimizer kept the rows' state](bug-new-optimizer-keeps-the-rows-state.md)
 - [A save on Ctrl-C or SIGTERM was refused if the signal came during the dense step](bug-interrupted-step-passed-for-a-write.md)
 - [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](bug-expiry-refused-a-restored-state-dict.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)

@@ -28,7 +28,14 @@ from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
-from embank.torch._optimizer_state import before_push, load_state, state_of
+from embank.torch._optimizer_state import (
+    agree_on_old_state,
+    before_push,
+    load_state,
+    refuse_old_state,
+    state_of,
+    tables_to_check,
+)
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
 from embank.torch._step_hooks import EarlyHooks
@@ -46,6 +53,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     The rule (SGD, Adagrad, ...) and its state belong to the table and run on the shards. Here each
     table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
     which ``OneCycleLR`` sets, has no effect, and under ``step_all_rows`` with Adam a change of it raises.
+
+    A new optimizer does not reset that state. If this process has trained a table and then loaded other rows
+    into it, its first step raises ``RowsMismatch``, unless it was made inside :func:`accept_current_rows`.
 
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
@@ -163,11 +173,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._early = EarlyPush(model, self._table_modules, self._push_early, self._cast_vote)
         converted = (it for it in self._owners if isinstance(it, Converted))
         self._loadable = {it.tables[0].name for it in converted if it.weight.is_small}
+        self._yet_to_step = tables_to_check(self)
+        """The tables that PyTorch would now step from no state."""
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
             self._membership.assumes_all_ranks = average and group is None
             agree_on_tags(self._owners, [_fsdp.stepped_anchor(it) for it in self._owners], self._ranks.gather)
+            agree_on_old_state(self)
             stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
             self._membership.check_all_rows(
                 {table: len(rows) for table, (rows, _) in stepped.items()},
@@ -441,6 +454,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
                 "Make it afterwards."
             )
+        refuse_old_state(self)
         for module in self._table_modules:
             module._calls.forget()
         tables, batches, gradients, rates = list[Table](), list[Batch](), list[Tensor](), list[float]()

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import asdict
 from typing import TYPE_CHECKING, Any
+from weakref import WeakSet
 
 import embank
 from embank import Table
@@ -20,6 +21,7 @@ from embank.torch import _fingerprint
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._groups import first_table_in
 from embank.torch._past import past_of
+from embank.torch._table_module import identity
 
 if TYPE_CHECKING:
     from embank.torch._optimizer import Optimizer
@@ -29,6 +31,8 @@ Loaded = dict[Table, tuple[Fingerprint, bool]]
 
 _SAVE: ContextVar[str | None] = ContextVar("save", default=None)
 _LOADED: ContextVar[Loaded | None] = ContextVar("loaded", default=None)
+_USED: WeakSet[object] = WeakSet()
+"""The dense optimizers that have stepped. In PyTorch they would keep the rows' state too."""
 
 
 def state_of(optimizer: Optimizer) -> dict[str, Any]:
@@ -79,6 +83,7 @@ def load_state(optimizer: Optimizer, state: dict[str, Any]) -> None:
         past.await_loaded()
         if past.awaited and rows:  # A blank is judged by the model's load, which may be yet to come.
             _look_for_awaited(table)
+    optimizer._yet_to_step.clear()
     for after in optimizer._optimizer_load_state_dict_post_hooks.values():
         after(optimizer)
 
@@ -110,6 +115,46 @@ def await_left_out(table: Table, saved: tuple[Fingerprint, bool], *, may_be_ahea
     if not (may_be_ahead and table.client._connect().is_trained(table.name)):
         past_of(table).last_loaded = saved
         past_of(table).await_loaded()
+
+
+def agree_on_old_state(optimizer: Optimizer) -> None:
+    """All ranks must refuse a step or none, though only some may have had a gradient, or written the rows."""
+    pasts = {it: past_of(it) for it in optimizer.tables}
+    own = {table.name: (it.stepped, it.has_old_state) for table, it in pasts.items() if it.stepped}
+    for theirs in optimizer._ranks.gather(own):
+        for table, past in pasts.items():
+            stepped, has_old_state = theirs.get(table.name, (None, False))
+            if stepped and stepped == table._open().identity():
+                past.stepped, past.has_old_state = stepped, past.has_old_state or has_old_state
+
+
+def refuse_old_state(optimizer: Optimizer) -> None:
+    """In PyTorch, loading weights and making a new optimizer starts afresh. Nothing resets the rows' state.
+
+    Without that load a new optimizer may be meant to go on, as after a ``Conflict``, and so it does.
+    """
+    owners = optimizer._owners if optimizer._yet_to_step else ()
+    trained = {identity(table) for it in owners if it.anchor.requires_grad for table in it.tables}
+    for table in (it for it in optimizer._yet_to_step if identity(it) in trained):
+        past = past_of(table)
+        if past.has_old_state and past.stepped == table._open().identity():
+            raise RowsMismatch(
+                f"load_state_dict() has given the table {table.name!r} other rows, but they keep the "
+                f"{type(table.optimizer).__name__} state of the steps before, where a new optimizer in "
+                "PyTorch would start with none. To start afresh, load the weights into a model that is not "
+                'converted, and convert it with if_exists="replace". Or call embank.torch.save before '
+                "training, and resume from that each time. To go on with the state that the rows have, keep "
+                "the earlier optimizer, or make this one inside `with embank.torch.accept_current_rows():`."
+            )
+    optimizer._yet_to_step = [it for it in optimizer._yet_to_step if identity(it) not in trained]
+    if optimizer.dense is not None:
+        _USED.add(optimizer.dense)
+
+
+def tables_to_check(optimizer: Optimizer) -> list[Table]:
+    """Those for :func:`refuse_old_state`."""
+    is_new = _fingerprint.current_check() and optimizer.dense not in _USED
+    return [it for it in optimizer.tables if is_new and _has_state(it)]
 
 
 def before_push(tables: Sequence[Table]) -> None:

@@ -39,6 +39,10 @@ class Past:
     """Whether the next step must ask. The cache of the job after a save does not know of the one before."""
     last_move: tuple[int, tuple[int, int]] | None = None
     """After the last step or load of rows, which moves dense weights too: ``changes``, and which table."""
+    stepped: tuple[int, int] | None = None
+    """Which table the ranks have stepped since the last restore, and so given a state of its rule."""
+    has_old_state: bool = False
+    """Whether a load has replaced rows since that step. Their state stays."""
 
     def note_move(self, table: Table) -> None:
         self.last_move = self.changes, table._open().identity()
@@ -48,10 +52,12 @@ class Past:
         self.note_move(table)
         self.is_just_restored, self.last_loaded, self.resumed = False, None, None
         self.described.clear()
+        self.stepped, self.has_old_state = table._open().identity(), False
 
     def note_load(self, table: Table, rows: int) -> None:
         if rows:
             self.changes += 1
+            self.has_old_state = self.stepped is not None
             self.loaded[tuple(origins(table.client)[table.name])] += rows
 
     def overwritten(self, rows: Fingerprint) -> int:
@@ -61,7 +67,7 @@ class Past:
     def note_restore(self, moments: set[str] | None) -> None:
         self.changes += 1
         self.is_just_restored, self.restored, self.described = True, moments, set()
-        self.resumed = None
+        self.resumed, self.stepped, self.has_old_state = None, None, False
         self.await_loaded()
 
     def await_loaded(self) -> None:
