@@ -52,14 +52,15 @@ def generate(size: int, *, seed: int, rank: int | None, workload: str = "clicks"
 
 
 def read(
-    paths: Sequence[Path], size: int, *, rank: int = 0, ranks: int = 1, first_step: int = 0
+    paths: Sequence[Path], size: int, *, rank: int = 0, ranks: int = 1, first_step: int = 0, skip: int = 0
 ) -> Iterator[Clicks]:
     """One rank's batches from `.parquet` files and TSV files, the latter gzipped or not.
 
     A file's last batch may be short. The last few batches are left out if they do not go round.
+    Step 0 begins after `skip` batches, which count those of all ranks.
     """
     chunks = (chunk for path in paths for chunk in _chunks(path, size))
-    for step in islice(_groups(chunks, ranks), first_step, None):
+    for step in islice(_groups(islice(chunks, skip, None), ranks), first_step, None):
         if len(step) == ranks:
             yield _decode(step[rank])
 

@@ -98,9 +98,9 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         parallel = distribute(options, model)
 
         state = {"model": model, "dense": dense, "sparse": sparse}
-        step = resume(options, state)
+        step, batches = resume(options, state)
         progress = Progress(options, step, device)
-        loader = training_data(options, dist.get_rank(), dist.get_world_size(), first_step=step)
+        loader = training_data(options, dist.get_rank(), dist.get_world_size(), step, batches)
         inputs = {embedding: lambda batch: batch.ids}
         for batch in embank.torch.prefetch(loader, inputs, depth=options.prefetch):
             loss = loss_of(parallel, batch, device)
@@ -109,9 +109,9 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
             dense.step()
             sparse.step()
 
-            step += 1
+            step, batches = step + 1, batches + dist.get_world_size()
             if step % options.save_every == 0:
-                save(options, state, step)
+                save(options, state, step, batches)
             if not progress.advance(len(batch.labels), loss):
                 break
         sparse.drain()
@@ -119,7 +119,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         is_first_of_host = sparse.job is None or sparse.job.trainer == 0
         counts = progress.finish(), dataclasses.asdict(table.stats()) if is_first_of_host else None
         if step % options.save_every:
-            save(options, state, step)
+            save(options, state, step, batches)
 
         gathered: list[Any] = [None] * dist.get_world_size()
         dist.all_gather_object(gathered, counts)
@@ -176,12 +176,13 @@ def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Tab
 
 
 def training_data(
-    options: argparse.Namespace, rank: int, ranks: int, first_step: int = 0
+    options: argparse.Namespace, rank: int, ranks: int, first_step: int = 0, done: int = 0
 ) -> Iterator[clicks.Clicks]:
+    """`done` counts the batches of all ranks before `first_step`. Their number may have changed."""
     if not options.data:
         batches = clicks.generate(options.batch, seed=options.seed, rank=rank, workload=options.workload)
         return islice(batches, first_step, options.steps)
-    batches = clicks.read(options.data, options.batch, rank=rank, ranks=ranks, first_step=first_step)
+    batches = clicks.read(options.data, options.batch, rank=rank, ranks=ranks, skip=done)
     return islice(batches, None if options.steps is None else max(0, options.steps - first_step))
 
 
@@ -193,22 +194,27 @@ def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
     return islice(batches, math.ceil(options.heldout_samples / HELDOUT_BATCH))
 
 
-def save(options: argparse.Namespace, state: dict[str, Any], step: int) -> None:
+def save(options: argparse.Namespace, state: dict[str, Any], step: int, batches: int) -> None:
     if options.checkpoints:
-        embank.torch.save(options.checkpoints, state | {"step": step}, tables_url=options.tables_url)
+        place = {"step": step, "batches": batches, "batch": options.batch}
+        embank.torch.save(options.checkpoints, state | place, tables_url=options.tables_url)
 
 
-def resume(options: argparse.Namespace, state: dict[str, Any]) -> int:
-    """Returns the number of steps that are done already."""
+def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int]:
+    """Returns the number of steps that are done already, and that of all ranks' batches in them."""
     if not options.checkpoints:
-        return 0
+        return 0, 0
     saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart)
     if saved is None:
-        save(options, state, 0)  # So that a crash before the first save can be rolled back too.
-        return 0
+        save(options, state, 0, 0)  # So that a crash before the first save can be rolled back too.
+        return 0, 0
+    if options.data and saved["step"] and saved.get("batch", options.batch) != options.batch:
+        sys.exit(
+            f"error: the save counts its place in the data in batches, so it needs --batch {saved['batch']}"
+        )
     if dist.get_rank() == 0:
         print(f"resumed at step {saved['step']}", file=sys.stderr)
-    return int(saved["step"])
+    return saved["step"], saved.get("batches", saved["step"] * dist.get_world_size())
 
 
 class Progress:

@@ -80,6 +80,23 @@ def test_training_on_files(cluster, tmp_path):
     assert "Traceback" not in done.stderr
 
 
+def test_training_on_files_goes_on_from_its_place_with_another_number_of_ranks(cluster, tmp_path):
+    data = write(tmp_path / "day.tsv", map(record, range(100)))
+    arguments = [
+        cluster.address,
+        "--device",
+        "cpu",
+        "--data",
+        str(data),
+        "--checkpoints",
+        str(tmp_path / "run"),
+    ]
+    assert run("train.py", *arguments, "--batch", 10, "--steps", 4).returncode == 0
+    with launch.Job(2, [*arguments, "--batch", "10"]) as job:
+        assert [it["samples"] for it in job.report()["ranks"]] == [30, 30]
+    assert "needs --batch 10" in run("train.py", *arguments, "--batch", 20).stderr
+
+
 def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_path, monkeypatch, capfd):
     mark = uuid.uuid4().hex
     monkeypatch.setenv("MARK", mark)
