@@ -303,6 +303,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Lightning's `load_from_checkpoint` raised on several ranks](bug-load-from-checkpoint-on-several-ranks.md)
 - [A new optimizer kept the rows' state](bug-new-optimizer-keeps-the-rows-state.md)
 - [`train.py` skipped or repeated data when resumed with another number of ranks](bug-example-lost-its-place-in-the-data.md)
+- [An evaluator's padding turned random when its row expired](bug-expired-padding-turns-random.md)
 - [A save on Ctrl-C or SIGTERM was refused if the signal came during the dense step](bug-interrupted-step-passed-for-a-write.md)
 - [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](bug-expiry-refused-a-restored-state-dict.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)

@@ -7,6 +7,7 @@ The other ranks then evaluated with zeros for it. So did a trainer that called `
 
 **The fix.** Without an optimizer a stored padding row is looked up like any other. One that is not stored, as of a table from the `meta` device, is asked about before each lookup if the table is small.
 Any module asks once more after its table was reopened. A compiled one always keeps the gradient from its padding, since the answer may change while its graph runs.
+A stored row of zeros is [now asked about too](bug-expired-padding-turns-random.md).
 
 **What it cost.** One more request for each lookup of a small table whose padding is not stored, while it has no optimizer.
 

@@ -24,6 +24,7 @@ from embank.torch import (
     save,
 )
 from embank.torch._ranks import Ranks
+from harness import wait_until
 from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
@@ -393,6 +394,16 @@ def test_padding_that_another_process_has_loaded_is_looked_up(client, device):
     with embank.connect(client.address) as other:
         padded(other, device).load_state_dict({"0.weight": rows})
     assert outputs(model) == rows.tolist()
+
+
+@pytest.mark.parametrize("small_table_bytes", [0, 1 << 20])
+def test_padding_that_expires_under_an_evaluator_stays_zero(client, small_table_bytes):
+    model = nn.Sequential(nn.Embedding(len(IDS), 4, padding_idx=1))
+    convert(model, client, optimizer=embank.Sgd(1.0), small_table_bytes=small_table_bytes)
+    assert outputs(model)[1] == [0] * 4
+    client.table("0", retention=embank.Retention(ttl=1))
+    wait_until(lambda: client.table_stats("0")[0] == 0, "the rows have expired")
+    assert outputs(model)[1] == [0] * 4
 
 
 @pytest.mark.parametrize("is_compiled", [False, True])

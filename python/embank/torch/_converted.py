@@ -167,8 +167,10 @@ class Converted(TableModule):
         self._before_read(training)
         if self.padding_idx is not None and self._takes_padding_for_zeros():
             weight = self._weight
-            is_loadable_alone = weight.is_small and not self._gradients.has_optimizer
-            if is_loadable_alone or weight.followed_through is not weight.table._opened:
+            may_be_set = weight.is_small or not self._has_unstored_padding
+            if (
+                may_be_set and not self._gradients.has_optimizer
+            ) or weight.followed_through is not weight.table._opened:
                 weight.follow_padding()
 
     def _takes_padding_for_zeros(self) -> bool:

@@ -135,8 +135,8 @@ class Weight(nn.Parameter):
     def follow_padding(self) -> None:
         """PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
 
-        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it. Or
-        unless there is no optimizer, since any one process may then load a stored row.
+        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it. Without
+        an optimizer any one process may load that row, so the module then asks again before each lookup.
         """
         owners = list(self.owners)
         for owner in owners:
@@ -145,8 +145,7 @@ class Weight(nn.Parameter):
             values, versions = self.table.read([owner.padding_idx])
             is_trained = any(it.padding_idx != owner.padding_idx for it in owners)
             owner._has_unstored_padding = not (is_trained or is_stored(versions).any())
-            is_needed = values.any() or not owner._gradients.has_optimizer
-            is_zero = owner._has_unstored_padding or not (is_trained or is_needed)
+            is_zero = owner._has_unstored_padding or not (is_trained or values.any())
             if isinstance(owner, nn.Embedding) and is_zero != owner._pads_with_zeros:
                 owner._pads_with_zeros = is_zero  # type: ignore[assignment]
                 owner._calls.forget_upcoming()  # type: ignore[operator,union-attr]
