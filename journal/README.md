@@ -196,6 +196,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A hook could not keep a gradient for a log](bug-hook-cannot-keep-a-gradient.md)
 - [Clipping in a hook after the dense step clipped the rows](bug-clipping-after-the-dense-step.md)
 - [`zero_grad()` in a hook of a separate dense optimizer missed the rows](bug-zero-grad-in-a-step-hook.md)
+- [Gradients that were set aside and put back never trained the rows](bug-gradients-set-aside-never-train-the-rows.md)
+- [`clip_grad_norm_(foreach=True)` in a hook left the rows out of the norm](bug-foreach-clipping-in-a-hook.md)
+- [`embank.torch.clip_grad_norm_` was wrong in a hook or callback](bug-own-clipping-in-a-hook.md)
+- [Under DDP and FSDP2, `.grad.data.mul_()` and `zero_grad()` in a callback missed the rows](bug-aliases-under-ddp-miss-the-rows.md)
 - [Clipping by hand in a hook misses the rows](bug-clipping-by-hand-in-a-hook.md)
 - [A padding row that was not zero read as zeros](bug-padding-row-reads-as-zeros.md)
 - [Parameter groups that were added later went wrong](bug-parameter-groups-added-later.md)
@@ -272,6 +276,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`accept-loss` chose a damaged former copy, and wiped a sound one](bug-damaged-former-copy-wiped-a-sound-one.md)
 - [A restart just after `accept-loss` set the chosen former copy aside](bug-restart-orphaned-the-chosen-former-copy.md)
 - [A restart on a nearly full disk deleted the chosen former copy](bug-full-disk-deleted-the-chosen-former-copy.md)
+- [The chosen former copy was deleted if its server had not saved the choice](bug-unsaved-choice-of-a-former-copy.md)
 - [A sound copy was given up for one that had not been read yet](bug-sound-copy-gave-way-to-an-unread-one.md)
 - [A restore beside a rival import could swap its tables' settings](bug-restaged-tables-swapped-settings.md)
 - [A server with no free block exited when it was given a shard](bug-no-block-for-a-new-folder.md)
@@ -283,6 +288,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [With thousands of shards one crash froze the coordinator](bug-failover-froze-the-coordinator.md)
 - [Tables could fill the map, so that no failover fitted](bug-tables-filled-the-map.md)
 - [A server that could not save its map stopped its shards](bug-unsaved-map-stopped-shards.md)
+- [One saved map passed for a sound disk, and training stalled](bug-one-saved-map-passed-for-a-sound-disk.md)
 - [A job that waited for a missing host blocked other jobs](bug-stalled-job-blocks-other-jobs.md)
 - [A worker could take a server to five times its `--memory`](bug-open-rounds-exceed-the-memory.md)
 - [A few trainers on a slow link blocked other jobs](bug-slow-trainers-block-other-jobs.md)
@@ -300,7 +306,12 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A save in an outage of the coordinators ended the optimizer's job for good](bug-failed-save-ended-the-job.md)
 - [A load after `restore_tables` moved the job on by 62 steps](bug-load-after-a-restore-moved-the-job-on.md)
 - [A job that looks a table up twice in a step had other bits after a roll-back](bug-two-lookups-changed-a-resumed-jobs-bits.md)
+- [A job of one host that rolls back has the same rows only to rounding](bug-solo-job-rolls-back-to-rounding.md)
 - [Lightning's `load_from_checkpoint` raised on several ranks](bug-load-from-checkpoint-on-several-ranks.md)
+- [A new optimizer kept the rows' state](bug-new-optimizer-keeps-the-rows-state.md)
+- [`train.py` skipped or repeated data when resumed with another number of ranks](bug-example-lost-its-place-in-the-data.md)
+- [An evaluator's padding turned random when its row expired](bug-expired-padding-turns-random.md)
+- [A save on Ctrl-C or SIGTERM was refused if the signal came during the dense step](bug-interrupted-step-passed-for-a-write.md)
 - [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](bug-expiry-refused-a-restored-state-dict.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
 - [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
@@ -341,6 +352,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Opening a table beside its drop brought it back](bug-opening-undid-a-drop.md)
 - [An empty server neither joined nor exited after a lost map](bug-empty-server-without-a-map-hung.md)
 - [After a lost map, empty servers formed a new cluster and shut out the old ones](bug-empty-servers-formed-a-new-cluster.md)
+- [An empty server was taken for one with the lost map](bug-empty-server-passed-for-the-lost-cluster.md)
 - [A worker of an abandoned map read and wrote another table](bug-worker-of-an-abandoned-map.md)
 - [A timer pruned the tables that were to be restored next](bug-timer-pruned-between-two-restores.md)
 - [A trainer's own tables passed for a restore](bug-new-tables-passed-for-a-restore.md)
@@ -348,6 +360,9 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [An object that filters its keys kept going on other rows](bug-filtered-load-kept-going-on-other-rows.md)
 - [A failover while one host waits for another can end a job](bug-failover-in-a-wait-ends-a-job.md)
 - [A wait after a cut hid an expiry in the cut](bug-wait-hid-an-expiry-in-a-cut.md)
+- [A wait before a cut hid an expiry early in the cut](bug-wait-hid-an-expiry-early-in-a-cut.md)
+- [A row expired untold while its call waited to be accepted](bug-expiry-untold-under-a-blocked-call.md)
+- [A job's own flush can pass for a stranger's write](bug-own-flush-passes-for-a-stranger.md)
 - [An unreadable manifest passed for none](bug-unreadable-manifest-passed-for-none.md)
 - [A coordinator that is killed in a drop on a full disk may not start](bug-spare-shrinks-before-the-map.md)
 - [A coordinator's map cannot grow beside a program that keeps filling its disk](bug-map-cannot-grow-beside-a-writer.md)
@@ -405,8 +420,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job can be shut out of a table that none of its hosts has trained](bug-untrained-table-shuts-a-job-out.md)
 - [A witness that restarted in an outage of the coordinators took no marks](bug-a-restarted-witness-took-no-marks.md)
 - [A witness at a new address got no marks](bug-a-moved-witness-got-no-marks.md)
+- [A clone takes the real cluster's marks](bug-clone-takes-the-real-marks.md)
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [The way back from old disks left shards behind, and cleared their warnings](bug-way-back-from-old-disks-left-shards-behind.md)
+- [The way back from old disks gave up sound shards](bug-way-back-gave-up-sound-shards.md)
+- [Restarts of the cluster wiped the warnings about old disks](bug-restarts-wiped-old-disk-warnings.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)
 - [A drain made a running checkpoint fail](bug-drain-failed-a-checkpoint.md)
 - [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](bug-compile-refused-on-older-pytorch.md)

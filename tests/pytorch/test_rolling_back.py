@@ -1,5 +1,6 @@
 """Ways to roll back other than `resume` on a model with one call for each table."""
 
+import time
 from copy import deepcopy
 from functools import partial
 
@@ -80,6 +81,27 @@ def test_a_job_that_rolls_back_has_the_bits_of_the_one_that_went_on(tmp_path, wa
     assert torch.equal(went_on, rolled_back)
 
 
+@known_issue("A job of one host that rolls back agrees with the one that went on only to rounding")
+def test_so_has_a_job_of_one_host(tmp_path):
+    results = []
+    with embank.local() as cluster:
+        for rolls_back in False, True:
+            with embank.connect(cluster.address) as client:
+                optimizer = Optimizer(model := make(client))
+                if rolls_back:
+                    resume(tmp_path, {"model": model}, tables="roll back")
+                else:
+                    train(model, optimizer, 0, range(60))
+                    save(tmp_path, {"model": model})
+                for step in range(60, 120):
+                    train(model, optimizer, 0, [step])
+                    time.sleep(0.03 if rolls_back else 0)
+                optimizer.drain()
+                results.append(rows_of(model))
+    torch.testing.assert_close(*results)
+    expect(torch.equal(*results), "other bits")
+
+
 def load_into_a_second_model(folder, table, rank):
     optimizer = Optimizer(first := make(table.client))
     train(first, optimizer, rank, range(5))
@@ -98,6 +120,26 @@ def test_a_second_model_is_rolled_back_while_the_first_has_its_job(tmp_path):
     with embank.local() as client:
         table = make(client).users.table  # With no other table, the restore begins a new history.
         on_ranks(2, partial(load_into_a_second_model, tmp_path / "saved"), table, tmp_path)
+
+
+def roll_back_a_copy_first(folder, table, rank):
+    optimizer = Optimizer(model := make(table.client))
+    train(model, optimizer, rank, range(5))
+    saved, rows = save_tables(model, folder), rows_of(model)
+    with embank.torch.accept_current_rows():
+        copy = deepcopy(model)
+    restore_tables(copy, saved)
+    with pytest.raises(RuntimeError, match="Repeat that call"):
+        optimizer.drain()
+    restore_tables(model, saved)
+    train(model, optimizer, rank, range(5))
+    optimizer.drain()
+    assert not torch.equal(rows_of(model), rows)
+
+
+def test_the_first_model_trains_on_once_it_is_rolled_back_too(tmp_path):
+    with embank.local() as client:
+        on_ranks(2, partial(roll_back_a_copy_first, tmp_path / "saved"), make(client).users.table, tmp_path)
 
 
 @known_issue("Lightning's `load_from_checkpoint` fails on several ranks if it comes before the `Trainer`")

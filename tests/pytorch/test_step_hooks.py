@@ -3,6 +3,7 @@
 import copy
 import io
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -326,8 +327,9 @@ def assign(optimizer):
         (hooked, on_each(lambda it: it[:].mul_(0.5))),
         (hooked, by_hand(lambda gradients: sum(it.abs().sum() for it in gradients))),
         (hooked, by_hand(lambda gradients: torch.cat([it.flatten() for it in gradients]).norm())),
+        (hooked, by_hand(lambda gradients: sum(it.double().pow(2).sum() for it in gradients) ** 0.5)),
     ],
-    ids=["assign in a hook", "assign in a callback", "slice", "absolute values", "joined"],
+    ids=["assign in a hook", "assign in a callback", "slice", "absolute values", "joined", "another dtype"],
 )
 def test_other_arithmetic_in_a_hook_reaches_the_rows_or_raises(twins, kind, action):
     model, plain = twins
@@ -383,11 +385,30 @@ def test_pytorchs_norm_in_a_post_hook_is_right_or_raises(twins, when):
 
 
 def use_gradients_on_a_rank(table, _rank):
-    """Returns whether each use was right or refused. The ranks have the same data, and use no DDP."""
+    """Returns whether each use was right or refused. The ranks have the same data, and most use no DDP."""
 
-    def scales_in_a_callback(model, plain):
-        train(plain, [in_callback(plain, halve)], steps=1)
-        train(model, optimizers := in_order("wrapped", model, in_callback(model, halve)), steps=1)
+    def adds_in_a_callback(model, plain):
+        return scales_in_a_callback(model, plain, on_each(lambda it: it.add_(it)))
+
+    def scales_a_bucket_view(model, plain):
+        queue = torch.autograd.Variable._execution_engine.queue_callback
+        for it in plain, model:
+            parallel = nn.parallel.DistributedDataParallel(it, gradient_as_bucket_view=True)
+            dense = torch.optim.SGD(it.parameters(), 1.0)
+            optimizer = Optimizer(it, dense=dense) if it is model else dense
+            loss = loss_of(parallel(torch.arange(ROWS)))
+            loss.register_hook(lambda _, dense=dense: queue(lambda: queue(lambda: halve(dense))))
+            loss.backward()
+            optimizer.step()
+        optimizer.drain()
+        return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
+
+    def zeroes_in_a_callback(model, plain):
+        return scales_in_a_callback(model, plain, lambda it: it.zero_grad())
+
+    def scales_in_a_callback(model, plain, action=halve):
+        train(plain, [in_callback(plain, action)], steps=1)
+        train(model, optimizers := in_order("wrapped", model, in_callback(model, action)), steps=1)
         optimizers[0].drain()
         return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
 
@@ -402,7 +423,8 @@ def use_gradients_on_a_rank(table, _rank):
         return torch.allclose(*norms)
 
     results = {}
-    for use in scales_in_a_callback, takes_a_norm_in_a_hook:
+    in_callbacks = scales_in_a_callback, adds_in_a_callback, zeroes_in_a_callback, scales_a_bucket_view
+    for use in *in_callbacks, takes_a_norm_in_a_hook:
         torch.manual_seed(0)
         plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
         settings = {"optimizer": embank.Sgd(1.0), "staleness": embank.Staleness(slack=0)}
@@ -415,7 +437,16 @@ def use_gradients_on_a_rank(table, _rank):
 
 
 @known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize("use", ["scales_in_a_callback", "takes_a_norm_in_a_hook"])
+@pytest.mark.parametrize(
+    "use",
+    [
+        "scales_in_a_callback",
+        "adds_in_a_callback",
+        "zeroes_in_a_callback",
+        "scales_a_bucket_view",
+        "takes_a_norm_in_a_hook",
+    ],
+)
 def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
     results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)
     expect(all(it[use] for it in results), "it missed the rows")
@@ -511,3 +542,140 @@ def test_a_subclass_may_count_its_steps(twins):
     optimizer = Optimizer(model)
     optimizer._step = 0  # As in most code for a warm-up.
     train(model, [optimizer])
+
+
+def setting_aside(model, *, in_callback_too=False, then=lambda _: None):
+    """An optimizer with a hook that puts back the gradients which a hook or a callback has taken."""
+    kept = {}
+
+    def take(_):
+        kept.update({it: it.grad for it in model.parameters()})
+        model.zero_grad()
+
+    def put_back(dense, *_):
+        for it in list(kept):
+            it.grad = kept.pop(it)
+        then(dense)
+
+    if not in_callback_too:
+        dense = hooked(model, take)
+        dense.register_step_pre_hook(put_back)
+        return dense, None
+    return in_callback(model, take), put_back
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_gradients_that_a_callback_sets_aside_train_the_rows_once_put_back(twins, order):
+    model, plain = twins
+    for it in twins:
+        dense, put_back = setting_aside(it, in_callback_too=True)
+        optimizers = in_order(order, it, dense) if it is model else [dense]
+        train(it, [SimpleNamespace(step=partial(put_back, dense)), *optimizers])
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("passes", [1, 2])
+def test_a_sum_of_gradients_that_were_taken_during_the_pass_is_refused_before_any_step(twins, order, passes):
+    def add_to_sum(_):
+        for it in model.parameters():
+            sums[it], it.grad = sums.get(it, 0) + it.grad, None
+
+    model, plain = twins
+    sums = {}
+    optimizers = in_order(order, model, in_callback(model, add_to_sum))
+    for _ in range(passes):
+        loss_of(model(torch.arange(ROWS))).backward()
+    for it in model.parameters():
+        it.grad = sums[it]
+    with pytest.raises(WeightError, match="was assigned"):
+        optimizers[0].step()
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize(
+    ("order", "then"), [*((it, gradients_of) for it in ORDERS), *((it, halve) for it in ORDERS[:2])]
+)
+def test_gradients_that_a_hook_sets_aside_train_the_rows_if_the_next_puts_them_back(twins, order, then):
+    model, plain = twins
+    train(plain, [setting_aside(plain, then=then)[0]])
+    train(model, in_order(order, model, setting_aside(model, then=then)[0]))
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("next_hook", ["does nothing", "steps the rows"])
+def test_gradients_that_a_hook_drops_stay_dropped_if_another_follows(twins, next_hook):
+    model, plain = twins
+    dense, sparse = hooked(model, lambda it: it.zero_grad()), Optimizer(model)
+    dense.register_step_pre_hook(lambda *_: sparse.step() if next_hook == "steps the rows" else None)
+    train(model, [dense, sparse])
+    assert_same_weights(model, plain)
+
+
+def clip_all_at_once(optimizer):
+    nn.utils.clip_grad_norm_(optimizer.param_groups[0]["params"], 0.01, foreach=True)
+
+
+@pytest.mark.parametrize("order", ORDERS[:2])
+@pytest.mark.parametrize("kind", [hooked, in_callback])
+@pytest.mark.parametrize(
+    "action",
+    [clip_all_at_once, by_hand(lambda gradients: sum(torch._foreach_norm(gradients, ord=2)))],
+    ids=["clip_grad_norm_", "by hand"],
+)
+def test_a_norm_of_a_list_of_gradients_in_a_hook_has_the_rows(twins, order, kind, action):
+    model, plain = twins
+    train(plain, [kind(plain, action)])
+    train(model, in_order(order, model, kind(model, action)))
+    assert_same_weights(model, plain)
+
+
+def hooked_after(model, action):
+    dense = torch.optim.SGD(model.parameters(), 1.0)
+    dense.register_step_post_hook(lambda it, *_: action(it))
+    return dense
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("kind", [hooked, hooked_after, in_callback])
+def test_our_own_clipping_in_a_hook_does_as_pytorchs_or_raises(twins, order, kind):
+    model, plain = twins
+    dense = kind(model, lambda _: embank.torch.clip_grad_norm_(model, sparse, 0.01))
+    optimizers = in_order(order, model, dense)
+    (sparse,) = (it for it in optimizers if it is not dense)
+    if (kind, order) == (hooked, "rows first"):
+        with pytest.raises(WeightError, match="already taken"):
+            train(model, optimizers)
+        assert torch.equal(model[1].weight, plain[1].weight)
+        return
+    train(plain, [kind(plain, clip)])
+    train(model, optimizers)
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("kind", [hooked, in_callback])
+def test_a_hook_may_add_up_gradients_for_a_log(twins, order, kind):
+    def add_up(optimizer):
+        for number, it in enumerate(gradients_of(optimizer)):
+            if number in sums:
+                sums[number] += it.detach().cpu()
+            else:
+                sums[number] = it.detach().cpu()
+
+    model, plain = twins
+    sums = {}
+    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
+    train(model, in_order(order, model, kind(model, add_up)))
+    assert_same_weights(model, plain)
+
+
+@known_issue("A post-hook of the dense optimizer cannot pickle a table's `.grad`")
+def test_a_hook_after_the_dense_step_may_pickle_gradients(twins):
+    model, _ = twins
+    dense = hooked_after(model, lambda it: torch.save(gradients_of(it), io.BytesIO()))
+    try:
+        train(model, in_order("wrapped", model, dense))
+    except TypeError as error:
+        expect("pickle" not in str(error), error)
+        raise

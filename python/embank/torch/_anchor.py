@@ -20,7 +20,7 @@ import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache
-from typing import Any, Protocol, cast
+from typing import Any, Literal, Protocol, cast
 from weakref import ref
 
 import numpy as np
@@ -83,6 +83,8 @@ class AnchorValue:
     stepping_thread = 0
     is_broadcast = False
     """Whether DDP may have given the anchor another rank's value since it was last checked."""
+    unfinished_step: Literal["rows", "dense"] | None = None
+    """The step after which the anchor is yet to be put back. A signal or an error may cut it short."""
 
     def __init__(self, tables: Sequence[embank.Table]) -> None:
         self.expected = _FIRST_VALUE
@@ -104,7 +106,7 @@ class AnchorValue:
 
     def advance(self, dtype: torch.dtype) -> None:
         """The rows have taken a step."""
-        self.before_step()
+        self.before_step("rows")
         self.expected += _spacing(dtype)
         if self.expected >= 2 * _FIRST_VALUE:
             self.expected = _FIRST_VALUE
@@ -131,8 +133,15 @@ class AnchorValue:
         """Whether a few loads would lead to that tag."""
         return tag in ((self.tag + it * _TAG_STRIDE) % _TAGS for it in range(1, _LOADS_AHEAD))
 
-    def before_step(self) -> None:
-        self.stepping_thread = threading.get_ident()
+    def before_step(self, kind: Literal["rows", "dense"]) -> None:
+        self.stepping_thread, self.unfinished_step = threading.get_ident(), kind
+
+    def is_left_by_a_step(self, row: list[float]) -> bool:
+        """A dense step moves an anchor a little. An initialiser goes further, and a copy has a whole tag."""
+        if self.unfinished_step != "dense":
+            return self.unfinished_step == "rows"
+        is_copy = (tag := _tag_in(row)) is not None and row[1:] == _spell(tag)
+        return not is_copy and abs(row[0] - self.expected) < _FIRST_VALUE / 4
 
     def may_be_in_a_step(self) -> bool:
         """Whether another thread steps the anchor, which changes it for a moment, and checks it too."""
@@ -164,6 +173,8 @@ def put_back(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> No
             rows = np.array([[it.expected, *it.others] for _, it in group]).repeat(heights, axis=0)
             values = to_device(torch.from_numpy(rows).to(dtype), device)
             torch._foreach_copy_([anchor for anchor, _ in group], values.split_with_sizes(heights))
+    for module in modules:
+        module._value.unfinished_step = None
 
 
 def note_load(modules: Sequence[Any], anchors: Sequence[Any] | None = None) -> None:
@@ -208,7 +219,10 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
     if module._value.is_changed(rows, anchor.dtype, is_gathered):
         if found is None and module._value.may_be_in_a_step():
             return
+        is_excused = module._value.is_left_by_a_step(rows[0])
         put_back([module])
+        if is_excused:
+            return
         names = module._gradients.names
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
@@ -218,6 +232,8 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
             "table through state_dict() and load_state_dict(), and keep any with embank.torch.save. "
             f"{LEAVE_IT_OUT}"
         )
+    if module._value.unfinished_step and not module._value.may_be_in_a_step():
+        module._value.unfinished_step = None  # It must not excuse a later write.
 
 
 def refuse_hooks(module: Any) -> None:
@@ -444,9 +460,21 @@ class InHook(AnchorGradient):
         return _leniently(function, name_of(function), args, kwargs or {})
 
 
+class FromBackward(AnchorGradient):
+    """An alias that a hook or callback of the backward pass has made under DDP or FSDP, and may keep."""
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name = name_of(function)
+        answer = _in_backward if is_in_backward() and not name.endswith("zero_") else _leniently
+        return answer(function, name, args, kwargs or {})
+
+
 def _strictly(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
         lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
+        kwargs = {"p" if key == "ord" else key: it for key, it in kwargs.items()}  # As `Tensor.norm` has it.
         return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
     if name == "zero_":
         for it in args[0], _itself(args[0]):
@@ -475,16 +503,17 @@ def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> A
         if not (args and _itself(args[0]) is _itself(out) and hasattr(Tensor, name + "_")):
             return _strictly(function, name, args, kwargs)
         return getattr(out, name + "_")(*args[1:], **{key: it for key, it in kwargs.items() if key != "out"})
-    if _writes(name) and _targets(args):
+    is_passed_on = name.removeprefix("_foreach_") in _SCALING | _CLAMPING | {"zero_"}
+    if _writes(name) and any(is_passed_on or not _is_over(it) for it in _targets(args)):
         return _strictly(function, name, args, kwargs)
-    if name in ("detach", "__deepcopy__", "__reduce_ex__") and args and args[0]._plain_class is Tensor:
+    if name in _COPYING or (name == "detach" and args and args[0]._plain_class is Tensor):
         with torch._C.DisableTorchFunctionSubclass():
             plain = args[0].detach()
         if name != "detach":
             return plain.clone() if name == "__deepcopy__" else plain.__reduce_ex__(*args[1:])
         if not is_in_backward():  # It may be kept for a log, and read once the hook is over.
             return _as_alias(plain, args[0])
-    if name in _READING or (name == "_foreach_norm" and not kwargs):
+    if name in _READING or name == "_foreach_norm":
         try:
             return _strictly(function, name, args, kwargs)
         except WeightError:
@@ -494,18 +523,34 @@ def _leniently(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> A
         result = function(*args, **kwargs)
     gradient = args[0] if args else None
     rows = gradient._rows() if isinstance(gradient, AnchorGradient) else None
-    if rows and rows.is_alone() and type(result) is Tensor and not result.requires_grad:
-        if name in _RESHAPING and result.dtype == args[0].dtype and result.data_ptr() == args[0].data_ptr():
-            return _as_alias(result, args[0])
-        if _squares(name, args) and "out" not in kwargs:
-            with suppress(WeightError):  # Their sum is then that of the rows, as for a norm by hand.
-                result.fill_(_strictly(Tensor.norm, "norm", args[:1], {}).square() / result.numel())
+    if rows and name in _RESHAPING and _is_view(result, args[0]):
+        return _as_alias(result, args[0])
+    is_plain = type(result) is Tensor and not result.requires_grad
+    if rows and rows.is_alone() and is_plain and _squares(name, args) and "out" not in kwargs:
+        with suppress(WeightError):  # Their sum is then that of the rows, as for a norm by hand.
+            result.fill_(_strictly(Tensor.norm, "norm", args[:1], {}).square() / result.numel())
     return result
 
 
-def _as_alias(view: Any, gradient: AnchorGradient) -> Any:
+def _is_view(result: Any, gradient: Any) -> bool:
+    """Whether the ``result`` of reshaping or detaching a ``gradient`` is a new tensor with its numbers."""
+    if type(result) is not gradient._plain_class or result.requires_grad or result.dtype != gradient.dtype:
+        return False
+    if is_sharded(result):
+        result, gradient = result._local_tensor, gradient._local_tensor
+    return bool(result.data_ptr() == gradient.data_ptr())
+
+
+def _is_over(gradient: AnchorGradient) -> bool:
+    """Whether it was kept from an earlier step, so that a log may add to it."""
+    rows, past = gradient._rows(), gradient.past
+    return bool(rows and past and rows.is_stale(gradient) and not past.awaits_dense)
+
+
+def _as_alias(view: Any, gradient: AnchorGradient, kind: type[AnchorGradient] = InHook) -> Any:
     """Has a ``view`` of the whole ``gradient`` stand for the rows too."""
-    view.__class__ = InHook
+    plain: Any = type(view)
+    view.__class__ = watched_class(kind, plain)
     vars(view).update(vars(gradient), is_in_step=gradient.is_in_step, alias_of=_itself(gradient))
     return view
 
@@ -526,17 +571,24 @@ def _squares(name: str, args: Any) -> bool:
 def _in_backward(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
     """DDP, FSDP and ranks that average by hand move gradients about then, which is not meant for the rows."""
     targets = [(it, rows) for it in _targets(args) if (rows := it._rows())]
-    if targets and all(rows.is_alone() for _, rows in targets):
+    if name in _COPYING or (targets and all(rows.is_alone() for _, rows in targets)):
         return _leniently(function, name, args, kwargs)
-    if name.removeprefix("_foreach_") in _SCALING | _CLAMPING:
-        for gradient, rows in targets:
-            if rows.is_under_ddp or is_sharded(gradient):
-                raise WeightError(
-                    f"`{name}` cannot reach the gradient of the rows of {rows.names} during a backward pass "
-                    f"under DDP or FSDP. Scale or clip after backward() has returned. {LEAVE_IT_OUT}"
-                )
+    in_place = name.removeprefix("_foreach_")
+    if outputs := [(it, rows) for it in _targets([kwargs.get("out")]) if (rows := it._rows())]:
+        targets, in_place = outputs, name + "_"
+    reduced = [
+        (it, rows) for it, rows in targets if (rows.is_under_ddp or is_sharded(it)) and not rows.is_stale(it)
+    ]
+    if reduced and in_place in _SCALING | _CLAMPING:
+        raise WeightError(
+            f"`{name}` cannot reach the gradient of the rows of {reduced[0][1].names} during a backward pass "
+            f"under DDP or FSDP. Scale or clip after backward() has returned. {LEAVE_IT_OUT}"
+        )
     with torch._C.DisableTorchFunctionSubclass():
-        return function(*args, **kwargs)
+        result = function(*args, **kwargs)
+        if reduced and name in _RESHAPING | {"data", "detach"} and _is_view(result, args[0]):
+            return _as_alias(result, args[0], FromBackward)
+    return result
 
 
 def _targets(args: Any) -> list[AnchorGradient]:
@@ -577,6 +629,7 @@ def watched_class(kind: Any, plain: Any) -> type[AnchorGradient]:
 _ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
 _SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}
 _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
+_COPYING = {"__deepcopy__", "__reduce_ex__"}
 _RESHAPING = {"view", "reshape", "flatten", "ravel"}
 _READING = {"data", "detach", "to", "float", "cpu", "contiguous", "norm", "linalg_vector_norm"}
 # Clipping a second time to the same norm scales by a little less than 1.

@@ -76,7 +76,8 @@ class BackwardPass:
     def __init__(self) -> None:
         self._modules: dict[PendingGradients, Any] = {}
         self._parts: list[tuple[PendingGradients, int, Batch, Tensor]] = []
-        self._complete: set[PendingGradients] = set()
+        self._complete: dict[PendingGradients, tuple[Tensor, Tensor]] = {}
+        """Those whose anchors have got this pass's gradient, with the anchor and that gradient."""
         self._at_end: dict[Callable[[list[Any]], None], list[Any]] = {}
         # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
         after_backward(lambda: after_backward(self._finish))
@@ -107,7 +108,7 @@ class BackwardPass:
         """The anchor's hook. Other hooks and callbacks may use its gradient before the pass is over."""
         found, gradients = cls._running.get(torch._C._current_graph_task_id()), pending()
         if found and gradients and gradients in found._modules and anchor.grad is not None:
-            found._complete.add(gradients)
+            found._complete[gradients] = anchor, anchor.grad
             gradients.attach(anchor, anchor.grad)
             anchor.grad.was_zeroed = gradients.has_dense_stepped = False  # type: ignore[attr-defined]
 
@@ -119,6 +120,12 @@ class BackwardPass:
             anchor = found._modules[pending].anchor
             if anchor.grad is not None:  # The pass may yet fail, and `zero_grad()` must then be noticed.
                 pending.leave_pass(_AsLeft(anchor, anchor.grad, None, 0))
+
+    @classmethod
+    def holds(cls, pending: PendingGradients) -> bool:
+        """Whether this pass has a part of these gradients that it has yet to hand over."""
+        found = cls._running.get(torch._C._current_graph_task_id())
+        return bool(found and any(it[0] is pending for it in found._parts))
 
     @classmethod
     def preview(cls, pending: PendingGradients) -> list[Tensor] | None:
@@ -160,20 +167,29 @@ class BackwardPass:
                 function(items)
             with _LOCK:
                 self._hand_over()
-                self._follow_zero_grad()
-                self._leave(anchors)
+                self._leave(anchors, [*map(self._follow_zero_grad, self._modules, anchors)])
                 BackwardPass.ended += 1
 
-    def _follow_zero_grad(self) -> None:
-        """Of a hook or callback. If a dense optimizer has stepped first, the rows have yet to."""
-        for pending in self._complete:
-            gradient = self._modules[pending].anchor.grad
-            is_cleared = gradient is None or getattr(gradient, "was_zeroed", False)
-            if is_cleared and pending.is_alone() and not pending.has_dense_stepped:
-                pending.clear()
+    def _follow_zero_grad(self, pending: PendingGradients, anchor: Tensor) -> Tensor | None:
+        """Of a hook or callback. Returns the anchor's gradient, or the one that was taken from it.
 
-    def _leave(self, anchors: list[Tensor]) -> None:
-        gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
+        That may yet be put back, so the rows' is kept until it is next used, as after the pass.
+        If a dense optimizer has stepped first, the rows have yet to.
+        """
+        owner, taken = self._complete.get(pending, (None, None))
+        may_average_by_hand = pending.membership and not pending.is_reduced()
+        if owner is not anchor or pending.has_dense_stepped or may_average_by_hand:
+            return anchor.grad
+        gradient: Any = taken if anchor.grad is None else anchor.grad
+        # What was zeroed before DDP's own callback, that has filled again.
+        if getattr(gradient, "was_zeroed", False) and (
+            not pending.is_under_ddp or is_sharded(gradient) or _is_plus_zero(gradient[0, 0].item())
+        ):
+            pending.clear()
+        return gradient  # type: ignore[no-any-return]
+
+    def _leave(self, anchors: list[Tensor], gradients: list[Tensor | None]) -> None:
+        """An anchor has no gradient while FSDP accumulates without synchronising."""
         is_known = [it is not None and not is_sharded(it) for it in gradients]
         values = _joined(list(compress(gradients, is_known))) if any(is_known) else None
         position = 0
@@ -181,7 +197,9 @@ class BackwardPass:
             if gradient is None:
                 pending.leave_pass(None)
                 continue
-            pending.leave_pass(_AsLeft(anchor, gradient, values if known else None, position))
+            left = _AsLeft(anchor, gradient, values if known else None, position)
+            left.may_return_as_view = pending.has_bucket_views and anchor.grad is None
+            pending.leave_pass(left)
             position += gradient.shape[0] if known else 0
             pending.attach(anchor, gradient)
             gradient.was_zeroed = False  # type: ignore[attr-defined]
@@ -196,6 +214,8 @@ class PendingGradients:
         self.has_optimizer = False
         self.has_had_gradient = False
         self.is_under_ddp = self._is_under_fsdp = False
+        self.has_bucket_views = False
+        """Whether DDP may put a view of a bucket in place of the anchor's gradient during a pass."""
         self.is_waiting = False
         """Whether there are gradients that no step has taken yet."""
         self.membership: Membership | None = None
@@ -321,7 +341,11 @@ class PendingGradients:
 
     def is_alone(self) -> bool:
         """Whether nothing averages the anchor's gradient with other ranks'."""
-        return not (self.membership or self.is_under_ddp or self._is_under_fsdp)
+        return not (self.membership or self.is_reduced())
+
+    def is_reduced(self) -> bool:
+        """Whether DDP or FSDP does that, during the backward pass."""
+        return self.is_under_ddp or self._is_under_fsdp
 
     def follow_bucket(self) -> None:
         """At a lookup. Under ``replicate``, or DDP's ``forward`` itself, no hook hears of that copy."""
@@ -433,11 +457,13 @@ class _AsLeft:
     The value is read only if something has written to the gradient since, because a GPU must be waited for.
     """
 
-    __slots__ = ("_parameter", "_position", "_tensor", "_values", "_version")
+    __slots__ = ("_parameter", "_position", "_tensor", "_values", "_version", "may_return_as_view")
 
     def __init__(self, parameter: Tensor, gradient: Tensor, values: Tensor | None, position: int) -> None:
         self._parameter, self._tensor, self._version = parameter, gradient, gradient._version
         self._values, self._position = values, position
+        self.may_return_as_view = False
+        """Whether a callback has taken it, perhaps after DDP had replaced it."""
 
     def follow_copy(self, old: Tensor, new: Tensor) -> None:
         if old is self._tensor:
@@ -477,7 +503,10 @@ class _AsLeft:
             self._tensor.was_dropped = not getattr(self._tensor, "was_zeroed", False)  # type: ignore[attr-defined]
 
     def was_replaced(self) -> bool:
-        return self._values is not None and self._parameter.grad is not self._tensor
+        now = self._parameter.grad
+        if self.may_return_as_view and now is not None and now._base is not None:
+            return False
+        return self._values is not None and now is not self._tensor
 
 
 def check_anchors(modules: Sequence[Any]) -> None:
