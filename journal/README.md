@@ -308,6 +308,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A job that looks a table up twice in a step had other bits after a roll-back](bug-two-lookups-changed-a-resumed-jobs-bits.md)
 - [A job of one host that rolls back has the same rows only to rounding](bug-solo-job-rolls-back-to-rounding.md)
 - [Lightning's `load_from_checkpoint` raised on several ranks](bug-load-from-checkpoint-on-several-ranks.md)
+- [A new optimizer kept the rows' state](bug-new-optimizer-keeps-the-rows-state.md)
+- [`train.py` skipped or repeated data when resumed with another number of ranks](bug-example-lost-its-place-in-the-data.md)
+- [An evaluator's padding turned random when its row expired](bug-expired-padding-turns-random.md)
+- [A save on Ctrl-C or SIGTERM was refused if the signal came during the dense step](bug-interrupted-step-passed-for-a-write.md)
 - [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](bug-expiry-refused-a-restored-state-dict.md)
 - [A follower that was killed in its first export never started again](bug-killed-follower-never-starts-again.md)
 - [A reader hung in a process that was forked while another thread used it](bug-forked-reader-hangs.md)
@@ -371,6 +375,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A program that filled the disk during a removal left no room for the next](bug-disk-filled-during-a-removal.md)
 - [A drop made no room on a disk that lost its last byte while the server was down](bug-disk-filled-while-server-was-down.md)
 - [`make chaos` refuted promise 5 when a trainer started late](bug-audit-blames-a-step-that-was-not-whole.md)
+- [The audit missed three planted bugs](bug-audit-missed-planted-bugs.md)
 - [A link that was put in at the right moment led a server out of its `--checkpoint-root`](bug-late-link-leads-out-of-the-root.md)
 - [A server refused writes for lack of memory, and neither the status nor the alert said so](bug-full-server-not-shown-as-full.md)
 - [With etcd full, the status did not say that failover cannot happen](bug-full-etcd-goes-unnoticed.md)
