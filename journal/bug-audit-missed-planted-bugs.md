@@ -21,7 +21,7 @@
 |---|---|---|
 | `linger:free` | A trainer prefetches, steps, and waits until every hot row has risen by more than R | Twice, after the earlier three |
 | `kill_beside_lingerer:leased` | On a new table, one host lingers after step 0. Another loses a trainer and leaves, while its second trainer is paused and cannot close. Then the first goes on | Twice, in place of `kill_beside_pause:leased` |
-| `depose_primary_amid_flushes` | All trainers stay with a primary that is deposed in secret, and flush after every step | Before the earlier three |
+| `depose_primary_amid_flushes` | All trainers stay with a primary that is deposed in secret, and flush after every step | After the earlier three, so that their draws stay. The counts below were taken with it first |
 
 The scenarios still take it that a timer fires, and a failover ends, within about three seconds.
 

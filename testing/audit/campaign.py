@@ -25,7 +25,7 @@ PLANTED = {
     "no-wait-for-backup": ("1", ["strand_primary_with_all_workers", "wipe_disk"]),
     "no-fencing": (
         "1",
-        ["depose_primary_amid_flushes", "strand_primary", "depose_primary_in_secret", "wake_deposed_primary"],
+        ["strand_primary", "depose_primary_in_secret", "wake_deposed_primary", "depose_primary_amid_flushes"],
     ),
     "no-dedup": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "half-applied-push": ("3", ["kill_server", "wipe_disk"]),

@@ -13,6 +13,7 @@ import embank
 import embank.serving
 from harness import NO_CACHE, Cluster, embank_command, wait_until
 from harness.process import PATIENCE_S, pause
+from known_issues import expect, known_issue
 
 
 @contextmanager
@@ -143,3 +144,17 @@ def test_a_follower_does_not_add_to_deltas_that_began_after_its_cursor(
         wait_until(lambda: process.poll() or (served / "delta-000002.json").exists(), "it ends or goes on")
         assert process.poll() == 1
     assert "already has" in served.with_suffix(".log").read_text()
+
+
+@known_issue("`export --follow --since` does not write a lost delta again")
+def test_nor_to_deltas_of_which_the_one_after_its_cursor_is_lost(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    served = tmp_path / "served"
+    for since in (), ("--since", served), ("--since", served):
+        fill(cluster.address, name)
+        cluster.run("export", name, served, *since)
+    (served / "delta-000001.json").unlink()
+    with follower(cluster.address, name, served, since=served / "index.json") as process:
+        wait_until(lambda: process.poll() or (served / "delta-000003.json").exists(), "it ends or goes on")
+        expect(process.poll() == 1, "it adds to deltas that its readers cannot reach")

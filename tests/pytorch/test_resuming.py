@@ -10,6 +10,7 @@ import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_model_state_dict
+from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 import embank
@@ -365,22 +366,23 @@ def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(cl
     expect(not any(raised), "a WeightError for a write")
 
 
-def mix_after_unequal_steps(by_hand, table, rank):
+def mix_after_unequal_steps(way, table, rank):
     model = convert(plain(), table.client, optimizer=embank.Sgd(1.0))
     optimizer = Optimizer(model, synchronous=False)
     for _ in range(1 + rank):
         optimizer.step()
     optimizer.drain()
-    for parameter in model.parameters() if by_hand else ():
+    for parameter in model.parameters() if way == "by hand" else ():
         dist.broadcast(parameter.data, 0)
-    shared = model if by_hand else nn.parallel.DistributedDataParallel(model).module
-    return bool(refusal(WeightError, lambda: outputs(shared)))
+    if way != "by hand":
+        (DistributedDataParallel if way == "DDP" else fully_shard)(model)
+    return bool(refusal(WeightError, lambda: outputs(model)))
 
 
 @known_issue("Ranks that have taken unequal steps cannot share their `parameters()`")
-@pytest.mark.parametrize("by_hand", [True, False])
-def test_ranks_that_ran_free_may_share_their_parameters(client, tmp_path, by_hand):
-    raised = on_ranks(2, partial(mix_after_unequal_steps, by_hand), client.table("unused", 1), tmp_path)
+@pytest.mark.parametrize("way", ["by hand", "DDP", "FSDP2"])
+def test_ranks_that_ran_free_may_share_their_parameters(client, tmp_path, way):
+    raised = on_ranks(2, partial(mix_after_unequal_steps, way), client.table("unused", 1), tmp_path)
     expect(not any(raised), "a WeightError for a write")
 
 
