@@ -182,9 +182,6 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [Clipping in the dense optimizer's hook or step misses the rows](bug-clipping-in-the-dense-step-misses-the-rows.md)
 - [A kept gradient stood for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
 - [Under `replicate`'s bucket views, `zero_grad` left the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
-- [A frozen table on a second client is refused](bug-frozen-table-on-a-second-client.md)
-- [A kept gradient stands for the next pass's rows](bug-kept-gradient-stands-for-the-next.md)
-- [Under `replicate`'s bucket views, `zero_grad` leaves the rows' first gradient](bug-replicate-keeps-a-zeroed-gradient.md)
 - [A frozen table on a second client was refused](bug-frozen-table-on-a-second-client.md)
 - [After one rank alone had loaded, the others raised for a write](bug-load-on-one-rank-passes-for-a-write.md)
 - [Ranks that had taken unequal steps raised for a write once they were wrapped](bug-unequal-steps-passed-for-a-write.md)
@@ -345,7 +342,6 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A save rested for training while all ranks waited for it](bug-checkpoint-rests-for-an-idle-shard.md)
 - [A save of large tables outlasted the process group's timeout](bug-long-save-times-out-the-ranks.md)
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
-- [A shard stops if the coordinators or etcd fail in the middle of its planned move](bug-planned-move-needs-the-coordinator.md)
 - [Checkpoints on a timer pruned the one that was being restored](bug-timer-pruned-what-was-being-restored.md)
 - [The audit blamed a job that was told of a full disk 5 ms after it](bug-audit-blames-a-loss-told-after-the-spell.md)
 - [A checkpoint saved an accepted loss as if nothing had happened](bug-checkpoint-hid-an-accepted-loss.md)
@@ -423,6 +419,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A clone takes the real cluster's marks](bug-clone-takes-the-real-marks.md)
 - [Word of old disks was ignored if it came late](bug-late-word-of-old-disks-was-ignored.md)
 - [The way back from old disks left shards behind, and cleared their warnings](bug-way-back-from-old-disks-left-shards-behind.md)
+- [The way back from old disks gave up a sound shard that was being moved](bug-way-back-listed-a-moving-shard.md)
 - [The way back from old disks gave up sound shards](bug-way-back-gave-up-sound-shards.md)
 - [Restarts of the cluster wiped the warnings about old disks](bug-restarts-wiped-old-disk-warnings.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](bug-failover-to-a-slow-disk.md)

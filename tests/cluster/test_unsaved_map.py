@@ -37,6 +37,10 @@ def test_a_server_that_finds_an_inode_for_a_moment_stays_relieved(tmp_path: Path
             disk.refuse_new_names("/map")
             if time.monotonic() < began + BRIEF_S:
                 break
+            # That moment was not brief, so it must not count towards the next.
+            disk.make_room()
+            wait_until(lambda: not is_stuck(), "it has recovered")
+            disk.refuse_new_names("/map")
         # Time for a report that says otherwise, which a slow machine can only hide.
         time.sleep(3)
         wait_until(is_stuck, "it is still named")
