@@ -241,6 +241,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`state_dict()` and `revert` dropped ids beyond `num_embeddings`](bug-state-dict-drops-ids-beyond-the-size.md)
 - [A step beside another thread's flush was lost in silence when the agent died](bug-step-during-a-flush-is-lost-in-silence.md)
 - [A step raised while FSDP2 had the weights gathered](bug-step-while-fsdp-has-gathered.md)
+- [Under FSDP2 rows lost a gradient that was reduced in another backward pass](bug-fsdp-reduces-in-another-pass.md)
 - [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)

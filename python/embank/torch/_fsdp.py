@@ -44,16 +44,36 @@ def share_overflows(modules: Sequence[Any]) -> None:
     The hook runs whenever FSDP has reduced that gradient, and so on every rank alike.
     """
     for module in modules:
-        if is_sharded(anchor := module.anchor) and not anchor._post_accumulate_grad_hooks:
-            was_trained = anchor.requires_grad
-            hook = own_hook(partial(_on_reduced, ref(module._gradients)))
-            anchor.requires_grad_().register_post_accumulate_grad_hook(hook)
-            anchor.requires_grad_(was_trained)
+        if is_sharded(module.anchor):
+            watch_reductions(module)
+            module._gradients.sharing_anchor = module.anchor
+
+
+def watch_reductions(module: Any) -> None:
+    """FSDP takes the gathered anchor's gradient, perhaps in a later pass, and that is no ``zero_grad()``."""
+    anchor: Any = stepped_anchor(module)
+    if is_sharded(anchor) and not anchor._post_accumulate_grad_hooks:
+        was_trained = anchor.requires_grad
+        hook = own_hook(partial(_on_reduced, ref(module._gradients)))
+        anchor.requires_grad_().register_post_accumulate_grad_hook(hook)
+        anchor.requires_grad_(was_trained)
+        module._gradients.is_set_aside = partial(_is_set_aside, ref(module))
+
+
+def _is_set_aside(owner: ref[Any]) -> bool:
+    """Whether FSDP keeps the gradient for a later pass: in another dtype, or for HSDP's all-reduce."""
+    if (module := owner()) is None:
+        return False
+    group = _group_of(module)
+    converted = getattr(_parameter_in(group, module), "unsharded_accumulated_grad", None)
+    return converted is not None or getattr(group, "_partial_reduce_output", None) is not None
 
 
 def _on_reduced(pending: ref[PendingGradients], anchor: Any) -> None:
     if gradients := pending():
-        BackwardPass.current().at_end(_share, (gradients, anchor.grad))  # A callback may take it.
+        if gradients.sharing_anchor is anchor:
+            BackwardPass.current().at_end(_share, (gradients, anchor.grad))  # A callback may take it.
+        gradients.follow_reduction(anchor)
         BackwardPass.note_accumulated(pending, anchor)
 
 

@@ -161,7 +161,7 @@ class BackwardPass:
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self) -> None:
-        anchors = [module.anchor for module in self._modules.values()]
+        anchors = [*map(self._anchor_of, self._modules)]
         with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
             for function, items in self._at_end.items():
                 function(items)
@@ -169,6 +169,11 @@ class BackwardPass:
                 self._hand_over()
                 self._leave(anchors, [*map(self._follow_zero_grad, self._modules, anchors)])
                 BackwardPass.ended += 1
+
+    def _anchor_of(self, pending: PendingGradients) -> Any:
+        """The one that got this pass's gradient. FSDP may have reduced that, and left the module gathered."""
+        owner, _ = self._complete.get(pending, (None, None))
+        return owner if is_sharded(owner) else self._modules[pending].anchor
 
     def _follow_zero_grad(self, pending: PendingGradients, anchor: Tensor) -> Tensor | None:
         """Of a hook or callback. Returns the anchor's gradient, or the one that was taken from it.
@@ -238,6 +243,10 @@ class PendingGradients:
         """From the anchor's gradient at the last check: the mean of the ranks' largest gradients, or more."""
         self.sum_over_ranks: Tensor | None = None
         """Tells the same of an anchor whose gradient FSDP has sharded."""
+        self.sharing_anchor: Any = None
+        """The sharded anchor for which all ranks compute that."""
+        self.is_set_aside: Callable[[], bool] = _never
+        """Whether FSDP has taken the gathered anchor's gradient, and has yet to give the sharded one any."""
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
         self._parameter: Tensor | None = None  # The anchor that last got a gradient.
@@ -289,7 +298,7 @@ class PendingGradients:
 
     def enter_pass(self, dtype: torch.dtype) -> None:
         """Hears that a backward pass is about to add to the anchor's gradient."""
-        if self._anchor and self._anchor.was_cleared():
+        if self._anchor and self._anchor.was_cleared(self.is_set_aside):
             self._anchor.note_drop()
             self._drop()
         self.is_due, self._dtype = False, dtype
@@ -347,6 +356,18 @@ class PendingGradients:
         """Whether DDP or FSDP does that, during the backward pass."""
         return self.is_under_ddp or self._is_under_fsdp
 
+    def follow_reduction(self, sharded: Any) -> None:
+        """FSDP has moved the gradient to the ``sharded`` anchor, maybe in a pass that has no lookup."""
+        left = self._anchor
+        if not self.is_waiting or (left and left.is_on_sharded()):
+            return
+        if left and left.was_zeroed():
+            self.discard()
+            return
+        self.attach(sharded, sharded.grad)
+        sharded.grad.was_zeroed = False
+        self.leave_pass(_AsLeft(sharded, sharded.grad, None, 0))
+
     def follow_bucket(self) -> None:
         """At a lookup. Under ``replicate``, or DDP's ``forward`` itself, no hook hears of that copy."""
         if (left := self._anchor) and (copied := left.find_copy()):
@@ -362,7 +383,7 @@ class PendingGradients:
         Once a dense optimizer has stepped, though, they belong to that step and stay. Many loops
         step and clear one optimizer before they come to the next.
         """
-        if self._anchor and not self.is_due and self._anchor.was_cleared():
+        if self._anchor and not self.is_due and self._anchor.was_cleared(self.is_set_aside):
             self.discard()
 
     def tensors(self, action: str, *, whole: bool, only_reads: bool = False) -> list[Tensor]:
@@ -478,10 +499,16 @@ class _AsLeft:
             are_views = old._base is not None and new._base is not None and old.dtype == new.dtype
             return (old, new) if are_views and torch.allclose(old, new, 0, 0, equal_nan=True) else None
 
-    def was_cleared(self) -> bool:
+    def is_on_sharded(self) -> bool:
+        return is_sharded(self._parameter)
+
+    def was_zeroed(self) -> bool:
+        return getattr(self._tensor, "was_zeroed", False)
+
+    def was_cleared(self, is_set_aside: Callable[[], bool]) -> bool:
         now = self._parameter.grad
         if now is None:
-            return True
+            return self.is_on_sharded() or self.was_zeroed() or not is_set_aside()
         if any(getattr(it, "was_zeroed", False) for it in (now, self._tensor)):
             return True
         if self._values is None:  # Few ranks have a sharded value, and the ranks must not disagree.
@@ -587,6 +614,10 @@ def _joined(numbers: list[Any]) -> Tensor:
 
 def after_backward(callback: Any) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+def _never() -> bool:
+    return False
 
 
 def _is_plus_zero(value: float) -> bool:

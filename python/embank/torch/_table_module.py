@@ -233,6 +233,8 @@ class TableModule(nn.Module):
         if with_grad and self.anchor.requires_grad:  # A compiled lookup has no graph here, but gets one.
             self._refuse_smaller_group()
             self._gradients.expect_pass(self.anchor, is_managed(self))
+            if is_managed(self):
+                _fsdp.watch_reductions(self)
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
