@@ -412,6 +412,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A compiled `EmbeddingBag` with `padding_idx` was compiled anew for each number of ids](bug-padded-bag-is-compiled-for-each-length.md)
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
+- [`clip_grad_norm_` raised inside a compiled function](bug-compiled-clipping-raises.md)
 - [A host that had not stepped a table saved after a load had shut its job out](bug-idle-host-saves-after-a-load.md)
 - [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](bug-idle-trainer-forgets-its-jobs-dates.md)
 - [After a load every `save` raised, even with a new optimizer](bug-every-save-raised-after-a-load.md)

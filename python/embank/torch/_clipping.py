@@ -19,6 +19,7 @@ from embank.torch._step_hooks import left_to_clip
 from embank.torch._table_module import TableModule
 
 
+@torch.compiler.disable  # type: ignore[untyped-decorator]
 @torch.no_grad()
 def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Tensor:
     """Clips the dense and the rows' gradients by their joint 2-norm, and returns that norm.
