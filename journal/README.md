@@ -238,6 +238,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [`state_dict()` and `revert` dropped ids beyond `num_embeddings`](bug-state-dict-drops-ids-beyond-the-size.md)
 - [A step beside another thread's flush was lost in silence when the agent died](bug-step-during-a-flush-is-lost-in-silence.md)
 - [A step raised while FSDP2 had the weights gathered](bug-step-while-fsdp-has-gathered.md)
+- [Under FSDP2 rows lost a gradient that was reduced in another backward pass](bug-fsdp-reduces-in-another-pass.md)
 - [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)
@@ -407,6 +408,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A compiled `EmbeddingBag` with `padding_idx` was compiled anew for each number of ids](bug-padded-bag-is-compiled-for-each-length.md)
 - [`resume(tables="keep going")` accepted a table that was older than the save](bug-keep-going-accepts-older-disks.md)
 - [`torch.compile(optimizer.step)` raised on older versions of PyTorch](bug-compiled-step-raises.md)
+- [`clip_grad_norm_` raised inside a compiled function](bug-compiled-clipping-raises.md)
 - [A host that had not stepped a table saved after a load had shut its job out](bug-idle-host-saves-after-a-load.md)
 - [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](bug-idle-trainer-forgets-its-jobs-dates.md)
 - [After a load every `save` raised, even with a new optimizer](bug-every-save-raised-after-a-load.md)
