@@ -9,6 +9,6 @@ An independent tester of the clients suspected it from the code.
 **The fix.** It takes a row of zeros for padding, as a trainer does, and reads that row before each lookup in case another process has loaded it (`follow_padding` in `python/embank/torch/_weight.py`).
 To do so only under a `ttl` would be cheaper, but a retention can be set at any time, and a handle is not told.
 
-**What it cost.** One more request for each lookup of a converted `nn.Embedding` whose padding is zero, while it has no optimizer. Several tables do not share it. To avoid it, serve a model that was reverted, or an export.
+**What it cost.** One more request for each lookup of a converted `nn.Embedding` whose padding is zero, while it has no optimizer. Several tables do not share it: with 26, a tester's forward pass took 14 to 24 ms in place of 5 to 7, on a busy machine. To avoid it, serve a model that was reverted, or an export.
 
 **The test.** `test_padding_that_expires_under_an_evaluator_stays_zero` in `tests/pytorch/test_resuming.py`.

@@ -6,6 +6,7 @@ from torch import nn
 
 import embank
 from embank.torch import Optimizer, WeightError, _optimizer, convert, resume, save
+from known_issues import expect, known_issue
 
 
 class Interruptible(torch.optim.SGD):
@@ -101,3 +102,29 @@ def test_a_write_after_a_step_that_raised_is_still_refused(client, tmp_path, way
         anchor.data.mul_(0.99)
     with pytest.raises(WeightError, match="has written"):
         save(tmp_path, job.state)
+
+
+@pytest.mark.parametrize(
+    ("way", "then"), [("one", "lookup"), ("dense first", "lookup"), ("dense first", "inner step")]
+)
+def test_a_write_is_refused_if_the_step_that_made_it_goes_on_to_use_the_model(client, way, then):
+    """As a wrapper does that decays the weights and steps another optimizer, or evaluates a closure."""
+    job = Job(client, way)
+    job.dense.midway = job.loss if then == "lookup" else torch.optim.SGD(job.model.parameters(), 0.1).step
+    with pytest.raises(WeightError, match="has written"):
+        job.step()
+
+
+@known_issue(
+    "A slight write to `parameters()` right after a separate dense optimizer's step has raised goes unseen"
+)
+def test_a_decay_after_a_step_that_raised_is_refused(client):
+    job = Job(client, "dense first")
+    job.interrupt_a_step()
+    for parameter in job.model.parameters():
+        parameter.data.mul_(0.99)
+    try:
+        job.loss()
+    except WeightError:
+        return
+    expect(False, "the rows have missed the decay")

@@ -215,7 +215,7 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
     if module._value.is_changed(rows, anchor.dtype, is_gathered):
         if found is None and module._value.may_be_in_a_step():
             return
-        is_excused = module._value.is_left_by_a_step(rows[0])
+        is_excused = module._value.is_left_by_a_step(rows[0]) and not _is_asked_by_a_step()
         put_back([module])
         if is_excused:
             return
@@ -230,6 +230,19 @@ def refuse_changes(module: Any, found: list[list[float]] | None = None) -> None:
         )
     if module._value.unfinished_step and not module._value.may_be_in_a_step():
         module._value.unfinished_step = None  # It must not excuse a later write.
+
+
+def _is_asked_by_a_step() -> bool:
+    """Whether a step under way looks rows up or takes an inner step, and so has not been cut short."""
+    frames = [it for it, _ in traceback.walk_stack(inspect.currentframe())]
+    names = {it.f_code.co_name for it in frames}
+    steps = sum(
+        it.f_code.co_name == "wrapper"
+        and it.f_globals["__name__"] == "torch.optim.optimizer"
+        and not hasattr(it.f_locals.get("self"), "_table_modules")
+        for it in frames
+    )
+    return steps > 1 if "_hand_over" in names else steps > 0 and "_before_lookup" in names
 
 
 def refuse_hooks(module: Any) -> None:

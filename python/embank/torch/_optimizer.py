@@ -54,8 +54,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
     which ``OneCycleLR`` sets, has no effect, and under ``step_all_rows`` with Adam a change of it raises.
 
-    A new optimizer does not reset that state. If this process has trained a table and then loaded other rows
-    into it, its first step raises ``RowsMismatch``, unless it was made inside :func:`accept_current_rows`.
+    A new optimizer does not reset that state. If this client has trained a table and then loaded other rows
+    into it, its first step raises ``RowsMismatch``, unless it was made inside :func:`accept_current_rows`
+    or has loaded a state.
 
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
