@@ -239,6 +239,11 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A step beside another thread's flush was lost in silence when the agent died](bug-step-during-a-flush-is-lost-in-silence.md)
 - [A step raised while FSDP2 had the weights gathered](bug-step-while-fsdp-has-gathered.md)
 - [Under FSDP2 rows lost a gradient that was reduced in another backward pass](bug-fsdp-reduces-in-another-pass.md)
+- [FSDP2's `finalize_backward()` raises](bug-fsdp-finalize-backward-raises.md)
+- [Under FSDP2 the rows drop a gradient that `zero_grad()` misses in dense weights](bug-fsdp-keeps-what-zero-grad-missed.md)
+- [Clipping missed the dense weights that FSDP2 had left gathered](bug-fsdp-clipping-misses-gathered-weights.md)
+- [PyTorch's clipping raised under FSDP2 on one rank](bug-fsdp-clipping-on-one-rank.md)
+- [FSDP2's zeros for an unused table hid a `zero_grad()`](bug-fsdp-zeros-hide-zero-grad.md)
 - [A hot-row storm was refused as out of memory by servers that were 1% full](bug-storm-refused-by-empty-servers.md)
 - [A restore that said only "timed out" could still replace the table](bug-timed-out-restore-replaces-the-table.md)
 - [A `ttl` shorter than a lease removed rows that were trained in every step](bug-ttl-removes-leased-rows.md)

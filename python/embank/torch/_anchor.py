@@ -393,6 +393,7 @@ class Rows(Protocol):
 
     names: list[str]
     is_under_ddp: bool
+    is_divided: Callable[[], bool]
 
     def is_alone(self) -> bool: ...
 
@@ -659,6 +660,7 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if name in _SCALING or name in _CLAMPING:
         if gradient.is_spent:
             return gradient
+        args = (gradient, *(_plain_on_one_rank(rows, it) for it in args[1:]))
         tensors = rows.tensors(name, whole=name in _CLAMPING)
         if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
             old = past.values or []
@@ -688,6 +690,18 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
         norm: Tensor = function(values, *args[1:], **kwargs)
         return norm.to(kwargs.get("dtype") or gradient.dtype)
     return None
+
+
+def _plain_on_one_rank(rows: Rows, factor: Any) -> Any:
+    """Under FSDP, PyTorch's clipping scales by a ``DTensor``, and the rows' gradient is a plain tensor."""
+    if not is_sharded(factor) or factor.device_mesh.size() > 1:
+        return factor
+    if rows.is_divided():
+        raise WeightError(
+            f"the norm of the gradient of the rows of {rows.names} lacks the factor of "
+            "set_gradient_divide_factor. Clip with embank.torch.clip_grad_norm_."
+        )
+    return factor.to_local()
 
 
 def _unscale(gradients: list[Tensor], found_inf: Tensor, inverse_scale: Tensor) -> None:

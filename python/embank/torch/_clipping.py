@@ -11,7 +11,7 @@ from torch.distributed.algorithms.join import Join
 
 from embank.torch._anchor import WeightError
 from embank.torch._dense import dense_parameters
-from embank.torch._fsdp import stepped_anchor
+from embank.torch._fsdp import stepped_anchor, with_reduced_gradients
 from embank.torch._gradients import BackwardPass
 from embank.torch._optimizer import Optimizer
 from embank.torch._sharded import gather, is_sharded
@@ -50,7 +50,7 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
             )
         BackwardPass.catch_up(pending)
         pending.before_use()
-    dense = [parameter for parameter in dense_parameters(model) if parameter.grad is not None]
+    dense = [it for it in with_reduced_gradients(model, dense_parameters(model)) if it.grad is not None]
     # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
     sharded = [parameter for parameter in dense if is_sharded(parameter)]
     plain = [parameter for parameter in dense if not is_sharded(parameter)]

@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
-from typing import Any
-from weakref import WeakKeyDictionary, ref
+from typing import Any, cast
+from weakref import WeakKeyDictionary, WeakSet, ref
 
 import torch
 import torch.distributed as dist
-from torch import Tensor
+from torch import Tensor, nn
 
 from embank.torch._anchor import WeightError, own_hook, size_column
 from embank.torch._gradients import BackwardPass, PendingGradients
@@ -25,6 +25,18 @@ def stepped_anchor(module: Any) -> Tensor:
     if is_managed(module) and not is_sharded(anchor):
         return getattr(_parameter_in(_group_of(module), module), "sharded_param", anchor)
     return anchor
+
+
+def with_reduced_gradients(model: nn.Module, parameters: Iterable[Tensor]) -> list[Tensor]:
+    """A parameter that FSDP has left gathered has no gradient once that is reduced. Its sharded one has."""
+    sharded = {
+        getattr(it._module_info.module, it._module_info.param_name, None): it.sharded_param
+        for module in model.modules()
+        if hasattr(type(module), "_get_fsdp_state")
+        for group in _groups_in(cast(Any, module)._get_fsdp_state())
+        for it in getattr(group, "fsdp_params", ())
+    }
+    return [sharded.get(it, it) if it.grad is None else it for it in parameters]
 
 
 def divisor_of(modules: Sequence[Any], default: float) -> float:
@@ -58,6 +70,24 @@ def watch_reductions(module: Any) -> None:
         anchor.requires_grad_().register_post_accumulate_grad_hook(hook)
         anchor.requires_grad_(was_trained)
         module._gradients.is_set_aside = partial(_is_set_aside, ref(module))
+        module._gradients.is_divided = partial(_is_divided, ref(module))
+    if getattr(group := _group_of(module), "reduce_scatter_unused_params", False):
+        if "_embank_gradients" not in vars(group):
+            group._embank_gradients = WeakSet()
+            group.post_backward = partial(_look_before_reducing, group._embank_gradients, group.post_backward)
+        group._embank_gradients.add(module._gradients)
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _look_before_reducing(gradients: Iterable[PendingGradients], post_backward: Any, *args: Any) -> Any:
+    """FSDP is about to give unused anchors zeros, which would hide that ``zero_grad()`` has cleared them."""
+    for pending in list(gradients):
+        pending.before_use()
+    return post_backward(*args)
+
+
+def _is_divided(owner: ref[Any]) -> bool:
+    return (module := owner()) is not None and _factor_of(module) not in (None, 1)
 
 
 def _is_set_aside(owner: ref[Any]) -> bool:
@@ -108,10 +138,14 @@ def _group_of(module: Any) -> Any:
     if module not in _GROUPS:
         _GROUPS[module] = lambda: None
         for state in [it() if isinstance(it, ref) else it for it in _module_state_mapping.values()]:
-            for group in getattr(state, "_fsdp_param_groups", [getattr(state, "_fsdp_param_group", None)]):
+            for group in _groups_in(state):
                 if _parameter_in(group, module):
                     _GROUPS[module] = ref(group)
     return _GROUPS[module]()
+
+
+def _groups_in(state: Any) -> Any:
+    return getattr(state, "_fsdp_param_groups", [getattr(state, "_fsdp_param_group", None)])
 
 
 def _parameter_in(group: Any, module: Any) -> Any:

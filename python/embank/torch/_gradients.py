@@ -247,6 +247,8 @@ class PendingGradients:
         """The sharded anchor for which all ranks compute that."""
         self.is_set_aside: Callable[[], bool] = _never
         """Whether FSDP has taken the gathered anchor's gradient, and has yet to give the sharded one any."""
+        self.is_divided: Callable[[], bool] = _never
+        """Whether FSDP was given a factor to divide by, which the rows' gradient gets only at the step."""
         self._is_unscaled = False
         self._anchor: _AsLeft | None = None
         self._parameter: Tensor | None = None  # The anchor that last got a gradient.
