@@ -99,6 +99,13 @@ def clear_after_an_unsynchronised_pass(run):
     run.backward()
 
 
+def step_while_gathered(run):
+    run.backward(reshards=False)
+    run.optimizer.step()
+    run.optimizer.zero_grad()
+    run.backward()
+
+
 def finalize_by_hand(run):
     run.model.set_manual_backward_finalization(True)
     run.backward(syncs=False, reshards=False)
@@ -158,6 +165,12 @@ def test_clipping_reaches_dense_weights_that_are_gathered(tmp_path, ranks):
 @known_issue("Under FSDP2 a `zero_grad()` that misses a dense gradient can still drop the rows'")
 def test_rows_keep_what_fsdp_keeps_through_zero_grad(tmp_path):
     (outcome,) = outcomes(tmp_path, clear_after_an_unsynchronised_pass)
+    expect(outcome == "same", outcome)
+
+
+@known_issue("Under FSDP2 the rows are a step ahead of dense weights that stay gathered through a step")
+def test_rows_are_as_old_as_weights_that_stay_gathered(tmp_path):
+    (outcome,) = outcomes(tmp_path, step_while_gathered)
     expect(outcome == "same", outcome)
 
 
