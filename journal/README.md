@@ -239,6 +239,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [A step beside another thread's flush was lost in silence when the agent died](bug-step-during-a-flush-is-lost-in-silence.md)
 - [A step raised while FSDP2 had the weights gathered](bug-step-while-fsdp-has-gathered.md)
 - [Under FSDP2 rows lost a gradient that was reduced in another backward pass](bug-fsdp-reduces-in-another-pass.md)
+- [On one rank under FSDP2, a hook clipped by a norm that lacked the rows](bug-hook-clipped-without-the-rows-on-one-fsdp-rank.md)
 - [Under FSDP2 the rows are a step ahead of weights that stay gathered](bug-fsdp-gathered-weights-are-a-step-behind.md)
 - [FSDP2's `finalize_backward()` raises](bug-fsdp-finalize-backward-raises.md)
 - [Under FSDP2 the rows drop a gradient that `zero_grad()` misses in dense weights](bug-fsdp-keeps-what-zero-grad-missed.md)

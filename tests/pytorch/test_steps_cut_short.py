@@ -78,6 +78,14 @@ def test_a_signal_handler_saves_during_the_dense_step(client, tmp_path, way):
     assert resume(tmp_path, job.state, tables="roll back") is not None
 
 
+@every_way
+def test_a_signal_handler_takes_a_state_dict_during_the_dense_step(client, way):
+    job = Job(client, way)
+    job.dense.midway = job.model.state_dict
+    job.step()
+    job.step()
+
+
 def test_a_signal_handler_saves_right_after_the_push(client, tmp_path, monkeypatch):
     job, put_back = Job(client, "one"), _optimizer.put_back
     monkeypatch.setattr(_optimizer, "put_back", lambda it: (save(tmp_path, job.state), put_back(it)))

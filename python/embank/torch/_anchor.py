@@ -242,7 +242,7 @@ def _is_asked_by_a_step() -> bool:
         and not hasattr(it.f_locals.get("self"), "_table_modules")
         for it in frames
     )
-    return steps > 1 if "_hand_over" in names else steps > 0 and "_before_lookup" in names
+    return steps > 1 if "_hand_over" in names else steps > 0 and "_call_for" in names
 
 
 def refuse_hooks(module: Any) -> None:
@@ -660,7 +660,7 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     if name in _SCALING or name in _CLAMPING:
         if gradient.is_spent:
             return gradient
-        args = (gradient, *(_plain_on_one_rank(rows, it) for it in args[1:]))
+        args = (gradient, *(_plain_on_one_rank(rows, gradient, it) for it in args[1:]))
         tensors = rows.tensors(name, whole=name in _CLAMPING)
         if past := rows.past_of(gradient):  # The client was given that memory, so it is left alone.
             old = past.values or []
@@ -692,10 +692,15 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     return None
 
 
-def _plain_on_one_rank(rows: Rows, factor: Any) -> Any:
+def _plain_on_one_rank(rows: Rows, gradient: Tensor, factor: Any) -> Any:
     """Under FSDP, PyTorch's clipping scales by a ``DTensor``, and the rows' gradient is a plain tensor."""
     if not is_sharded(factor) or factor.device_mesh.size() > 1:
         return factor
+    if isinstance(gradient, InHook) and not is_clipping():
+        raise WeightError(
+            f"under FSDP a norm that a hook takes by hand may lack the rows of {rows.names}. "
+            "Clip with embank.torch.clip_grad_norm_."
+        )
     if rows.is_divided():
         raise WeightError(
             f"the norm of the gradient of the rows of {rows.names} lacks the factor of "
