@@ -47,3 +47,17 @@ and gives the same loss without `in_backward`.
 | DDP, with `in_backward` | 169 (164 to 183) | **156 (125 to 173)** |
 
 The DDP job is about 8% slower at the median, with ranges that overlap. Its loss is as above, and the synchronous job has the same digest on both builds.
+
+## After the last fixes
+
+`5dff9c7` and `c075483` in turn, three times each, with the same commands:
+
+| Job | Before | After |
+|---|--:|--:|
+| Synchronous | 329 (314 to 337) | 322 (317 to 323) |
+| One host | 445 (427 to 446) | 442 (420 to 455) |
+| Free-running | 287 (285 to 298) | 306 (284 to 328) |
+| DDP, with `in_backward` | 176 (158 to 190) | **153 (150 to 162)** |
+
+The DDP job is about 13% slower at the median, with ranges that barely overlap. Both it and the synchronous job repeat on each build, but the builds now give other bits,
+since [young rows are sent more finely](bug-young-rows-served-too-coarsely.md). The DDP job's held-out loss is 0.5361442, which is 0.010% over synchronous training, where it was 0.006%.
