@@ -36,6 +36,8 @@ The rule also counts the time between a lookup that timed out and the next as wa
 was reported as one of 3.5 s. It stays, since nothing shows that the stall ended sooner.
 
 With eight cores of their own, seeds 131000 and 131101, the second with `--large-rows`, held promises 6 and 9 through 245 faults at `c3accf4`.
+At `994d16d`, with eight cores each on a machine that was otherwise full, seed 470000 held, and 470003 and 470101 did not. The drains that their verdicts show took 2.9 to 3.5 s, with no step over 0.12 s.
+In 470101 most drains of those jobs took about as long, whatever the fault. Neither was run again.
 
 ## A flaw that is left in the rule
 

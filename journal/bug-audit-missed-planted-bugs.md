@@ -38,3 +38,5 @@ With no bug switched on, the second trial and four runs of all three scenarios (
 **Left as it is.** One of the old runs of `plain-push-leaves-twin` refuted "a lookup is at most one step ahead of its version" in a lookup that came before the kill, so not by the planted line.
 It had peeked at a round of all hosts. Then one left, and its part alone made the next version, which the rule took as its witness. The rule leaves out
 the lookups after a job was cut short, but not the reads. So `kill_beside_pause` can probably raise this false alarm with no planted bug too, if its pause falls between a host's two parts.
+
+**Afterwards.** One run of all 48 trials at `e861559` caught these three, and 47 in all. `no-dedup:leased` refuted promises 2, 7 and 8, but not the 6 that it expects. The trial expects the job to end before a part is applied twice. That trial was neither changed nor run again.
