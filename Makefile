@@ -93,9 +93,9 @@ chaos-planted: setup planted .tools/bin/etcd .tools/bin/nft ## See that the audi
 	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m testing.audit planted target/chaos --jobs $(TEST_JOBS)
 
 .PHONY: docs
-docs: setup ## Write docs/api.md from the docstrings, and the stub of Python's counters
+docs: setup ## Write docs/reference/api.md from the docstrings, and the stub of Python's counters
 	$(PY) scripts/write-counters-stub > python/embank/_counters.pyi
-	$(PY) scripts/write-api-reference > docs/api.md
+	$(PY) scripts/write-api-reference > docs/reference/api.md
 
 .PHONY: site test-wheel publish image deny lint-workflows hooks
 site: .venv/site.installed ## Build the documents as a searchable site, in target/site

@@ -11,7 +11,9 @@ import pytest
 
 ROOT = Path(__file__).parent.parent
 PAGES = [
-    page for folder in (".", "testing/audit", "docs", "journal") for page in (ROOT / folder).glob("*.md")
+    page
+    for pattern in ("*.md", "testing/*/*.md", "docs/**/*.md", "journal/**/*.md")
+    for page in ROOT.glob(pattern)
 ]
 
 
@@ -32,7 +34,10 @@ def headings(page: Path) -> set[str]:
 
 @pytest.mark.parametrize(
     ("script", "file"),
-    [("write-api-reference", "docs/api.md"), ("write-counters-stub", "python/embank/_counters.pyi")],
+    [
+        ("write-api-reference", "docs/reference/api.md"),
+        ("write-counters-stub", "python/embank/_counters.pyi"),
+    ],
 )
 def test_generated_files_are_what_the_code_says(script: str, file: str) -> None:
     written = subprocess.check_output([sys.executable, ROOT / "scripts" / script], text=True)
@@ -51,7 +56,7 @@ def test_every_link_leads_somewhere() -> None:
 
 def test_the_readme_links_every_page_of_the_docs() -> None:
     linked = {target for target, _ in links(ROOT / "README.md")}
-    assert not {page.resolve() for page in (ROOT / "docs").glob("*.md")} - linked
+    assert not {page.resolve() for page in (ROOT / "docs").rglob("*.md")} - linked
 
 
 def expected_failures() -> set[str]:

@@ -81,7 +81,7 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     run_code("import importlib.util", "assert importlib.util.find_spec('torch') is None")
     run_code(TRAIN)
     run_code(python_blocks("README.md")[-1])
-    run_code(*python_blocks("docs/serving.md"))
+    run_code(*python_blocks("docs/guide/serving.md"))
     for command in [python.with_name("embank"), "bench"], [python, "-I", "-c", "import embank.workloads"]:
         absent = subprocess.run(command, env={"PATH": str(python.parent)}, capture_output=True, text=True)
         assert absent.returncode == 1 and "make setup" in absent.stderr
@@ -93,11 +93,11 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     (packages / "borrowed.pth").write_text(str(Path(torch.origin).parent.parent))
     for document in (
         "README.md",
-        "docs/pytorch.md",
-        "docs/checkpoints.md",
-        "docs/tuning.md",
-        "docs/converting.md",
-        "docs/jobs.md",
-        "docs/retention.md",
+        "docs/guide/pytorch.md",
+        "docs/guide/checkpoints.md",
+        "docs/guide/tuning.md",
+        "docs/reference/pytorch-compatibility.md",
+        "docs/guide/jobs.md",
+        "docs/guide/retention.md",
     ):
         assert str(packages) in run_code(*python_blocks(document), "print(embank.__file__)")

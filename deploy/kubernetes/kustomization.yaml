@@ -1,4 +1,4 @@
-# See docs/deployment.md. Change the settings here, and the sizes in servers.yaml.
+# See docs/operate/deployment.md. Change the settings here, and the sizes in servers.yaml.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: embank

@@ -1,4 +1,4 @@
-# Prometheus alert rules. Each links to what to do about it, in docs/runbook.md.
+# Prometheus alert rules. Each links to what to do about it, in docs/operate/runbook.md.
 # They expect the jobs of prometheus.yml, and one cluster for each Prometheus.
 groups:
   - name: embank
@@ -9,7 +9,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No running server is known to hold all of {{ $value }} shards. Training on them has stopped."
-          runbook: docs/runbook.md#both-copies-are-lost
+          runbook: docs/operate/runbook.md#both-copies-are-lost
 
       - alert: EmbankShardWithoutPrimary
         expr: max(embank_shards{state="waiting"}) > 0
@@ -17,7 +17,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} shards do not serve. Workers are waiting for them."
-          runbook: docs/runbook.md#training-is-stalled-or-slow
+          runbook: docs/operate/runbook.md#training-is-stalled-or-slow
 
       - alert: EmbankShardHasNoRoom
         expr: max(embank_shards{state="degraded"}) > 0
@@ -25,7 +25,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} shards have one copy of their rows, and no server has room for a second."
-          runbook: docs/runbook.md#no-server-has-room-for-a-copy
+          runbook: docs/operate/runbook.md#no-server-has-room-for-a-copy
 
       - alert: EmbankShardUnderReplicated
         expr: max(embank_shards{state="rebuilding"}) > 0
@@ -33,7 +33,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards have been short of a whole second copy for half an hour."
-          runbook: docs/runbook.md#a-server-died
+          runbook: docs/operate/runbook.md#a-server-died
 
       - alert: EmbankServerDead
         expr: max(embank_servers{state="dead"}) > 0
@@ -41,7 +41,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} servers are dead."
-          runbook: docs/runbook.md#a-server-died
+          runbook: docs/operate/runbook.md#a-server-died
 
       - alert: EmbankNoFailover
         expr: absent(embank_map_writable == 1)
@@ -49,14 +49,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No coordinator can change the map, so the next failure will stall training."
-          runbook: docs/runbook.md#etcd-or-the-coordinators-are-down
+          runbook: docs/operate/runbook.md#etcd-or-the-coordinators-are-down
 
       - alert: EmbankServerFull
         expr: embank_full == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of memory or disk."
-          runbook: docs/runbook.md#a-disk-or-the-memory-filled
+          runbook: docs/operate/runbook.md#a-disk-or-the-memory-filled
 
       - alert: EmbankMemoryRunningOut
         expr: embank_memory_bytes / embank_memory_budget_bytes > 0.85
@@ -64,7 +64,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory budget."
-          runbook: docs/runbook.md#grow-or-shrink
+          runbook: docs/operate/runbook.md#grow-or-shrink
 
       - alert: EmbankDiskRunningOut
         # The log grows by up to a third of the rows between two trims.
@@ -73,7 +73,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has less free disk than a third of its rows."
-          runbook: docs/runbook.md#a-disk-or-the-memory-filled
+          runbook: docs/operate/runbook.md#a-disk-or-the-memory-filled
 
       - alert: EmbankSlowDisk
         expr: histogram_quantile(0.99, rate(embank_sync_seconds_bucket[5m])) > 0.5
@@ -81,25 +81,25 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile."
-          runbook: docs/runbook.md#training-is-stalled-or-slow
+          runbook: docs/operate/runbook.md#training-is-stalled-or-slow
 
       - alert: EmbankDamagedFile
         expr: increase(embank_damaged_files_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} did not give back what was written to it."
-          runbook: docs/runbook.md#a-file-was-damaged
+          runbook: docs/operate/runbook.md#a-file-was-damaged
 
       - alert: EmbankReplicasDisagree
         expr: increase(embank_digests_mismatched_total[15m]) > 0
         labels: {severity: page}
         annotations:
           summary: "The copies of shard {{ $labels.shard }} computed different rows."
-          runbook: docs/runbook.md#replicas-disagree
+          runbook: docs/operate/runbook.md#replicas-disagree
 
       - alert: EmbankUpdatesLost
         expr: sum(increase(embank_worker_updates_lost_total[15m])) > 0
         labels: {severity: page}
         annotations:
           summary: "Workers have reported updates as refused, or as of unknown outcome."
-          runbook: docs/runbook.md#a-trainer-got-an-error
+          runbook: docs/operate/runbook.md#a-trainer-got-an-error

@@ -138,7 +138,7 @@ class Staleness:
 
 @dataclass(frozen=True)
 class Retention:
-    """Which rows a table keeps, so that it stays bounded while new ids arrive. See `docs/retention.md`.
+    """Which rows a table keeps, so that it stays bounded while new ids arrive. See `docs/guide/retention.md`.
 
     An id that has no row reads as the table's `init`. The default keeps every row for ever. These limits
     belong to the table, and can be changed while it trains, by giving `Client.table` new ones.
@@ -173,7 +173,7 @@ class CacheConfig:
             job of several hosts, which sends it within `write_bound` steps.
         shared: Which ranks `embank.torch.Optimizer` declares as one host, with one cache and so one `bytes`.
             With `None`, those on one machine. With `False`, each rank is a host. With a name, those on one
-            machine that give that name. `Client.job` is told its hosts, and ignores this. See `docs/jobs.md`.
+            machine that give that name. `Client.job` is told its hosts, and ignores this. See `docs/guide/jobs.md`.
     """
 
     bytes: int | str = DEFAULTS["bytes"]
@@ -186,7 +186,7 @@ class CacheConfig:
     # Why off: sharing saves traffic. In an earlier design, 64 workers on 8 hosts moved 0.64 of the rows that
     # 64 separate caches did, on `clicks`.
     # Turn on: to compare with separate caches, or to try a job of several hosts on one machine.
-    # Journal: journal/host-cache.md.
+    # Journal: journal/design/host-cache.md.
     shared: str | Literal[False] | None = None
 
 

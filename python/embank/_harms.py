@@ -53,4 +53,4 @@ class Harms:
     def warn(self, name: str, harm: str, verb: str = "may hurt") -> None:
         if name not in self._warned:
             self._warned.add(name)
-            warn(f"staleness {verb} table {name!r}: {harm}. See docs/jobs.md.", StalenessWarning)
+            warn(f"staleness {verb} table {name!r}: {harm}. See docs/guide/jobs.md.", StalenessWarning)

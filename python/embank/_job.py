@@ -25,7 +25,7 @@ class Job:
     """One trainer's part in a job, made by `Client.job`. Use it in a `with` block, which closes it.
 
     Every trainer of a host, and every trainer of a synchronous job, calls `step` and `drain` equally often.
-    `docs/jobs.md` has a worked example.
+    `docs/guide/jobs.md` has a worked example.
 
     Attributes:
         name: The job's name.

@@ -216,7 +216,7 @@ class Table:
         all workers check their copies, so delete many ids at once. It needs the operator's token.
 
         A gradient that another worker still holds for such a row counts as a later update. Checkpoints and
-        exports that were taken earlier keep the rows. See `docs/retention.md`.
+        exports that were taken earlier keep the rows. See `docs/guide/retention.md`.
 
         Raises:
             Unavailable: A shard did not answer within the timeout. Its rows may yet be removed.

@@ -11,7 +11,7 @@ from harness import Cluster, Node, wait_until
 from known_issues import IDS, STEADY, counting_table, ones
 
 SHARDS = 6
-RUNBOOK = Path(__file__).parents[2] / "docs/runbook.md"
+RUNBOOK = Path(__file__).parents[2] / "docs/operate/runbook.md"
 
 
 def add(table: embank.Table, amount: int) -> None:

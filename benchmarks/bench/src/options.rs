@@ -260,7 +260,7 @@ impl TableArgs {
 #[command(next_help_heading = "Each worker's client")]
 pub(crate) struct CacheArgs {
     // Off by default, since it is a control and has no gain of its own. Turn it on to measure what the cache
-    // saves. Journal: journal/client.md has such runs.
+    // saves. Journal: journal/design/client.md has such runs.
     /// Cache nothing, with the same deduplication, prefetch and wire format
     #[arg(long, conflicts_with = "cache_bytes")]
     pub no_cache: bool,

@@ -28,7 +28,7 @@ pub struct RestoreOptions {
     // Off by default. Gain: other tables' workers carry on. Not measured.
     // Why off: a restore is of the whole checkpoint, unless the caller names a part.
     // Turn on: to roll one job back on a shared cluster.
-    // Journal: journal/convert.md, "Restoring one job".
+    // Journal: journal/design/convert.md, "Restoring one job".
     /// The names of the only tables to load. These get new ids, which shuts out their old workers, so
     /// no new history is needed and other tables' workers carry on.
     pub tables: Option<Vec<String>>,
@@ -36,7 +36,7 @@ pub struct RestoreOptions {
     // measured.
     // Why off: it discards their rows, and the servers need memory for old and new at once.
     // Turn on: to roll a live cluster back.
-    // Journal: journal/checkpoints.md, "Restoring at another size".
+    // Journal: journal/design/checkpoints.md, "Restoring at another size".
     /// Replace live tables that have the names of the checkpoint's.
     pub overwrite: bool,
     // Off by default: see `SaveOptions::relay` in save.rs.
@@ -44,7 +44,7 @@ pub struct RestoreOptions {
     pub relay: bool,
     // Off by default, since a restore of named tables promises no new history. The roll-back of
     // `embank.torch` turns it on, to shut out a job's old workers. Gain not measured. Journal:
-    // journal/bug-other-jobs-roll-back-fails-a-save.md.
+    // journal/bugs/torch/other-jobs-roll-back-fails-a-save.md.
     /// Start a new history although `tables` are named, if the cluster has no others when they are put in place.
     pub new_history_if_alone: bool,
 }

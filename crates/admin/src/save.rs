@@ -32,13 +32,13 @@ pub struct SaveOptions {
     // Off by default. Gain: a checkpoint that needs no older file. Not measured.
     // Why off: it writes every row. After 1% of the rows had changed, the default wrote 1.00% of the bytes.
     // Turn on: to erase deleted rows from the checkpoints: take a full one, and prune the others.
-    // Journal: journal/checkpoints.md.
+    // Journal: journal/design/checkpoints.md.
     /// Write every row, and share no file with an earlier checkpoint.
     pub full: bool,
     // Off by default. Gain: the servers need no access to the place. Not measured.
     // Why off: all rows then pass through one process. Servers with no `--checkpoint-root` relay in any case.
     // Turn on: if the servers have roots, and the place is one that only the caller sees.
-    // Journal: journal/checkpoints.md, "Who writes".
+    // Journal: journal/design/checkpoints.md, "Who writes".
     /// Pass the rows through the caller even if the servers could write them.
     pub relay: bool,
     /// The caller is about to discard the checkpoint before, so that is not held for what this one lacks.

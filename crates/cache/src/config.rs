@@ -40,14 +40,14 @@ pub struct CacheConfig {
     /// this up to half of it, and come on top beyond that.
     pub bytes: u64,
     // `int8` is never the default. Gain: the last few hundredths of a percent of log loss over `compact`
-    // (docs/tuning.md), and speed on uncapped links: 412 against 365 thousand samples/s on `clicks`
-    // (docs/performance.md, at efe876e, before `int8` rows got corrections). Why off: a row of 64 floats
-    // takes 66 bytes, or twice that with a correction, against about 20 (docs/training.md). Turn on: where
+    // (docs/guide/tuning.md), and speed on uncapped links: 412 against 365 thousand samples/s on `clicks`
+    // (docs/reference/performance.md, at efe876e, before `int8` rows got corrections). Why off: a row of 64 floats
+    // takes 66 bytes, or twice that with a correction, against about 20 (docs/internals/rounds.md). Turn on: where
     // bytes are free.
     // Both lossy wires are off where training is meant to be exact, since they round. Gain: those bytes in
     // place of 256. Turn on: if the network is the limit even there.
-    // Journal: journal/predicted-rows.md, journal/passing-the-gate.md,
-    // journal/bug-int8-errs-on-a-dominant-column.md.
+    // Journal: journal/design/predicted-rows.md, journal/design/passing-the-gate.md,
+    // journal/bugs/jobs/int8-errs-on-a-dominant-column.md.
     /// How rows and gradients travel. By default `f32` where training is meant to be exact, and otherwise `compact`.
     pub wire: Option<Format>,
 }
@@ -107,11 +107,11 @@ pub struct JobSpec {
     pub trainers: u32,
     // Running freely, with `false`, is off by default in Python. Gain: no host waits for a slow or dead one.
     // With a tenth of 500 workers paused and a tenth killed, the others' p99 wait was 0.90 times an
-    // undisturbed run's, against 106 times with a barrier (docs/performance.md; one run, at 0b39f17). With no
+    // undisturbed run's, against 106 times with a barrier (docs/reference/performance.md; one run, at 0b39f17). With no
     // faults, 4 hosts ran at 296 thousand samples/s against 311.
     // Why off: results depend on timing, and above 64 hosts it is not reliable.
     // Turn on: for trainers that never wait for each other, and so do not use DDP.
-    // Journal: journal/leases.md, and journal/speed-after-the-fixes.md for the 4 hosts.
+    // Journal: journal/design/leases.md, and journal/design/speed-after-the-fixes.md for the 4 hosts.
     /// Whether the hosts wait for each other in every step.
     pub is_synchronous: bool,
     /// The number of the first step: 0, unless the job resumes.

@@ -1,5 +1,5 @@
 //! A host's cache: the copies of rows that its trainers share, the gradients that it holds back, and its
-//! conversation with each shard. `docs/training.md` follows one step through it.
+//! conversation with each shard. `docs/internals/rounds.md` follows one step through it.
 //!
 //! ```text
 //! trainers --Call--> Group --Command--> Partition --Request--> shards

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     // Off by default. Gain: a loss can be accepted although some servers do not report. Not measured.
     // Why off: a silent server may only be cut off, and still acknowledging updates.
     // Turn on: when the command names a server, and you have made sure that it is stopped.
-    // Journal: journal/bug-old-pair-served-after-accept-loss.md.
+    // Journal: journal/bugs/cluster/old-pair-served-after-accept-loss.md.
     /// You know that these servers are stopped. One that runs may go on acknowledging updates, which are then lost
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     without: Vec<u32>,

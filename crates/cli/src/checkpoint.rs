@@ -29,7 +29,7 @@ pub(crate) struct Args {
     // Off by default. Gain: old checkpoints stop taking room. Not measured.
     // Why off: it deletes checkpoints, and reads files to check those that stay.
     // Turn on: for regular checkpoints, when you need to go back only so far.
-    // Journal: journal/bug-prune-keeps-damaged-checkpoints.md.
+    // Journal: journal/bugs/checkpoints/prune-keeps-damaged-checkpoints.md.
     /// Afterwards, remove all but the latest N checkpoints
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     keep: Option<u32>,

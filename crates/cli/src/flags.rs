@@ -94,7 +94,7 @@ pub(crate) struct EtcdArgs {
     // a file (one run each).
     // Why off: a laptop must not need a second program.
     // Turn on: for a cluster of several machines.
-    // Journal: journal/control-plane.md.
+    // Journal: journal/design/control-plane.md.
     /// Keep the map in etcd, so that several coordinators can run: its client URLs, with commas
     #[arg(long, env = "EMBANK_ETCD", value_name = "URLS", value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -104,7 +104,7 @@ pub(crate) struct EtcdArgs {
     // Off by default. Gain: access to an etcd that asks for a login. Not measured.
     // Why off: it needs an account in etcd.
     // Turn on: if yours asks for one. Beyond loopback, give `--etcd-ca` too.
-    // Journal: journal/bug-etcd-password-in-the-clear.md.
+    // Journal: journal/bugs/cluster/etcd-password-in-the-clear.md.
     /// The user to log in as, whose password is in EMBANK_ETCD_PASSWORD or --etcd-password-file
     #[arg(long, env = "EMBANK_ETCD_USER", value_name = "NAME")]
     pub etcd_user: Option<String>,
@@ -115,7 +115,7 @@ pub(crate) struct EtcdArgs {
     // Why off: it needs the authority of your etcd.
     // Turn on: if etcd is on another machine. Add `--etcd-cert` and `--etcd-key` if it asks for a client
     // certificate.
-    // Journal: journal/control-plane.md, journal/bug-etcd-password-in-the-clear.md.
+    // Journal: journal/design/control-plane.md, journal/bugs/cluster/etcd-password-in-the-clear.md.
     /// The PEM certificate of the authority that signed etcd's. Turns TLS on
     #[arg(long, env = "EMBANK_ETCD_CA", value_name = "FILE")]
     pub etcd_ca: Option<PathBuf>,

@@ -27,7 +27,7 @@ pub(crate) struct Args {
     // Off by default. Gain: the map can be written back although some servers are missing. Not measured.
     // Why off: a missing server may have the newest map.
     // Turn on: for a server that is gone for good.
-    // Journal: journal/lost-map.md covers the command, but not this flag.
+    // Journal: journal/design/lost-map.md covers the command, but not this flag.
     /// Do not wait for these servers. One that returns with a newer map than the others had is refused
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     without: Vec<u32>,

@@ -75,7 +75,7 @@ pub(crate) struct ResourceArgs {
     // caller. Not measured against relaying.
     // Why off: a server must not write wherever a caller says, and `embank up` should need no flag.
     // Turn on: for large clusters, with a folder or bucket that all servers and the caller share.
-    // Journal: journal/checkpoints.md, "Who writes".
+    // Journal: journal/design/checkpoints.md, "Who writes".
     /// Write and read checkpoints directly, and only under these shared folders or s3:// prefixes. With none,
     /// it uses no such files, and rows pass through whoever asks
     #[arg(long, env = "EMBANK_CHECKPOINT_ROOT", value_name = "URL", value_delimiter = ',')]

@@ -49,7 +49,7 @@ pub(crate) struct Args {
     coordinators: u32,
     // Off by default, so that "ready" means that every shard serves. Only `embank.local` turns it on, and so
     // does not hang on a damaged folder. Gain not measured. Journal:
-    // journal/bug-local-hangs-on-a-damaged-folder.md.
+    // journal/bugs/cluster/local-hangs-on-a-damaged-folder.md.
     /// Print "ready" also if some shards cannot serve until a person acts. For `embank.local`, which has no other way to
     /// give out the address
     #[arg(long, hide = true)]

@@ -27,15 +27,15 @@ pub struct SecurityArgs {
     // Why off: a laptop user should not have to think about it, and without `--insecure` a node that has none
     // listens only on loopback.
     // Turn on: to listen beyond loopback, or if other users of the machine must not be operators.
-    // Journal: journal/security.md.
+    // Journal: journal/design/security.md.
     /// A file with this process's token, unless EMBANK_TOKEN holds it. Nodes hold the operator's
     #[arg(long, env = "EMBANK_TOKEN_FILE", value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     // Off by default, as is EMBANK_WORKER_TOKEN. Gain: trainers need not hold the operator's token, which can
     // drop tables, restore and act as a node. Not measured.
     // Why off: it restricts nothing unless there is an operator's token too.
-    // Turn on: on a real cluster, as docs/deployment.md does.
-    // Journal: journal/security.md.
+    // Turn on: on a real cluster, as docs/operate/deployment.md does.
+    // Journal: journal/design/security.md.
     /// On nodes: a file with the token that is good only for training, unless EMBANK_WORKER_TOKEN holds it
     #[arg(long, env = "EMBANK_WORKER_TOKEN_FILE", value_name = "FILE")]
     pub worker_token_file: Option<PathBuf>,
@@ -44,7 +44,7 @@ pub struct SecurityArgs {
     // wire, at 046a21b).
     // Why off: it needs certificates, which a laptop user should not have to think about.
     // Turn on: to listen beyond loopback. Nodes then need `--tls-cert` and `--tls-key` too.
-    // Journal: journal/security.md.
+    // Journal: journal/design/security.md.
     /// The PEM certificate of the authority that signed the nodes' certificates. Turns TLS on
     #[arg(long, env = "EMBANK_TLS_CA", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
@@ -58,7 +58,7 @@ pub struct SecurityArgs {
     // for the cost of TLS above.
     // Why off: whoever reaches the network could read or change the tables, or read etcd's password.
     // Turn on: only if all who can reach that network may do so.
-    // Journal: journal/security.md, journal/bug-etcd-password-in-the-clear.md.
+    // Journal: journal/design/security.md, journal/bugs/cluster/etcd-password-in-the-clear.md.
     /// On nodes: listen beyond loopback even without TLS and a token, and send etcd's password without TLS
     #[arg(long, env = "EMBANK_INSECURE")]
     pub insecure: bool,

@@ -5,7 +5,7 @@
 //! swap that failed, or whose reply was lost, needs no care: load the map and decide again.
 //!
 //! Safety rests on [`eligibility`] alone, and holds however stale the reports are. Everything else here
-//! is about acting soon and spreading the load. `docs/replication.md` has the argument.
+//! is about acting soon and spreading the load. `docs/internals/replication.md` has the argument.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

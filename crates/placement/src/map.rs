@@ -107,10 +107,10 @@ pub enum Durability {
     #[default]
     Disk,
     // Off by default. Gain: 6% more samples/s on a real disk, with a range from -5% to +17%
-    // (docs/performance.md; at 248659a, an earlier design, and not measured since).
+    // (docs/reference/performance.md; at 248659a, an earlier design, and not measured since).
     // Why off: that is no reason to give up safety in a power cut.
     // Turn on: for a cluster whose rows you can afford to lose, as in the quality benchmarks.
-    // Journal: no entry has that figure. journal/control-plane.md and journal/replication.md tell of a bug
+    // Journal: no entry has that figure. journal/design/control-plane.md and journal/design/replication.md tell of a bug
     // that this mode had.
     /// Both copies are in memory. If both processes crash, an operator must accept the loss.
     Memory,

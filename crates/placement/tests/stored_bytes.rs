@@ -3,7 +3,7 @@
 //! A field's number is its place in its struct. Swapping two fields therefore passes every round trip, and misreads
 //! every old disk. So `stored/` has each sample twice: as JSON, which goes by names, and as the stored bytes.
 //!
-//! To change a format on purpose, read `docs/upgrades.md`, give any new field a value in the JSON, and run
+//! To change a format on purpose, read `docs/internals/formats.md`, give any new field a value in the JSON, and run
 //! `EMBANK_REPIN=1 cargo test -p embank-placement --test stored_bytes`. Fields that are gone drop out by themselves.
 
 use std::collections::BTreeMap;
@@ -74,7 +74,7 @@ fn check_pin<T: Debug + PartialEq + Serialize + DeserializeOwned>(name: &str) {
     let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
     let hex = String::from_iter(bytes.chunks(32).map(line));
     // Off by default, since it makes any change of the bytes pass. Turn it on to write the samples anew after
-    // changing a format on purpose. Gain not measured. Journal: journal/half-failures.md, "Stored bytes".
+    // changing a format on purpose. Gain not measured. Journal: journal/design/half-failures.md, "Stored bytes".
     if std::env::var_os("EMBANK_REPIN").is_some() {
         fs::write(&json_file, &json).unwrap();
         fs::write(&hex_file, &hex).unwrap();

@@ -5,7 +5,7 @@
 //! write, one sync and one message to the backup.
 //!
 //! An entry is committed once both members of the active epoch have saved it, and only committed
-//! entries are applied. `docs/replication.md` has the protocol and why it is safe.
+//! entries are applied. `docs/internals/replication.md` has the protocol and why it is safe.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -23,7 +23,7 @@ const MAX_PARAMETER: f32 = 1e12;
 
 impl Init {
     /// The standard deviation of the default first values. Rows at zero never learn in a model that multiplies
-    /// them, and ten times this much slows such a model down (`journal/defaults.md`).
+    /// them, and ten times this much slows such a model down (`journal/design/defaults.md`).
     pub const DEFAULT_STD: f32 = 0.01;
 
     /// How the rows of the table called `name` start, unless the user says otherwise.

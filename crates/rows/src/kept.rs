@@ -1,6 +1,6 @@
 //! What an id that has no row yet keeps of its gradients, in eight bytes whatever the width of the rows.
 //!
-//! It keeps their largest values: six of 16 floats, or four of 64. `journal/retention.md` compares other ways.
+//! It keeps their largest values: six of 16 floats, or four of 64. `journal/design/retention.md` compares other ways.
 
 use crate::optimizer::MAX_PUSHED_GRADIENT;
 use crate::simd::largest_magnitude;

@@ -27,7 +27,7 @@ const MIN_EPS: f32 = 1e-20;
 // one model had 1% more log loss than the original.
 // FTRL's `l1` and `l2` are off by default too, since they change the model. Turn on: `l1` for values that are
 // exactly zero, and `l2` for smaller ones. Gain not measured.
-// Journal: journal/weight-decay.md.
+// Journal: journal/design/weight-decay.md.
 /// How a gradient changes a row. `lr` is the default rate; each push names its own. [`Self::decayed`] applies
 /// `weight_decay`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,14 +67,14 @@ pub enum Optimizer {
         // measured.
         // Why off: lazy Adam follows `SparseAdam`, and old logs must replay to the same bits.
         // Turn on: to match `torch.optim.Adam`. `convert` does so for `step_all_rows`.
-        // Journal: journal/bug-adam-over-all-rows.md.
+        // Journal: journal/bugs/torch/adam-over-all-rows.md.
         /// Adds `eps` after the squares' bias is corrected, as `torch.optim.Adam` does, and not before.
         #[serde(default)]
         corrects_eps: bool,
         // Off by default. Gain: with `betas=(0, 0)`, weights of 0.3 were 430 off PyTorch's without it.
         // Why off: lazy Adam follows `SparseAdam`, and existing tables keep their bits.
         // Turn on: never by hand. A new table gets it if it has `corrects_eps` and a `beta2` below 0.001.
-        // Journal: journal/bug-adam-with-a-second-beta-of-zero.md.
+        // Journal: journal/bugs/jobs/adam-with-a-second-beta-of-zero.md.
         /// Decays the moments and then adds the gradient's share, as `torch.optim.Adam` does. `SparseAdam` adds a share
         /// of the difference, which with a `beta2` near 0 loses a gradient that is much smaller than the last.
         #[serde(default)]
@@ -187,7 +187,7 @@ impl Optimizer {
     /// The optimizer of a table with rows of `dim`, unless the user says otherwise.
     ///
     /// Row-wise Adagrad's first step moves a row by `lr * sqrt(dim)`. That length, and not the rate, had one best
-    /// value at all widths from 4 to 128 in click models (`journal/defaults.md`).
+    /// value at all widths from 4 to 128 in click models (`journal/design/defaults.md`).
     pub fn default_for(dim: usize) -> Self {
         const FIRST_STEP_LENGTH: f32 = 0.125;
         Self::rowwise_adagrad(FIRST_STEP_LENGTH / (dim as f32).sqrt())

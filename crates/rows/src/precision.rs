@@ -1,6 +1,6 @@
 //! How large an error the compact wire gives a row: its part in the trade between model quality and traffic.
 //!
-//! `journal/predicted-rows.md` and `journal/leases.md` have the runs behind the constants.
+//! `journal/design/predicted-rows.md` and `journal/design/leases.md` have the runs behind the constants.
 //! Errors are root mean squares.
 
 use crate::compact::{Basis, Precision};

@@ -1,4 +1,4 @@
-//! The calendar: in which steps a row is due, and so for how long a host may keep it. `journal/leases.md` has the runs.
+//! The calendar: in which steps a row is due, and so for how long a host may keep it. `journal/design/leases.md` has the runs.
 //!
 //! Holding a row's gradients back is gradient accumulation, with a batch size for each row. After each of its steps:
 //!

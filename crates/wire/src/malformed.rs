@@ -1,6 +1,6 @@
 //! Why bytes were rejected.
 
-/// Raised only by a change that `docs/upgrades.md` does not allow. Processes that differ in it refuse each other.
+/// Raised only by a change that `docs/internals/formats.md` does not allow. Processes that differ in it refuse each other.
 pub const PROTOCOL: u16 = 5;
 
 /// Why bytes from a peer or a disk were rejected.

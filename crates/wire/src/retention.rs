@@ -14,7 +14,7 @@ pub struct Retention {
     // Why off: it costs log loss (+0.009% there, and +0.047% and +0.036% after 2 million samples), and 2% to
     // 4% of the speed for the kept gradients. Wider rows lose more.
     // Turn on: if most ids are seen once and never again. Try it on your own data first.
-    // Journal: journal/retention.md, "The loss".
+    // Journal: journal/design/retention.md, "The loss".
     /// A row is stored once its id has occurred this often in updates. `None` is 1.
     pub min_count: Option<u32>,
     // Off by default. Gain: rows that have gone out of use free their memory. Not measured, nor is the cost
@@ -22,15 +22,15 @@ pub struct Retention {
     // Why off: it removes trained rows at moments that depend on timing, and a pause longer than this empties
     // the table.
     // Turn on: if ids go out of use, or you must not keep data for longer.
-    // Journal: journal/retention.md.
+    // Journal: journal/design/retention.md.
     /// A row is removed once it has had no update for so many seconds.
     pub ttl: Option<f64>,
     // Off by default. Gain: bounded memory. Under drifting ids, a limit of a tenth of the rows ended with 512
-    // MB of tables in place of 3,641 (docs/retention.md).
+    // MB of tables in place of 3,641 (docs/guide/retention.md).
     // Why off: it removes trained rows at moments that depend on timing. On a quiet machine, three pairs of
     // runs kept 0.94, 0.97 and 0.95 of the speed. The cost in quality is not measured.
     // Turn on: if the table must fit its servers, whatever the traffic does.
-    // Journal: journal/retention.md.
+    // Journal: journal/design/retention.md.
     /// The least useful rows are removed when the table has more than this. Each shard keeps an equal share.
     pub max_rows: Option<u64>,
 }

@@ -10,11 +10,11 @@ pub struct Staleness {
     // Leases are off by default except under the two Adagrads. Gain: fewer rows moved, but not measured under
     // SGD, Adam or FTRL. Why off: the steps of SGD and Adam never shrink, and the cost under FTRL is not
     // measured. Turn on: give a slack if the network is the limit, after measuring its cost on your data
-    // (docs/tuning.md).
+    // (docs/guide/tuning.md).
     // Exact training on several hosts, with 0, is off by default too. Gain: plain PyTorch's weights. Why off:
-    // on links of 1 Gbit/s the scoreboard's step took 130 ms in place of 43.8 (docs/performance.md, at
+    // on links of 1 Gbit/s the scoreboard's step took 130 ms in place of 43.8 (docs/reference/performance.md, at
     // 9106b23). Turn on: if you need those weights.
-    // Journal: journal/leases.md, journal/passing-the-gate.md, and journal/weight-decay.md for FTRL.
+    // Journal: journal/design/leases.md, journal/design/passing-the-gate.md, and journal/design/weight-decay.md for FTRL.
     /// How long the rows' leases are in a job of several hosts. 0 is exact training, and `None` is the default for
     /// the table's optimizer.
     pub slack: Option<f32>,
@@ -26,7 +26,7 @@ pub struct Staleness {
     // samples/s against 2.84 (one run each, at ffdb2e5, when rounds were slower).
     // Why off: that run's model diverged.
     // Turn on: for tests and benchmarks that need the longest leases from the start.
-    // Journal: journal/scale.md.
+    // Journal: journal/design/scale.md.
     /// Whether a row must earn its lease. Otherwise only R and S apply.
     pub adaptive: bool,
 }
@@ -38,7 +38,7 @@ impl Default for Staleness {
 }
 
 impl Staleness {
-    /// The default slack under both kinds of Adagrad. `journal/leases.md` has the runs behind it.
+    /// The default slack under both kinds of Adagrad. `journal/design/leases.md` has the runs behind it.
     pub const ADAGRAD_SLACK: f32 = 0.045;
     /// No row lease covers more steps than this, whatever the bounds are.
     pub const MAX_LEASE_STEPS: u32 = 1024;

@@ -1,4 +1,4 @@
-//! The conversation between a host and a shard's primary. `docs/training.md` follows one step through it.
+//! The conversation between a host and a shard's primary. `docs/internals/rounds.md` follows one step through it.
 //!
 //! Requests may be lost or repeated, and a host repeats one until it is answered. Some answers wait for the log or
 //! for other hosts, so they may be overtaken.

@@ -55,7 +55,7 @@ def convert(
     # Not measured.
     # Why off: "replace" would wipe a job that restarts, and "keep" hides that the rows are not the module's.
     # Turn on: "keep" for a job that restarts, and "replace" for a new experiment.
-    # Journal: journal/convert.md, journal/bug-convert-keeps-other-rows-silently.md.
+    # Journal: journal/design/convert.md, journal/bugs/torch/convert-keeps-other-rows-silently.md.
     if_exists: Literal["warn", "keep", "replace"] = "warn",
     small_table_bytes: int = 256 << 20,
     # Off by default. Gain: PyTorch's weight decay and Adam. In torch-rechub with a decay of 1e-3, log loss
@@ -63,7 +63,7 @@ def convert(
     # Why off: a step costs as much as a batch of all rows, so it suits only small tables, and a table's rule
     # should not depend on its size.
     # Turn on: for small tables of a model that was tuned with weight decay or `torch.optim.Adam`.
-    # Journal: journal/weight-decay.md.
+    # Journal: journal/design/weight-decay.md.
     step_all_rows: bool = False,
     group: dist.ProcessGroup | None = None,
 ) -> M:

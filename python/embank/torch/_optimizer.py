@@ -105,7 +105,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         # Why off: every backward pass is then a step for the rows, so accumulation, clipping and `GradScaler`
         # raise.
         # Turn on: under DDP with a long all-reduce, if you need none of those. Time it both ways.
-        # Journal: journal/pytorch-job.md, journal/speed-after-the-fixes.md.
+        # Journal: journal/design/pytorch-job.md, journal/design/speed-after-the-fixes.md.
         in_backward: bool = False,
     ) -> None:
         if lr is not None and not lr >= 0:

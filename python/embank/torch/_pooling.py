@@ -1,7 +1,7 @@
 """From a batch's distinct rows to a module's output, and from its gradient back to the rows.
 
 That is one autograd node, which modules that are fetched together share. A model may have hundreds of tables,
-and each operation on each of them would cost more than their arithmetic (see `journal/pytorch-step.md`). On
+and each operation on each of them would cost more than their arithmetic (see `journal/design/pytorch-step.md`). On
 the CPU the node runs native code, and on a GPU a few kernels for all the tables of one width. All is computed
 in float32, since a popular row's gradient has thousands of terms.
 """

@@ -167,7 +167,7 @@ impl Workload {
     }
 
     /// The rate at which synchronous training ends with the least held-out loss, under row-wise Adagrad
-    /// on rows of `dim` floats. `journal/scoreboard.md` has the runs. A trace's best rate is unknown.
+    /// on rows of `dim` floats. `journal/design/scoreboard.md` has the runs. A trace's best rate is unknown.
     pub(crate) fn best_rate(&self, dim: usize) -> Option<f32> {
         let (at_16_floats, at_64_floats): (f32, f32) = match self.kind? {
             Kind::Clicks | Kind::Visits => (0.05, 0.02),

@@ -5,7 +5,7 @@
 //!
 //! A job of several hosts keeps a row until its lease ends, and so evicts nothing. A solo cache lets a row in on its
 //! second sighting, since most rows of a large table never have one, and a scan then displaces nothing. The CLOCK
-//! algorithm finds the row to go. `journal/cache-policy.md` has the other policies that were tried.
+//! algorithm finds the row to go. `journal/design/cache-policy.md` has the other policies that were tried.
 
 use std::ops::{Index, IndexMut};
 

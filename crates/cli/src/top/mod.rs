@@ -33,7 +33,7 @@ pub(crate) struct Args {
     #[arg(long, default_value = "3", value_name = "SECONDS", value_parser = seconds)]
     interval: Duration,
     // Off by default, since a person watches the screen change. Turn it on for scripts. Gain not measured.
-    // Journal: journal/operations.md.
+    // Journal: journal/design/operations.md.
     /// Print one screen and exit
     #[arg(long)]
     once: bool,

@@ -4,7 +4,7 @@
 //! exits when the last has gone. Each connection has a thread in the agent, and each trainer shares memory with it for
 //! its own ids, rows and gradients. Trainers never touch the cache's own memory or locks, so none can corrupt it.
 //!
-//! `docs/jobs.md` describes it for users.
+//! `docs/guide/jobs.md` describes it for users.
 
 #[cfg(target_os = "linux")]
 mod channel;

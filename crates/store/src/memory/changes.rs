@@ -2,7 +2,7 @@
 //!
 //! A walk that wants only the rows changed after some position passes over the other groups without touching them. So
 //! it reads at most [`GROUP_SLOTS`] headers for each row that it wants, however large the table is. This follows from the
-//! rows' own headers, so it needs no place on disk, and a new primary has it too (`journal/deltas.md`).
+//! rows' own headers, so it needs no place on disk, and a new primary has it too (`journal/design/deltas.md`).
 
 use embank_rows::prefetch_at;
 use embank_wire::LogIndex;

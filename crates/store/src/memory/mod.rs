@@ -6,7 +6,7 @@
 //!
 //! Most of the wait is for the page table, and not for the row. A prefetch that misses the TLB holds up all
 //! that follows it, so with one for each row the misses come one by one. Hence pages are asked for in *bursts*:
-//! tight loops that prefetch one line of many rows, and whose misses overlap (`journal/shard-hot-path.md`).
+//! tight loops that prefetch one line of many rows, and whose misses overlap (`journal/design/shard-hot-path.md`).
 
 mod changes;
 mod cursor;

@@ -12,7 +12,7 @@
 //! length, and are written in one pass.
 //!
 //! So add fields and variants **only at the end**, and let zero mean what the previous release did.
-//! `docs/upgrades.md` has the whole rule, and `journal/protobuf.md` says why this is not a library.
+//! `docs/internals/formats.md` has the whole rule, and `journal/design/protobuf.md` says why this is not a library.
 
 mod decode;
 mod encode;

@@ -1,0 +1,441 @@
+# Bugs
+
+Each entry says how a bug showed, and gives its cause, its fix and its test, as of the commits that it names.
+
+## The PyTorch layer
+
+### Conversion, settings and prefetching
+
+- [A table's own rate in the dense optimizer was ignored](torch/a-tables-own-rate-is-ignored.md)
+- [Adam under `step_all_rows` was not PyTorch's](torch/adam-over-all-rows.md)
+- [`step_all_rows` skipped a table whose gradient was zero](torch/all-rows-skip-a-zero-gradient.md)
+- [`convert` kept other rows without its warning](torch/convert-keeps-other-rows-silently.md)
+- [`convert` rounded `float64` weights in silence](torch/convert-rounds-float64.md)
+- [`convert` stripped a subclass's methods](torch/convert-strips-a-subclass.md)
+- [An evaluator's padding turned random when its row expired](torch/expired-padding-turns-random.md)
+- [`forward` failed on some arguments that are not ids](torch/forward-fails-on-other-arguments.md)
+- [A frozen table on a second client was refused](torch/frozen-table-on-a-second-client.md)
+- [The padding of a `meta` table turned random under `step_all_rows`](torch/meta-padding-turns-random.md)
+- [`dense=LBFGS`, compiled autograd and a copied optimizer failed obscurely](torch/obscure-errors-around-the-optimizer.md)
+- [A padding row that another process had loaded still gave zeros](torch/padding-loaded-elsewhere-stays-zero.md)
+- [A padding row that was not zero read as zeros](torch/padding-row-reads-as-zeros.md)
+- [Parameter groups that were added later went wrong](torch/parameter-groups-added-later.md)
+- [`prefetch` trained on batches that the loader had overwritten](torch/prefetch-overwritten-batches.md)
+- [The refusal of a table that is too large for `step_all_rows` did not name it](torch/refusal-of-all-rows-names-no-table.md)
+- [`step_all_rows` ended a job of several hosts in its first step](torch/step-all-rows-ends-a-job.md)
+- [A step that raised had moved the tables of one of two clients](torch/step-on-two-clients-is-half-taken.md)
+- [A row under a lease decayed twice for one step if hosts prefetched differently](torch/uneven-prefetch-decays-twice.md)
+- [`weight_decay` on a table's own group was ignored](torch/weight-decay-on-a-tables-group.md)
+
+### Operations on the stand-in that missed the rows
+
+- [Accumulated gradients of the rows were dropped](torch/accumulated-gradients-dropped.md)
+- [`autograd.grad` left the rows out](torch/autograd-grad-leaves-rows-out.md)
+- [An average that was copied before `convert` got 4.0 in every value](torch/average-filled-with-the-stand-in.md)
+- [A call from another thread dropped the rows' gradient](torch/call-from-another-thread.md)
+- [Activation checkpointing recomputed with an earlier step's rows](torch/checkpointing-recomputes-with-old-rows.md)
+- [Clipping in a hook after the dense step clipped the rows](torch/clipping-after-the-dense-step.md)
+- [Clipping by hand in a hook misses the rows](torch/clipping-by-hand-in-a-hook.md)
+- [Clipping in the dense optimizer's hook or step misses the rows](torch/clipping-in-the-dense-step-misses-the-rows.md)
+- [Clipping left out the tables of another optimizer](torch/clipping-misses-another-optimizers-tables.md)
+- [Constraints and hinge penalties over `parameters()` missed the rows](torch/constraints-miss-the-rows.md)
+- [`torch.tensor(weight)` gave NaN](torch/constructors-find-nan-in-a-weight.md)
+- [A thread that evaluated got a false `WeightError`](torch/evaluating-thread-blamed-for-a-write.md)
+- [`clip_grad_norm_(foreach=True)` in a hook left the rows out of the norm](torch/foreach-clipping-in-a-hook.md)
+- [A gradient that was set aside and put back lacked the rows'](torch/gradient-that-is-put-back-lacks-the-rows.md)
+- [Gradients that were set aside and put back never trained the rows](torch/gradients-set-aside-never-train-the-rows.md)
+- [A hook could not keep a gradient for a log](torch/hook-cannot-keep-a-gradient.md)
+- [Hooks, `backward(inputs=...)` and late freezing missed the rows](torch/hooks-inputs-and-late-freezing.md)
+- [A save on Ctrl-C or SIGTERM was refused if the signal came during the dense step](torch/interrupted-step-passed-for-a-write.md)
+- [A kept gradient stood for the next pass's rows](torch/kept-gradient-stands-for-the-next.md)
+- [Tensors taken before `convert`, and parameters copied back under DDP, did nothing](torch/old-tensors-and-parameters-copied-back.md)
+- [`embank.torch.clip_grad_norm_` was wrong in a hook or callback](torch/own-clipping-in-a-hook.md)
+- [The `parameters()` of a model whose table was replaced passed for the new model's](torch/replaced-models-parameters-pass.md)
+- [Gradients that were scaled before `backward()` had returned missed the rows](torch/scaling-inside-backward-misses-the-rows.md)
+- [Clipping in a callback missed the rows after parameters were swapped](torch/swapped-anchor-loses-its-hook.md)
+- [Ranks that had taken unequal steps raised for a write once they were wrapped](torch/unequal-steps-passed-for-a-write.md)
+- [Some writes to `parameters()` missed the rows in silence](torch/writes-to-parameters-go-unseen.md)
+- [`zero_grad()` in a hook of a separate dense optimizer missed the rows](torch/zero-grad-in-a-step-hook.md)
+
+### DDP, FSDP2 and other ranks
+
+- [Under DDP and FSDP2, `.grad.data.mul_()` and `zero_grad()` in a callback missed the rows](torch/aliases-under-ddp-miss-the-rows.md)
+- [The rows ignored another divisor of the gradients](torch/another-divisor-of-the-gradients.md)
+- [Under DDP's bucket views, `zero_grad` left the rows' first gradient](torch/bucket-view-keeps-a-zeroed-gradient.md)
+- [Clipping inside `Join` aborted a rank](torch/clipping-inside-join.md)
+- [Clipping on several ranks found too small a norm](torch/clipping-on-several-ranks.md)
+- [A compiled model under a smaller group averaged its rows over all ranks](torch/compiled-model-in-a-smaller-group.md)
+- [Under DDP with a smaller group, the rows' gradients were divided by all ranks](torch/ddps-smaller-group-is-ignored.md)
+- [Clipping missed the dense weights that FSDP2 had left gathered](torch/fsdp-clipping-misses-gathered-weights.md)
+- [PyTorch's clipping raised under FSDP2 on one rank](torch/fsdp-clipping-on-one-rank.md)
+- [FSDP2's `finalize_backward()` raises](torch/fsdp-finalize-backward-raises.md)
+- [Under FSDP2 the rows are a step ahead of weights that stay gathered](torch/fsdp-gathered-weights-are-a-step-behind.md)
+- [Under FSDP2 the rows drop a gradient that `zero_grad()` misses in dense weights](torch/fsdp-keeps-what-zero-grad-missed.md)
+- [Under FSDP2 rows lost a gradient that was reduced in another backward pass](torch/fsdp-reduces-in-another-pass.md)
+- [FSDP2's zeros for an unused table hid a `zero_grad()`](torch/fsdp-zeros-hide-zero-grad.md)
+- [On PyTorch 2.6 the rows did not follow FSDP's divide factor](torch/fsdps-factor-missed-on-older-pytorch.md)
+- [On one rank under FSDP2, a hook clipped by a norm that lacked the rows](torch/hook-clipped-without-the-rows-on-one-fsdp-rank.md)
+- [A NaN raised on one rank only, and ruined the others](torch/nan-on-one-rank.md)
+- [Under `replicate`'s bucket views, `zero_grad` left the rows' first gradient](torch/replicate-keeps-a-zeroed-gradient.md)
+- [Under FSDP2 an optimizer inside a trainer object could not step after `resume`](torch/resumed-state-stays-whole-under-fsdp2.md)
+- [Under FSDP2 an optimizer of your own can fail to step after `resume`](torch/sharded-keys-are-of-the-process.md)
+- [A converted `nn.Embedding(sparse=True)` could not train under DDP](torch/sparse-embedding-under-ddp.md)
+- [A step raised while FSDP2 had the weights gathered](torch/step-while-fsdp-has-gathered.md)
+
+### Lightning, the compiler and older versions
+
+- [Under `BackboneFinetuning` a table kept its first rate](torch/backbone-table-keeps-its-rate.md)
+- [On PyTorch 2.6, `backward(inputs=[weight])` left the rows untrained](torch/backward-for-a-weight-on-older-pytorch.md)
+- [On PyTorch 2.11 no model compiled, and on 2.6 an export held no rows](torch/compile-refused-on-older-pytorch.md)
+- [`clip_grad_norm_` raised inside a compiled function](torch/compiled-clipping-raises.md)
+- [`torch.compile(optimizer.step)` raised on older versions of PyTorch](torch/compiled-step-raises.md)
+- [`torch.export` wrote a program with no rows](torch/exported-program-has-no-rows.md)
+- [Lightning's fine-tuning unfroze a table at its old rate](torch/lightning-unfreezes-at-the-old-rate.md)
+- [Lightning's unfreezing stepped dense weights twice](torch/lightning-unfreezes-twice.md)
+- [A compiled `EmbeddingBag` with `padding_idx` was compiled anew for each number of ids](torch/padded-bag-is-compiled-for-each-length.md)
+- [Under Lightning, `prefetch` made every rank train on all the data](torch/prefetch-under-lightning.md)
+- [A scheduler parted an unfrozen table from its group](torch/unfrozen-table-and-a-scheduler.md)
+
+### Loads that raced with trainers, judged by dates
+
+- [A child of `multiprocessing` dropped its updates, or never freed its clients](torch/child-process-drops-its-updates.md)
+- [A dead attempt's gradients landed on rows that the restart had loaded](torch/dead-attempt-writes-over-loaded-rows.md)
+- [After a load every `save` raised, even with a new optimizer](torch/every-save-raised-after-a-load.md)
+- [A shard that had forgotten which ids expired misjudged late updates](torch/forgotten-expiries-misjudged-late-updates.md)
+- [A host that had not stepped a table saved after a load had shut its job out](torch/idle-host-saves-after-a-load.md)
+- [A host that had not yet stepped a table wrote over a load that had shut out the rest of its job](torch/idle-host-writes-over-a-load.md)
+- [After a save, a rank that had not stepped a table wrote over a load that had shut out its host](torch/idle-rank-writes-over-a-load-after-a-save.md)
+- [A trainer that had not stepped a table saved after a load, or wrote over it in its next job](torch/idle-trainer-forgets-its-jobs-dates.md)
+- [A job of one step saved after another's load, if it drained or stepped first](torch/job-of-one-step-dated-after-a-load.md)
+- [A job of one step that closes without a drain can lose it to its own late loader](torch/job-of-one-step-with-a-late-loader.md)
+- [A rank that had had no data under `Join` wrote over a load](torch/joined-rank-writes-over-a-load.md)
+- [A retried `delete` was applied again after it had returned](torch/late-delete-removes-later-updates.md)
+- [A trainer that came late, and loaded the same checkpoint as the others, ended their job](torch/late-trainers-load-ends-its-job.md)
+- [A load after `restore_tables` moved the job on by 62 steps](torch/load-after-a-restore-moved-the-job-on.md)
+- [A load while the last trainer asked for its arrival shut its job out of only some shards](torch/load-amid-an-arrival.md)
+- [Declaring a job let a trainer that was shut out in again](torch/new-job-not-told-its-dates.md)
+- [A job that had only just begun could save after another's load](torch/new-job-saves-after-a-load.md)
+- [A trainer passed for new on a shard that it first needed in the middle of a load](torch/new-shard-in-the-middle-of-a-load.md)
+- [Trainers that a load had shut out wrote two steps over it in their next job](torch/next-job-writes-over-a-load.md)
+- [A trainer that was paused in its first step wrote over a load](torch/paused-first-step-writes-over-a-load.md)
+- [A trainer that had only looked up before a load was shut out of some shards](torch/shut-out-of-some-shards.md)
+- [A job can be shut out of a table that none of its hosts has trained](torch/untrained-table-shuts-a-job-out.md)
+
+### State dicts, saves and optimizer state
+
+- [A damaged `dense.pt` loaded](torch/damaged-dense-file-loads.md)
+- [Any damaged manifest blocked the resume of a sound save](torch/damaged-manifest-blocks-resume.md)
+- [`set_state_dict` could not load a small converted table](torch/distributed-checkpoint-small-tables.md)
+- [An optimizer's state dict of an earlier build resumed without the rows' state](torch/earlier-optimizer-state-is-not-checked.md)
+- [A checkpoint of a table with a `ttl` could not be resumed with Lightning or DCP](torch/expiry-refused-a-restored-state-dict.md)
+- [A save in an outage of the coordinators ended the optimizer's job for good](torch/failed-save-ended-the-job.md)
+- [An object that filters its keys kept going on other rows](torch/filtered-load-kept-going-on-other-rows.md)
+- [`resume(tables="keep going")` accepted a table that was older than the save](torch/keep-going-accepts-older-disks.md)
+- [`resume(tables="keep going")` checked only the tables that rank 0 loaded](torch/keep-going-skips-other-ranks-tables.md)
+- [`load_state_dict()` refused shared tables if another rank shared none](torch/load-beside-a-rank-that-shares-nothing.md)
+- [`load_state_dict()` did not drain a declared job](torch/load-does-not-drain-declared-job.md)
+- [Lightning's `load_from_checkpoint` raised on several ranks](torch/load-from-checkpoint-on-several-ranks.md)
+- [`load_state_dict()` hung ranks with different numbers of tables](torch/load-hangs-ranks-with-different-tables.md)
+- [After one rank alone had loaded, the others raised for a write](torch/load-on-one-rank-passes-for-a-write.md)
+- [A save of large tables outlasted the process group's timeout](torch/long-save-times-out-the-ranks.md)
+- [A new optimizer kept the rows' state](torch/new-optimizer-keeps-the-rows-state.md)
+- [An earlier version's distributed checkpoint was refused](torch/old-distributed-checkpoint-refused.md)
+- [An optimizer's state that was loaded after `resume` had returned was refused](torch/optimizer-loaded-after-resume-is-refused.md)
+- [An optimizer that was rolled back without its model stepped from a later state](torch/optimizer-resumed-without-its-model.md)
+- [Another job's roll-back failed this job's `save`](torch/other-jobs-roll-back-fails-a-save.md)
+- [`resume` paired the dense weights with rows that were not theirs](torch/resume-beside-other-rows.md)
+- [`resume` changed what other objects in `state` do](torch/resume-disturbs-other-objects.md)
+- [A roll-back discarded the script's settings](torch/roll-back-discards-settings.md)
+- [A roll-back inside a declared job left the table outside it](torch/roll-back-inside-declared-job.md)
+- [`"keep going"` refused the very rows of a save that came right after a resume](torch/save-after-a-resume-samples-no-rows.md)
+- [`save` did not drain a declared job](torch/save-does-not-drain-declared-job.md)
+- [`save` dropped modules' versions](torch/save-drops-module-versions.md)
+- [A power cut could take the folder of a finished save](torch/save-folder-lost-in-power-cut.md)
+- [`save` refused an object that held a model of another cluster](torch/save-refuses-a-teacher.md)
+- [After a restore, a small table refused the state dict of that very moment](torch/small-table-refuses-its-restored-state.md)
+- [`state_dict()` and `revert` dropped ids beyond `num_embeddings`](torch/state-dict-drops-ids-beyond-the-size.md)
+- [On PyTorch 2.6 a state dict could crash the trainer, or give wrong rows](torch/state-dicts-on-older-pytorch.md)
+- [A job that looks a table up twice in a step had other bits after a roll-back](torch/two-lookups-changed-a-resumed-jobs-bits.md)
+- [Two overlapping saves left nothing to resume](torch/two-saves-leave-nothing.md)
+- [A state dict that was not copied loaded after a restore](torch/uncopied-state-dict-loads-after-a-restore.md)
+- [A state dict kept without a copy mixed two models](torch/uncopied-state-dict-mixes-models.md)
+- [PyTorch's usual resume restarted the rows' optimizer state](torch/usual-resume-forgets-rows-state.md)
+- [What was written to a state dict reached the dense weights and not the rows](torch/write-to-state-dict-is-lost.md)
+- [With `ZeroRedundancyOptimizer`, no optimizer state was saved](torch/zero-optimizer-state-not-saved.md)
+
+## Jobs and caches
+
+### Arithmetic, repeatability and model quality
+
+- [Adam over all rows threw its weights far with `betas=(0, 0)`](jobs/adam-with-a-second-beta-of-zero.md)
+- [The defaults cost 0.2% of log loss where the learning rate is far too low](jobs/defaults-miss-the-aim-at-a-low-rate.md)
+- [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)
+- [A flush applied held gradients at the latest rate](jobs/flush-applied-held-gradients-at-the-last-rate.md)
+- [Under `int8` a row with one dominant column erred by several percent](jobs/int8-errs-on-a-dominant-column.md)
+- [An outside write in a run's last second brings no warning](jobs/late-outside-write-is-not-warned-of.md)
+- [A lookup served a row beyond the read bound after a late answer](jobs/lookup-misses-the-read-bound-after-a-late-answer.md)
+- [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](jobs/lossy-wire-blew-up-adagrad.md)
+- [A new job's first step of each mature row took the old job's rate](jobs/new-job-stepped-at-the-old-jobs-rate.md)
+- [A job's own flush can pass for a stranger's write](jobs/own-flush-passes-for-a-stranger.md)
+- [With `prefetch`, a row under a lease decayed twice for one step](jobs/read-ahead-decays-twice.md)
+- [A job that rolled back got other leases, and so other bits](jobs/rolled-back-job-gets-other-leases.md)
+- [A job that rolled back after a late `min_count` got other bits](jobs/rolled-back-job-gets-other-rounding.md)
+- [A second, identical trial in the same processes gave other bits](jobs/second-trial-gives-other-bits.md)
+- [A short run is not warned that someone else writes its table](jobs/short-run-is-not-warned.md)
+- [On a lossy wire a solo cache kept a row's first rounding error for ever](jobs/solo-copy-kept-its-first-rounding.md)
+- [A job of one host that rolls back has the same rows only to rounding](jobs/solo-job-rolls-back-to-rounding.md)
+- [Under `compact`, a lookup gave some young rows three times the promised error](jobs/young-rows-served-too-coarsely.md)
+
+### Sizes and memory
+
+- [An agent filled 2 GiB of memory for a call that it then refused](jobs/agent-fills-memory-for-a-refusal.md)
+- [A cache took half of its `bytes` again for each row width](jobs/cache-takes-its-bytes-for-each-width.md)
+- [A large prefetch ended a synchronous job](jobs/large-prefetch-ends-a-job.md)
+- [With over 32 batches of a table in hand, a job did not repeat and a client leaked](jobs/many-batches-in-hand.md)
+- [500 hosts with 400 tables ended in step 0](jobs/many-tables-end-a-large-job.md)
+- [An oversized step of a free-running host brought no warning](jobs/oversized-free-running-step-is-silent.md)
+- [A push on a slow link started again for ever](jobs/push-never-ends-on-a-slow-link.md)
+- [Pushes resent after a failover made a frame that no server took](jobs/resent-pushes-overflow-a-frame.md)
+- [A large round stopped its shard for every table](jobs/round-too-large-to-send.md)
+- [Many threads' small updates starved a wide one](jobs/wide-update-starves.md)
+
+### Steps, closing and failures
+
+- [`close()` beside a training thread lost updates, or called applied ones refused](jobs/close-beside-a-training-thread.md)
+- [In an outage `close` waited for `timeout` once for each job](jobs/close-waits-for-each-job.md)
+- [A cluster and a copy of its folder shared agents](jobs/copied-cluster-shares-agents.md)
+- [One absent free-running host tripled the others' steps](jobs/dead-host-slows-free-running-hosts.md)
+- [`drain()` raised if a frozen table's client was closed](jobs/drain-with-a-closed-second-client.md)
+- [`lookup_many` failed on two empty slices of one `out` buffer](jobs/empty-output-slices.md)
+- [`train.py` skipped or repeated data when resumed with another number of ranks](jobs/example-lost-its-place-in-the-data.md)
+- [A flush returned normally although the updates that it waited for were lost](jobs/flush-returns-beside-a-loss.md)
+- [The guide's steps for erasing a dropped table erased nothing](jobs/guide-did-not-erase-a-dropped-table.md)
+- [An interrupted `job.step()` was applied twice](jobs/interrupted-step-is-applied-twice.md)
+- [`client.job` raised a `KeyboardInterrupt` that nobody had sent](jobs/job-raises-keyboard-interrupt.md)
+- [Lookups ended with the container of the trainer that had started the agent](jobs/lookups-end-with-the-agents-container.md)
+- [Lost updates left the exit status 0 after any restore or `accept-loss`](jobs/lost-updates-exit-with-status-0.md)
+- [A paused agent made calls outlive their timeout, and was misreported](jobs/paused-agent-outlasts-the-timeout.md)
+- [Trainers in different PID namespaces could not share a cache](jobs/pid-namespaces-cannot-share.md)
+- [`read` waited out its timeout if the table's bounds changed meanwhile](jobs/read-hangs-when-bounds-change.md)
+- [`client.job` could not be repeated after a timeout or Ctrl-C](jobs/repeated-declaration-is-refused.md)
+- [A second `update` in a step forgot a batch's counts](jobs/second-update-in-a-step-forgets-counts.md)
+- [A few trainers on a slow link blocked other jobs](jobs/slow-trainers-block-other-jobs.md)
+- [A job that waited for a missing host blocked other jobs](jobs/stalled-job-blocks-other-jobs.md)
+- [A step beside another thread's flush was lost in silence when the agent died](jobs/step-during-a-flush-is-lost-in-silence.md)
+- [A timeout blamed a trainer that was itself only waiting](jobs/timeout-blames-a-waiting-trainer.md)
+
+## Retention
+
+### Ages, eviction, admission and deletion
+
+- [A worker that had not heard of a new history could still delete rows](retention/delete-crossed-into-a-new-history.md)
+- [A removed row's Adam moments came back](retention/deleted-row-kept-adam-moments.md)
+- [A `delete` that met a long eviction stopped all writes of its shard](retention/deletion-starved-by-a-sweep.md)
+- [Under a flood of new ids a table grew far beyond `max_rows`](retention/eviction-fell-behind.md)
+- [A first `max_rows` could evict rows in use, and changed a job's bits unnoticed](retention/first-limit-evicts-held-rows.md)
+- [A first `max_rows` evicted the rows in use, and a first `ttl` ignored ages](retention/first-retention-ignores-ages.md)
+- [With `adaptive=False`, `max_rows` evicted rows that were used in every step](retention/fixed-leases-get-rows-evicted.md)
+- [Rows from before a `ttl` was set grew young at a restore](retention/inherited-rows-grow-young.md)
+- [Lifting `max_rows` did not stop an eviction](retention/lifted-limit-goes-on-evicting.md)
+- [A new `min_count` holds up drops and changes of retention of other tables](retention/new-min-count-holds-up-other-tables.md)
+- [A new `min_count` was not in force for lookups and solo caches when the change had returned](retention/new-min-count-ignored-by-solo-caches.md)
+- [A slow restore aged the rows that it loaded](retention/restore-ages-rows.md)
+- [Updates were dropped just after `min_count` had been lifted](retention/retention-change-returned-too-soon.md)
+- [A slow eviction took recent rows and left older ones](retention/slow-eviction-takes-recent-rows.md)
+- [A `max_rows` that removed nothing changed a synchronous job's bits](retention/unreached-limit-changes-bits.md)
+
+### Expiry that was judged by timers
+
+- [A row expired while its update was cut off, and the worker was not told](retention/expiry-in-a-cut-went-untold.md)
+- [A worker that was paused as its step returned was not told that its row had expired](retention/expiry-untold-after-a-pause-at-a-steps-return.md)
+- [A worker without news of its shard was not told that a row had expired under its update](retention/expiry-untold-to-a-worker-without-news.md)
+- [A row expired untold while its call waited to be accepted](retention/expiry-untold-under-a-blocked-call.md)
+- [A young row expired under a synchronous step that was waiting to be sent](retention/expiry-untold-under-a-waiting-step.md)
+- [A failover ended a synchronous job that had lost nothing](retention/failover-blamed-a-waiting-step.md)
+- [A failover while one host waits for another can end a job](retention/failover-in-a-wait-ends-a-job.md)
+- [A late host ended a synchronous job that had lost nothing](retention/late-host-ended-a-healthy-job.md)
+- [Short lapses of the lease stopped a healthy shard's time](retention/lease-lapses-stop-the-time.md)
+- [An outage longer than `ttl` emptied shards](retention/outage-expires-rows.md)
+- [So did one that was reset by all servers, and reached a coordinator](retention/reset-by-all-servers-passed-for-a-crash.md)
+- [A job that was reset by one server passed for crashed there, and lost rows](retention/reset-by-one-server-passed-for-a-crash.md)
+- [After `accept-loss`, restored rows outlived their `ttl`](retention/restored-rows-outlive-ttl.md)
+- [With a short failure timeout, rows on a slow disk never expired](retention/short-failure-timeout-stops-expiry.md)
+- [A `ttl` shorter than a lease removed rows that were trained in every step](retention/ttl-removes-leased-rows.md)
+- [A wait before a cut hid an expiry early in the cut](retention/wait-hid-an-expiry-early-in-a-cut.md)
+- [A wait after a cut hid an expiry in the cut](retention/wait-hid-an-expiry-in-a-cut.md)
+- [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](retention/writer-of-another-log-passed-for-expired.md)
+
+## The cluster
+
+### Old disks, former copies and accepted losses
+
+- [A witness at a new address got no marks](cluster/a-moved-witness-got-no-marks.md)
+- [A witness that restarted in an outage of the coordinators took no marks](cluster/a-restarted-witness-took-no-marks.md)
+- [`accept-loss` emptied a shard and then said "not lost"](cluster/accept-loss-denied-what-it-did.md)
+- [`accept-loss` started a shard empty beside a server's older rows](cluster/accept-loss-ignored-former-rows.md)
+- [A sound copy that turned up after `accept-loss` was deleted](cluster/accepted-loss-deleted-the-copy-that-turned-up.md)
+- [A clone takes the real cluster's marks](cluster/clone-takes-the-real-marks.md)
+- [`accept-loss` chose a damaged former copy, and wiped a sound one](cluster/damaged-former-copy-wiped-a-sound-one.md)
+- [A restart on a nearly full disk deleted the chosen former copy](cluster/full-disk-deleted-the-chosen-former-copy.md)
+- [Word of old disks was ignored if it came late](cluster/late-word-of-old-disks-was-ignored.md)
+- [`accept-loss` wiped a shard whose servers were still starting](cluster/loss-accepted-while-holders-start.md)
+- [Two old disks could hide the loss of more than a minute's updates](cluster/old-disks-hide-more-than-a-minute.md)
+- [A pair that was cut off went on acknowledging after `accept-loss`](cluster/old-pair-served-after-accept-loss.md)
+- [One saved map passed for a sound disk, and training stalled](cluster/one-saved-map-passed-for-a-sound-disk.md)
+- [The rescue of an `orphan-N` exported no rows after a restore](cluster/rescued-orphan-had-no-rows.md)
+- [A restart just after `accept-loss` set the chosen former copy aside](cluster/restart-orphaned-the-chosen-former-copy.md)
+- [Restarts of the cluster wiped the warnings about old disks](cluster/restarts-wiped-old-disk-warnings.md)
+- [A server that was brought back to rescue a shard deleted the last copy](cluster/returning-server-deleted-the-last-copy.md)
+- [A shard waited for ever when a server from before an accepted loss returned](cluster/shard-waited-after-a-second-loss.md)
+- [A sound copy was given up for one that had not been read yet](cluster/sound-copy-gave-way-to-an-unread-one.md)
+- [After two old disks, a running trainer was served an older version](cluster/two-old-disks-fooled-a-running-trainer.md)
+- [The chosen former copy was deleted if its server had not saved the choice](cluster/unsaved-choice-of-a-former-copy.md)
+- [The way back from old disks left shards behind, and cleared their warnings](cluster/way-back-from-old-disks-left-shards-behind.md)
+- [The way back from old disks gave up sound shards](cluster/way-back-gave-up-sound-shards.md)
+- [The way back from old disks gave up a sound shard that was being moved](cluster/way-back-listed-a-moving-shard.md)
+
+### Security and misbehaving callers
+
+- [Workers' connections used up a node's open files](cluster/connections-use-up-open-files.md)
+- [Every user of a machine could read its data folders](cluster/data-folders-open-to-all.md)
+- [etcd's password crossed the network in the clear](cluster/etcd-password-in-the-clear.md)
+- [Forked children mixed their imports, and deleted each other's exports](cluster/forked-children-draw-the-same-tokens.md)
+- [A stranger's idle connections kept a restarted server out](cluster/idle-connections-keep-nodes-out.md)
+- [A frame of many requests kept a server from answering anybody else](cluster/long-frame-keeps-a-servers-thread.md)
+- [A FIFO or link in place of the agent's note hung a trainer, or showed it a file](cluster/planted-agent-note.md)
+- [Renewing certificates made a wrong key](cluster/renewal-makes-a-wrong-key.md)
+- [The workers' token could empty any table](cluster/workers-token-empties-a-table.md)
+- [With the workers' token, `load_state_dict()` accepted other rows](cluster/workers-token-loads-other-rows.md)
+
+### The map, coordinators and etcd
+
+- [A coordinator that had lost etcd gave wrong answers](cluster/coordinator-without-etcd-answered-wrongly.md)
+- [An empty server was taken for one with the lost map](cluster/empty-server-passed-for-the-lost-cluster.md)
+- [An empty server that started first after a lost map was shut out](cluster/empty-server-shut-out-after-a-lost-map.md)
+- [An empty server neither joined nor exited after a lost map](cluster/empty-server-without-a-map-hung.md)
+- [After a lost map, empty servers formed a new cluster and shut out the old ones](cluster/empty-servers-formed-a-new-cluster.md)
+- [With thousands of shards one crash froze the coordinator](cluster/failover-froze-the-coordinator.md)
+- [Two conflicting maps were merged if they were over 512 changes apart](cluster/far-apart-maps-were-merged.md)
+- [With etcd full, the status did not say that failover cannot happen](cluster/full-etcd-goes-unnoticed.md)
+- [With etcd full, the status called a dead server's shards healthy](cluster/full-etcd-showed-all-healthy.md)
+- [A coordinator carried out old commands when it reached etcd](cluster/old-calls-were-replayed.md)
+- [One coordinator with a bad certificate shut out servers and trainers](cluster/one-bad-coordinator-shut-out.md)
+- [Opening a table beside its drop brought it back](cluster/opening-undid-a-drop.md)
+- [A shard stopped if the coordinators or etcd failed in the middle of its planned move](cluster/planned-move-needs-the-coordinator.md)
+- [A shard stayed lost after `rewrite-map`](cluster/shard-lost-after-rewrite-map.md)
+- [Tables could fill the map, so that no failover fitted](cluster/tables-filled-the-map.md)
+- [A server that could not save its map stopped its shards](cluster/unsaved-map-stopped-shards.md)
+- [A worker of an abandoned map read and wrote another table](cluster/worker-of-an-abandoned-map.md)
+
+### Failover, moves and local clusters
+
+- [`--copy-rate 0` never rebuilt a shard](cluster/copy-rate-zero-never-rebuilds.md)
+- [`drain` said "may be stopped" while the server was still needed](cluster/drain-returned-in-mid-move.md)
+- [A failover just after a slow disk was relieved stalled two shards for 35 s](cluster/failover-to-a-slow-disk.md)
+- [`embank.local(path)` could not reopen a folder with another number of shards](cluster/local-cannot-reopen-other-shards.md)
+- [`embank.local(path)` hung on a damaged folder](cluster/local-hangs-on-a-damaged-folder.md)
+- [An operator's call waited 10 s for a paused primary](cluster/operators-call-waits-for-paused-primary.md)
+- [A primary whose TCP port was blocked was never replaced](cluster/primary-with-a-blocked-port-stayed.md)
+- [Servers that the certificate did not name looked healthy, and one crash then stopped writes](cluster/server-that-nobody-can-dial.md)
+- [A trainer that stale DNS sent to the wrong server stayed there](cluster/stale-dns-keeps-trainer-at-wrong-server.md)
+- [`embank up` never printed "ready" once the cluster had grown](cluster/up-is-never-ready-once-grown.md)
+
+## Storage
+
+### Full disks and full memory
+
+- [A cluster on one disk did not start once that had filled](storage/coordinator-had-no-room-to-start.md)
+- [A worker could fill the log by counting rows](storage/counting-rows-fills-the-log.md)
+- [A `degraded` shard's log filled its primary's disk](storage/degraded-primary-never-trimmed.md)
+- [A program that filled the disk during a removal left no room for the next](storage/disk-filled-during-a-removal.md)
+- [A drop made no room on a disk that lost its last byte while the server was down](storage/disk-filled-while-server-was-down.md)
+- [Dropping many small tables killed both holders of a shard](storage/dropped-tables-used-up-mappings.md)
+- [A full server resumed writes only after its flush](storage/flush-kept-memory-full.md)
+- [A server with a full disk hung while it opened a log](storage/full-disk-hung-a-starting-server.md)
+- [A full disk stayed full after a table was dropped or given a `max_rows`](storage/full-disk-stayed-full.md)
+- [A shard stopped answering reads two seconds after its primary's disk filled](storage/full-disk-stopped-reads.md)
+- [Full memory stayed full after up to an eighth of the rows had gone](storage/full-memory-stayed-full.md)
+- [A server refused writes for lack of memory, and neither the status nor the alert said so](storage/full-server-not-shown-as-full.md)
+- [A coordinator's map cannot grow beside a program that keeps filling its disk](storage/map-cannot-grow-beside-a-writer.md)
+- [A server with no free block exited when it was given a shard](storage/no-block-for-a-new-folder.md)
+- [A worker could take a server to five times its `--memory`](storage/open-rounds-exceed-the-memory.md)
+- [A backup that was catching up could pass its memory budget](storage/replaying-backup-passed-its-budget.md)
+- [A drop made no room on a disk that had filled again soon after an earlier drop](storage/second-drop-found-no-room.md)
+- [Spare log files stayed at up to 1 GiB after a rebuild](storage/spare-log-files-stayed.md)
+- [A coordinator that is killed in a drop on a full disk may not start](storage/spare-shrinks-before-the-map.md)
+- [A hot-row storm was refused as out of memory by servers that were 1% full](storage/storm-refused-by-empty-servers.md)
+
+### Syncs, disk errors and formats
+
+- [A disk error often ended in a panic](storage/disk-error-ended-in-a-panic.md)
+- [The earlier build restored a table with another Adam](storage/earlier-build-misread-adam.md)
+- [An earlier development build refused the map after a power cut](storage/earlier-build-refuses-the-map.md)
+- [One failed sync left a shard with one copy `lost`](storage/failed-sync-made-the-log-unreadable.md)
+- [After a brief disk error, the next power cut lost a shard](storage/failed-sync-trusted-after-restart.md)
+- [A power cut could take a new data folder, or bring back a pruned checkpoint](storage/folder-entries-were-not-synced.md)
+- [A log that was cut in half after a clean stop opened in silence](storage/log-cut-after-a-clean-stop.md)
+- [A worker could make a shard impossible to copy](storage/rates-make-a-shard-impossible-to-copy.md)
+
+## Checkpoints and serving
+
+### Saving, restoring and object stores
+
+- [Checkpoints and deltas were wrong after a data folder was put back from a copy](checkpoints/checkpoint-after-a-folder-was-put-back.md)
+- [A checkpoint saved an accepted loss as if nothing had happened](checkpoints/checkpoint-hid-an-accepted-loss.md)
+- [A checkpoint was returned, and could never be restored](checkpoints/checkpoint-of-a-large-round-was-unreadable.md)
+- [A save rested for training while all ranks waited for it](checkpoints/checkpoint-rests-for-an-idle-shard.md)
+- [Checkpoints went on building on a damaged file that all of them shared](checkpoints/checkpoints-build-on-unseen-damage.md)
+- [Ctrl-C did not end a checkpoint while S3 was silent](checkpoints/ctrl-c-ignored-while-s3-is-silent.md)
+- [A restore that the servers read themselves never timed out](checkpoints/direct-restore-never-times-out.md)
+- [A drain made a running checkpoint fail](checkpoints/drain-failed-a-checkpoint.md)
+- [Checkpoints failed on a healthy cluster under large steps](checkpoints/large-steps-fail-checkpoints.md)
+- [A link that was put in at the right moment led a server out of its `--checkpoint-root`](checkpoints/late-link-leads-out-of-the-root.md)
+- [A request that came late gave a checkpoint that verified and never restored](checkpoints/late-request-swaps-a-snapshot.md)
+- [A checkpoint succeeded with a manifest that was too large to read](checkpoints/manifest-too-large-to-read.md)
+- [More than 2,048 tables could not be restored over themselves](checkpoints/many-tables-cannot-be-restored.md)
+- [Python was never told that a checkpoint was damaged](checkpoints/python-never-saw-checkpoint-warnings.md)
+- [A restore beside a rival import could swap its tables' settings](checkpoints/restaged-tables-swapped-settings.md)
+- [A restore took any table name from a checkpoint](checkpoints/restore-takes-any-table-name.md)
+- [After a roll-back and a power cut, `resume` refused the job's own rows](checkpoints/roll-back-forgotten-in-power-cut.md)
+- [An export on S3 could not be opened if one part took over 30 s](checkpoints/slow-s3-transfers-fail.md)
+- [A stalled checkpoint succeeded, and published a manifest without its files](checkpoints/stalled-checkpoint-publishes-without-files.md)
+- [A restore that said only "timed out" could still replace the table](checkpoints/timed-out-restore-replaces-the-table.md)
+- [An unreadable manifest passed for none](checkpoints/unreadable-manifest-passed-for-none.md)
+
+### Exports, imports and readers
+
+- [`export --follow` in a long outage deadlocked the surviving server](checkpoints/export-in-an-outage-wedges-the-survivor.md)
+- [A follower that was started during an outage exited](checkpoints/follower-exits-in-an-outage.md)
+- [A follower exited when its folder was away for a few seconds](checkpoints/follower-exits-when-its-folder-is-away.md)
+- [A follower waited for ever once its cluster had been replaced](checkpoints/follower-waits-for-a-replaced-cluster.md)
+- [A follower that began at a cursor did not start again](checkpoints/follower-with-a-cursor-never-restarts.md)
+- [A reader hung in a process that was forked while another thread used it](checkpoints/forked-reader-hangs.md)
+- [An import kept the other tables from being saved](checkpoints/import-kept-others-from-being-saved.md)
+- [An import took another tensor if `weights` was float64](checkpoints/import-takes-another-tensor.md)
+- [An `int8` export served a row of tiny weights as zeros](checkpoints/int8-export-zeroed-tiny-rows.md)
+- [A follower that was killed in its first export never started again](checkpoints/killed-follower-never-starts-again.md)
+- [A reader died of SIGBUS when its export was deleted on a network file system](checkpoints/reader-dies-when-files-vanish.md)
+- [One error from S3 made the exporter delete a delta that it had published](checkpoints/s3-retry-deletes-a-published-delta.md)
+
+### Pruning
+
+- [A trainer's own tables passed for a restore](checkpoints/new-tables-passed-for-a-restore.md)
+- [A failed restore's hold made a later import pass for a restore](checkpoints/old-hold-passes-for-a-restore.md)
+- [`--keep` deleted the sound checkpoints and kept those built on a damaged file](checkpoints/prune-keeps-damaged-checkpoints.md)
+- [A job's save let the last checkpoint before a loss be pruned](checkpoints/save-hid-a-loss-from-the-prune.md)
+- [A timer never pruned a disk that its checkpoints had filled](checkpoints/timer-never-pruned-a-full-disk.md)
+- [A timer pruned the tables that were to be restored next](checkpoints/timer-pruned-between-two-restores.md)
+- [Checkpoints on a timer pruned the one that was being restored](checkpoints/timer-pruned-what-was-being-restored.md)
+- [One run of a timer just before a restore pruned what it was to bring back](checkpoints/timer-prunes-just-before-a-restore.md)
+
+## Testing
+
+### Tests and checkers that were wrong
+
+- [The audit blamed a job that was told of a full disk 5 ms after it](testing/audit-blames-a-loss-told-after-the-spell.md)
+- [`make chaos` refuted promise 5 when a trainer started late](testing/audit-blames-a-step-that-was-not-whole.md)
+- [`make chaos` refuted promise 9, with no wrong row](testing/audit-finds-calls-late.md)
+- [The audit found no lost shard after it had lost one](testing/audit-finds-no-lost-shard.md)
+- [The audit missed three planted bugs](testing/audit-missed-planted-bugs.md)
+- [`make fuzz-row_file` stopped at its first input](testing/row-file-fuzzer-never-ran.md)
+- [A test's rank could abort as it exited](testing/test-ranks-aborted-at-exit.md)

@@ -1,0 +1,88 @@
+# Design decisions
+
+Each entry has a problem, the options tried with their figures, and what went wrong.
+
+## The idea: a cache on every host
+
+- [leases](leases.md): the quality gate on real servers, the first default slack, and a wire that cost more than the leases.
+- [passing-the-gate](passing-the-gate.md): three causes of loss and their cures, fewer urgent rows, and three ways to fewer bytes that did not pay.
+- [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
+- [shorter-rounds](shorter-rounds.md): where a round's time went, and forecasts, by which only rows in two consecutive steps are peeked at.
+- [arenas](arenas.md): rows and gradients pass without a copy in the agent, batches are joined ahead, and bulk work gives way.
+- [host-step-measured](host-step-measured.md): rounds and the planned host against the design before them, and the aims that they missed.
+- [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
+- [cache-policy](cache-policy.md): which rows the cache keeps.
+- [max-age](max-age.md): how long a gradient may wait.
+- [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
+- [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
+- [faster-codec](faster-codec.md): why the codec now takes 32 rows at a time through stages, and what that saved a server.
+- [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
+- [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
+
+## Keeping the rows
+
+- [storage](storage.md): the index and rows in memory, the log and segments on disk.
+- [extents](extents.md): saving only the rows that changed, what that costs in writes, and why no library does it for us.
+- [retention](retention.md): admission, expiry and eviction with no byte added to a row, and why the primary decides them all.
+- [rebuild](rebuild.md): a copy that gives way to training and replays as it arrives, and why extents are not sent.
+- [replication](replication.md): why two copies and a coordinator, and what the simulator found.
+- [control-plane](control-plane.md): where the map lives, and how long a failover takes.
+- [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
+- [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
+- [server](server.md): the server's threads, and what a row and a frame cost it.
+- [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
+- [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
+- [no-room](no-room.md): copies that fit on no server, how many shards to have, and forgetting a machine.
+- [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
+- [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
+- [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
+- [rounds-on-the-server](rounds-on-the-server.md): where parts wait, when hosts may be blamed, what a checkpoint needs for the same bits, and what a round costs.
+
+## Using it and running it
+
+- [pytorch](pytorch.md): making a remote table behave like a parameter.
+- [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
+- [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.
+- [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
+- [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
+- [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, why public trainers ended apart from their originals, and stepping all rows.
+- [best-model](best-model.md): a small table's rows in the state dict, and a push that overwrites them.
+- [declared-jobs](declared-jobs.md): counting steps in place of guessing them, why the tests missed four silent errors, and the same bits after a resume.
+- [ending-a-job](ending-a-job.md): who decides how long a leaving trainer waits, updates that were never stepped, and what `bytes` counts.
+- [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
+- [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
+- [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.
+- [security](security.md): TLS, tokens and strangers.
+- [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
+- [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+- [release](release.md): a wheel for old Linuxes, a site with no second list of pages, and the first run of the image and the unit.
+
+## The evidence
+
+- [three-small-defects](three-small-defects.md): drains of unequal length, a timeout that blamed the shards, reads that piled up, and a test that took "busy" for "full".
+- [restored-checks](restored-checks.md): the checks that the rewrite for rounds had weakened, and the one defect that they found.
+- [benchmark](benchmark.md): how to count, and what fooled us.
+- [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
+- [all-to-all](all-to-all.md): the rival that users would really pick, and what became of each old benchmark command.
+- [baseline](baseline.md): the first whole run, which later speed is held against.
+- [scale](scale.md): a thousand processes, why frames bound version 0.1 there, why the first rounds were slower than what they replaced, and what a step waits for now.
+- [audit](audit.md): refuting the promises from outside, and what that found.
+- [simulating-jobs](simulating-jobs.md): whole jobs under a seeded scheduler, compared bit by bit with a calm run, and the bugs that this found.
+- [quality-after-the-fixes](quality-after-the-fixes.md): the lines of the quality gate and the digests that were repeated after the bugs below were fixed.
+- [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
+- [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
+- [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
+
+## The first design of a training step, which rounds and leases replaced
+
+- [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
+- [steering](steering.md): what several caches cost on real data, and how the default of `max_cost` was chosen.
+- [hot-rows](hot-rows.md): why shared caches cost 0.7% on the scoreboard's job, and two costs that the meter missed.
+- [feed](feed.md): shards announce the rows that have moved, against asking at every use.
+- [client](client.md): one lock, one thread, one frame a step.
+- [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.
+- [cache-speed](cache-speed.md): making that cache faster, the aims that it still misses, and why.
+- [worker-speed](worker-speed.md): what a step costs the worker.
+- [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
+- [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
+- [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
