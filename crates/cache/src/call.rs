@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
-use embank_wire::{Error, History, LogIndex, TableInfo, Time};
+use embank_wire::{Claim, Error, History, TableInfo, Time};
 
 use crate::arena::{BatchRows, Buffer, Values};
 use crate::batch::{Piece, SplitBatch};
@@ -25,7 +25,7 @@ pub enum Call {
     /// For rows exactly as their shards have them: [`Outcome::Rows`].
     Read(Vec<(Handle, Arc<Batch>)>),
     /// Hands over the trainer's gradients for its current step, if it has any: [`Outcome::Accepted`]. The host takes
-    /// the step once all of its trainers have.
+    /// the step once all of its trainers have. A table's first step waits for a shard to name its generation.
     Step(Vec<Gradients>),
     /// Sends what is held of a table, gives these rows the "gradients" as their values, and waits until that is
     /// acknowledged. Each row counts as an update. Once begun, it goes on even if it is cancelled.
@@ -34,12 +34,9 @@ pub enum Call {
     Flush(Option<Vec<Handle>>),
     /// Drops the copies of these tables, which another cache is about to train.
     Evict(Vec<Handle>),
-    /// Has the shards take later steps of these tables for those of a host that has not trained them before.
-    Rejoin(Vec<Handle>),
-    /// Says that the host's training of a table began no later than at these positions in some shards' logs.
-    DateTraining(Handle, Vec<(ShardId, LogIndex)>),
-    /// Says where those logs were when a trainer came to its first step. The host's training begins with the last to come.
-    DateArrival(Handle, Vec<(ShardId, LogIndex)>),
+    /// Replaces the generations that the trainer's later updates of these tables go under. Unless a claim is settled,
+    /// the next update asks the shards, and takes the highest that the host has heard of, the claim's included.
+    Claim(Vec<(Handle, Claim)>),
     /// Says that a gradient for one of these tables is always for so many of its first rows. A step is then refused if it
     /// would end the job, with those that the host's other trainers have handed over.
     StepsAllRows(Vec<(Handle, u64)>),
@@ -156,6 +153,8 @@ pub(crate) enum Progress {
     NotBegun,
     /// The gradients' batches are split, and wait for their turn to be accepted.
     Split(Ticket, Vec<Arc<SplitBatch>>),
+    /// An overwrite waits to hear its table's generation.
+    Asking(Ticket),
     /// Each batch's rows are being fetched.
     Fetching(Vec<(Ticket, Arc<SplitBatch>)>),
     /// Every shard has to say that it is done.

@@ -1,9 +1,10 @@
 //! What a host's group tells its partitions, and what they tell it. A driver only passes these on, in order.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use embank_rows::{ShardId, TypicalGradient, number};
-use embank_wire::{Error, Full, History, LogIndex, Lost, Time};
+use embank_wire::{Claim, Error, Full, Generation, History, Lost, Time};
 
 use crate::arena::{BatchRows, Values};
 use crate::batch::{BatchId, Piece, SplitBatch};
@@ -49,15 +50,15 @@ pub(crate) enum Order {
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
     /// Pushes what is held of a table and then new values for a batch's rows, and reports when that is acknowledged.
-    Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Values },
+    Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Values, generation: Generation },
     /// Pushes what is held of these tables, which are in order, and drops their copies.
     Evict(Vec<Handle>),
-    /// Takes the next step of each of these tables for its first.
-    Rejoin(Vec<Handle>),
-    /// See [`crate::Call::DateTraining`]. The shards are in order.
-    DateTraining(Handle, Vec<(ShardId, LogIndex)>),
-    /// See [`crate::Call::DateArrival`]. The shards are in order.
-    DateArrival(Handle, Vec<(ShardId, LogIndex)>),
+    /// The host trains these tables from now on, so their expiry must wait for it.
+    Train(Vec<Handle>),
+    /// A trainer has called with updates `at` this time. They are dated by what the shard has said so far.
+    Date { call: Ticket, at: Time },
+    /// Asks for the generations of these tables: [`Report::Answered`].
+    AskGenerations { ticket: Ticket, tables: Vec<Handle> },
     /// Reports when all pushes so far are acknowledged.
     Settle(Ticket),
     /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].
@@ -83,10 +84,10 @@ pub(crate) struct JointStep {
     pub next: Vec<Arc<SplitBatch>>,
     /// For the shards to check that all hosts agree on it.
     pub steps_to_drain: u32,
-    /// When the last trainer handed it over.
-    pub given_at: Time,
-    /// When the last of their calls began, which may have waited for the step before. It is none if the step is incomplete.
-    pub called_at: Option<Time>,
+    /// From the [call](Order::Date) that dates it, to the first one that a later step may need.
+    pub calls: Range<Ticket>,
+    /// The claims that change with it, in order of handle.
+    pub claims: Vec<(Handle, Claim)>,
 }
 
 /// All trainers' gradients for one table.
@@ -129,8 +130,12 @@ pub(crate) enum Report {
     Outdated(Handle),
     /// What has happened to a table since the last such report.
     Counted(Handle, Box<Stats>),
-    /// Since when the host has trained a table, if it has and that is known. It comes before a flush is done.
-    TrainsSince(Handle, Option<LogIndex>),
+    /// The shard has named this generation of a table.
+    Announced(Handle, Generation),
+    /// The shard has named all generations that were asked for with this ticket.
+    Answered(Ticket),
+    /// The job's hosts have agreed on this generation in the round of this step.
+    Adopted { table: Handle, generation: Generation, step: u64 },
     /// Updates that will never be acknowledged.
     Lost(Handle, Lost),
     /// The shard says that the table was dropped.

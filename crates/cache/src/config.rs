@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embank_rows::{Format, Init, Invalid, TableSpec, number, require};
-use embank_wire::{History, JobId, Step, TableInfo};
+use embank_wire::{Author, History, JobId, Step, TableInfo};
 use serde::{Deserialize, Serialize};
 
 /// Held gradients are sent by a timer, which cannot be trusted with less.
@@ -187,6 +187,20 @@ impl HostConfig {
         }
     }
 
+    /// Only hosts that add up their gradients share one. Two solo jobs of one name are strangers to each other.
+    pub(crate) fn author(&self) -> Author {
+        let job = self.job.as_ref().filter(|job| job.hosts > 1);
+        Author(job.map_or(embank_rows::mix(self.seed), |job| job.id().0).max(1))
+    }
+
+    /// What the status calls the host while it holds up a table's expiry.
+    pub(crate) fn name(&self) -> String {
+        match &self.job {
+            Some(job) => format!("host {} of job {:.64}", job.host, job.name),
+            None => "a client with no job".into(),
+        }
+    }
+
     pub(crate) fn first_step(&self) -> u64 {
         self.job.as_ref().map_or(0, |job| job.first_step.0)
     }
@@ -203,6 +217,8 @@ pub(crate) struct Table {
     pub info: TableInfo,
     pub history: History,
     pub format: Format,
+    /// Whether its copies are exact, so that a lone writer can push them in place of merged updates.
+    pub may_push_whole_rows: bool,
     /// The most steps that a row lease covers. With 0, a job of several hosts trains the table exactly.
     pub longest_lease: u32,
     /// A solo host pushes a row once it holds so many steps of it.
@@ -221,10 +237,12 @@ impl Table {
         // The rest of the write bound lets a row take more updates while its push is on the way.
         let most_held_steps = staleness.write_bound - staleness.write_bound / 8;
         let host = config.job.as_ref().map_or(config.seed, |job| job.host.into());
+        let format = cache.wire.unwrap_or(if is_meant_to_be_exact { Format::F32 } else { Format::Compact });
         Self {
             handle,
             history,
-            format: cache.wire.unwrap_or(if is_meant_to_be_exact { Format::F32 } else { Format::Compact }),
+            format,
+            may_push_whole_rows: is_solo && format == Format::F32,
             longest_lease: if cache.max_read_delay.is_zero() {
                 0
             } else {

@@ -21,6 +21,7 @@ mod batch;
 mod call;
 mod command;
 mod config;
+mod date;
 mod group;
 mod partition;
 mod shard;

@@ -36,9 +36,9 @@ impl Partition {
     }
 
     /// Takes a reply that has come on the shard's current connection.
-    pub fn handle_reply(&mut self, now: Time, Reply { shard, body, at }: Reply) {
-        if let Some(shard) = self.shards.get_mut(&shard) {
-            shard.handle_reply(now, body, at);
+    pub fn handle_reply(&mut self, now: Time, reply: Reply) {
+        if let Some(shard) = self.shards.get_mut(&reply.shard) {
+            shard.handle_reply(now, reply);
         }
     }
 

@@ -112,6 +112,8 @@ counters! {
         updates_refused: u64 => updates_lost,
         /// Accepted updates whose outcome will never be known.
         updates_unknown: u64 => updates_lost,
+        /// Updates that reached their shard so late that their rows may have expired first. They are applied all the same.
+        updates_overtaken: u64,
         /// Rows sent, each with one or more updates. Retries do not count.
         rows_pushed: u64 => rows_pushed,
         /// Rows sent before their lease ended, because they had turned hot or the cache was full.
@@ -128,7 +130,7 @@ counters! {
         /// Rows dropped to make room for others.
         evictions: u64,
 
-        /// How often a shard showed that someone else had written the table. A free-running job cannot tell.
+        /// How often a shard said that someone outside this client or its job had written the table since it was read.
         foreign_writes: u64,
         /// How often a host of a job had more gradients for one shard than its share of a round. The excess may have
         /// taken an optimizer step of its own.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use embank_cache::{CacheConfig, Count, Handle};
-use embank_rows::{ShardId, TableId};
-use embank_wire::{Cause, History, LogIndex, Routes, TableInfo};
+use embank_rows::TableId;
+use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
@@ -47,8 +47,8 @@ struct OpenTable {
     own: Option<Handle>,
     job: Option<(String, Handle)>,
     past: Counts,
-    /// When the host of its last job had begun to train it.
-    trained_since: Vec<(ShardId, LogIndex)>,
+    /// Its generation, as it was last given or handed from one cache to another. The cache in use may have taken one since.
+    claim: Claim,
 }
 
 impl Caches {
@@ -84,7 +84,7 @@ impl Caches {
             own: None,
             job: None,
             past: Counts::default(),
-            trained_since: Vec::new(),
+            claim: Claim::None,
         };
         let table = state.tables.entry(key).or_insert_with(new);
         if info.fingerprint() != table.info.fingerprint() {
@@ -127,7 +127,11 @@ impl Caches {
             }
         };
         let table = state.tables.get_mut(&key).expect("a table stays open");
-        let handle = table.own.map_or_else(|| self.open_in(&*own, &table.info, key), Ok)?;
+        if let Some(handle) = table.own {
+            return Ok((own, handle));
+        }
+        let handle = self.open_in(&*own, &table.info, key)?;
+        self.give_claims(&*own, vec![(handle, table.claim)])?;
         Ok((own, *table.own.insert(handle)))
     }
 
@@ -139,25 +143,28 @@ impl Caches {
         state.own.clone().zip(table.own).filter(|_| table.job.is_some())
     }
 
-    /// Has every cache that has the table train on from the rows that it has now.
-    pub fn rejoin(&self, key: TableKey) -> Result<()> {
-        let mut state = self.state.lock();
-        state.tables.get_mut(&key).expect("a table stays open").trained_since.clear();
-        let routes = state.all_routes(key);
+    /// See [`crate::Table::set_generation`].
+    pub fn set_generation(&self, key: TableKey, generation: Option<Generation>) -> Result<()> {
+        let state = self.state.lock();
+        let at_least = state.tables[&key].claim.generation().map_or(Claim::None, Claim::Proposed);
+        let (claim, routes) = (generation.map_or(at_least, Claim::Settled), state.all_routes(key));
         drop(state);
-        routes.iter().try_for_each(|(session, handle)| {
-            session.call(&Operation::Rejoin(vec![*handle]), &mut [], self.timeout()).map(drop)
-        })
+        routes
+            .iter()
+            .rev()
+            .try_for_each(|(session, handle)| self.give_claims(&**session, vec![(*handle, claim)]))?;
+        self.state.lock().tables.get_mut(&key).expect("a table stays open").claim = claim;
+        Ok(())
     }
 
-    /// See [`crate::Table::job_trains_since`].
-    pub fn job_trains_since(&self, key: TableKey) -> Vec<(ShardId, LogIndex)> {
+    /// A table's generation in the cache that trains it now. A lost agent may not have told its latest.
+    pub fn claim(&self, key: TableKey) -> Claim {
         let state = self.state.lock();
-        let table = &state.tables[&key];
-        let Some((job, handle)) = &table.job else { return table.trained_since.clone() };
-        let (session, handle) = (state.jobs[job].clone(), *handle);
+        let (given, route) = (state.tables[&key].claim, state.all_routes(key).pop());
         drop(state);
-        session.counts(Some(handle), self.timeout()).trains_since
+        route.map_or(given, |(session, handle)| {
+            given.merge(session.counts(Some(handle), self.timeout()).claim)
+        })
     }
 
     /// Moves tables to the cache of a job, which `start` makes once the client's own cache has flushed them.
@@ -175,19 +182,18 @@ impl Caches {
         drop(state);
         if let Some(own) = own {
             own.call(&Operation::Flush(Some(used.clone())), &mut [], self.timeout())?;
-            own.call(&Operation::Evict(used.clone()), &mut [], self.timeout())?;
-            // It takes no part in the job's loads, and must not be shut out by them once the job is over.
-            own.call(&Operation::Rejoin(used), &mut [], self.timeout())?;
+            own.call(&Operation::Evict(used), &mut [], self.timeout())?;
         }
+        let claims = Vec::from_iter(keys.iter().map(|&key| self.claim(key)));
         let session = start()?;
         let handles = infos.iter().zip(keys).map(|(info, &key)| self.open_in(&*session, info, key));
         let handles = handles.collect::<Result<Vec<_>>>()?;
-        // This trainer may have loaded the tables since the host's others looked at them.
-        session.call(&Operation::Rejoin(handles.clone()), &mut [], self.timeout())?;
+        self.give_claims(&*session, handles.iter().copied().zip(claims.iter().copied()).collect())?;
         let mut state = self.state.lock();
         state.check_free(name, keys)?;
-        for (key, handle) in keys.iter().zip(handles) {
-            state.tables.get_mut(key).expect("a table stays open").job = Some((name.into(), handle));
+        for ((key, handle), claim) in keys.iter().zip(handles).zip(claims) {
+            let table = state.tables.get_mut(key).expect("a table stays open");
+            (table.job, table.claim) = (Some((name.into(), handle)), claim);
         }
         state.jobs.insert(name.into(), session.clone());
         Ok(session)
@@ -204,12 +210,17 @@ impl Caches {
         if is_open(&state) {
             state.jobs.remove(name);
             state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
+            let mut claims = Vec::new();
             for table in state.tables.values_mut() {
                 if let Some((_, handle)) = table.job.take_if(|(job, _)| job == name) {
-                    let mut counts = session.counts(Some(handle), timeout);
-                    table.trained_since = std::mem::take(&mut counts.trains_since);
+                    let counts = session.counts(Some(handle), timeout);
+                    table.claim = table.claim.merge(counts.claim);
+                    claims.extend(table.own.map(|own| (own, table.claim)));
                     table.past.add(counts);
                 }
+            }
+            if let Some(own) = state.own.as_ref().filter(|_| !state.is_closed) {
+                return closed.and(self.give_claims(&**own, claims));
             }
         }
         closed.map(drop)
@@ -271,6 +282,10 @@ impl Caches {
             Some(name) => self.end_job(name, session, timeout),
             None => session.call(&Operation::Close, &mut [], timeout).map(drop),
         })
+    }
+
+    fn give_claims(&self, session: &dyn Session, claims: Vec<(Handle, Claim)>) -> Result<()> {
+        session.call(&Operation::Claim(claims), &mut [], self.timeout()).map(drop)
     }
 
     fn open_in(&self, session: &dyn Session, info: &TableInfo, (_, history): TableKey) -> Result<Handle> {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
-use embank_rows::{Batch, ShardId, TableId, Version};
+use embank_rows::{Batch, TableId, Version};
 use embank_wire::activity::Activity;
-use embank_wire::{History, LogIndex, TableInfo};
+use embank_wire::{Claim, History, TableInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -73,16 +73,14 @@ pub enum Operation {
     Counts(Option<Handle>),
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
-    Rejoin(Vec<Handle>),
+    Claim(Vec<(Handle, Claim)>),
     StepsAllRows(Vec<(Handle, u64)>),
-    DateTraining(Handle, Vec<(ShardId, LogIndex)>),
-    DateArrival(Handle, Vec<(ShardId, LogIndex)>),
 }
 
 impl Operation {
     /// Whether a trainer that asks for it has taken its place in the job, and is no longer only declaring it.
     pub(crate) fn takes_part(&self) -> bool {
-        !matches!(self, Self::Open { .. } | Self::Counts(_) | Self::Rejoin(_) | Self::StepsAllRows(_))
+        !matches!(self, Self::Open { .. } | Self::Counts(_) | Self::Claim(_) | Self::StepsAllRows(_))
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.
@@ -101,10 +99,8 @@ impl Operation {
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Flush(tables) => Call::Flush(tables),
             Self::Evict(tables) => Call::Evict(tables),
-            Self::Rejoin(tables) => Call::Rejoin(tables),
+            Self::Claim(claims) => Call::Claim(claims),
             Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
-            Self::DateArrival(table, dates) => Call::DateArrival(table, dates),
-            Self::DateTraining(table, dates) => Call::DateTraining(table, dates),
             Self::Settle => Call::Settle,
             Self::Abandon { table, successor } => Call::Abandon { table, successor },
             Self::Close => Call::Leave,
@@ -166,8 +162,8 @@ pub struct Counts {
     pub traffic: NetworkStats,
     /// The process that holds the cache, if it is shared.
     pub agent: Option<AgentStats>,
-    /// See [`embank_cache::Group::trains_since`]. Those of several caches do not add up.
-    pub(crate) trains_since: Vec<(ShardId, LogIndex)>,
+    /// The asking trainer's [generation](embank_cache::Group::claim) of the table. It is not added up.
+    pub(crate) claim: Claim,
 }
 
 /// The process that holds a shared cache.

@@ -2,13 +2,12 @@
 //!
 //! Values and gradients have one vector for each distinct row of a batch.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Handle, Stats};
-use embank_rows::{Batch, MAX_GRADIENT, ShardId, Version, largest_magnitude, require};
-use embank_wire::{Cause, LogIndex, TableInfo};
+use embank_rows::{Batch, MAX_GRADIENT, Version, largest_magnitude, require};
+use embank_wire::{Cause, Claim, Generation, TableInfo};
 
 use crate::caches::{Caches, Route, TableKey};
 use crate::error::{Error, Result};
@@ -71,43 +70,36 @@ impl Table {
         let (((session, table), _), timeout) = (self.route()?, self.caches.timeout());
         let rows = Operand { table, batch: batch.clone(), floats: Floats::Gradients { values, lr: 0.0 } };
         session.call(&Operation::Overwrite, &mut [rows], timeout)?;
-        // Only now, so that the jump of the table's clock is not taken for somebody else's writes.
-        session.call(&Operation::Evict(vec![table]), &mut [], timeout).map(drop)
+        self.evict()
     }
 
-    /// Has later updates accepted although a state dict was loaded into the table since this client began to train it.
-    /// Those that it has accepted so far are still refused.
-    pub fn rejoin(&self) -> Result<()> {
-        self.caches.rejoin(self.key)
-    }
-
-    /// Says that this client began to train the table no later than at these positions in some shards' logs. Otherwise
-    /// its cache goes by what each shard says next, which may be after a load.
-    pub fn date_training(&self, dates: Vec<(ShardId, LogIndex)>) -> Result<()> {
+    /// Sends what this cache holds of the table, and drops its copies. No write so far counts as an outside write to
+    /// the rows that it reads next.
+    pub fn evict(&self) -> Result<()> {
         let ((session, table), _) = self.route()?;
-        session.call(&Operation::DateTraining(table, dates), &mut [], self.caches.timeout()).map(drop)
+        session.call(&Operation::Evict(vec![table]), &mut [], self.caches.timeout()).map(drop)
     }
 
-    /// The same for a trainer that waits for others, on its host or in a synchronous job. All go by the last of them.
-    pub fn date_arrival(&self, dates: Vec<(ShardId, LogIndex)>) -> Result<()> {
-        let ((session, table), _) = self.route()?;
-        session.call(&Operation::DateArrival(table, dates), &mut [], self.caches.timeout()).map(drop)
+    /// The generation that this trainer's updates go under, from its first one on. It outlasts jobs. In a synchronous
+    /// job it is final once the first round has closed.
+    pub fn generation(&self) -> Option<Generation> {
+        match self.caches.claim(self.key) {
+            Claim::Settled(generation) => Some(generation),
+            Claim::None | Claim::Proposed(_) => None,
+        }
     }
 
-    /// Where the shards' logs were when the host of its job, or of its last one, began to train it. Flush first.
-    pub fn job_trains_since(&self) -> Vec<(ShardId, LogIndex)> {
-        self.caches.job_trains_since(self.key)
+    /// Has this trainer's later updates and overwrites go under a `generation`. With `None` the next update asks the
+    /// shards for the latest, and so is accepted even after another's load. Those accepted so far keep theirs.
+    ///
+    /// A shared cache steps under the lowest generation of its trainers, so each of them must make this call.
+    pub fn set_generation(&self, generation: Option<Generation>) -> Result<()> {
+        self.caches.set_generation(self.key, generation)
     }
 
     /// How many shards the cluster has.
     pub fn shards(&self) -> u32 {
         self.caches.shards()
-    }
-
-    /// Those that have any of these rows.
-    pub fn shards_of(&self, batch: &Batch) -> BTreeSet<ShardId> {
-        let (salt, shards) = (self.description.shard_salt(), self.shards());
-        batch.distinct().iter().map(|id| id.shard(salt, shards)).collect()
     }
 
     /// Removes these rows, after every update that this cache has accepted, and returns once that is acknowledged.
@@ -118,8 +110,7 @@ impl Table {
         self.flush()?;
         let routes = self.caches.routes();
         self.caches.control.delete_rows(&self.description, self.history(), &routes, batch.distinct())?;
-        let ((session, table), _) = self.route()?;
-        session.call(&Operation::Evict(vec![table]), &mut [], self.caches.timeout()).map(drop)
+        self.evict()
     }
 
     /// Writes the rows exactly as their shards have them, and leaves the cache alone.

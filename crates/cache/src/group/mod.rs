@@ -4,7 +4,9 @@
 //! further conditions. That one gate keeps the write bound, and makes a call accept all of its rows or none.
 
 mod batches;
+mod dates;
 mod fetches;
+mod generations;
 mod planted_bugs;
 mod steps;
 mod tables;
@@ -16,10 +18,12 @@ use std::task::{Poll, ready};
 
 use embank_planted::planted;
 use embank_rows::{Batch, ShardId};
-use embank_wire::{Cause, Error, History, LogIndex, Lost, Outage, Result, Time};
+use embank_wire::{Cause, Claim, Error, History, Lost, Outage, Result, Time};
 
 use self::batches::Batches;
+use self::dates::Dates;
 use self::fetches::Fetches;
+use self::generations::Generations;
 use self::steps::{Handover, Steps};
 use self::tables::Tables;
 use self::turns::Turns;
@@ -37,7 +41,8 @@ pub struct Group {
     steps: Steps,
     /// See [`Call::StepsAllRows`].
     all_rows: BTreeMap<Handle, u64>,
-    trains_since: BTreeMap<Handle, BTreeMap<ShardId, LogIndex>>,
+    dates: Dates,
+    generations: Generations,
     turns: Turns,
     batches: Batches,
     fetches: Fetches,
@@ -72,7 +77,8 @@ impl Group {
             tables: Tables::default(),
             steps: Steps::new(&config),
             all_rows: BTreeMap::new(),
-            trains_since: BTreeMap::new(),
+            dates: Dates::default(),
+            generations: Generations::new(config.trainers()),
             turns: Turns::new(config.shards),
             batches: Batches::new(&config),
             fetches: Fetches::default(),
@@ -89,7 +95,7 @@ impl Group {
     }
 
     /// Gets on with a call. If it is still pending, poll it again whenever there is [news](Self::take_news). A step
-    /// that is made beside another without a job must also be polled now and then, since its turn may come with time.
+    /// or an overwrite must also be polled now and then, since its turn may come with time.
     pub fn poll(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
         let polled = self.advance(now, pending);
         if polled.is_ready() {
@@ -102,6 +108,10 @@ impl Group {
     pub fn cancel(&mut self, mut pending: PendingCall) -> Outage {
         let mut shards: BTreeSet<_> = match &pending.progress {
             Progress::NotBegun => BTreeSet::new(),
+            Progress::Split(ticket, _) | Progress::Asking(ticket) if self.generations.is_asking(*ticket) => {
+                (0..self.config.shards).map(ShardId).collect()
+            }
+            Progress::Asking(_) => BTreeSet::new(),
             Progress::Split(ticket, batches) => match BTreeSet::from_iter(self.steps.unready_shards(batches))
             {
                 own if own.is_empty() => self.turns.awaited_by_rivals(*ticket).collect(),
@@ -168,11 +178,9 @@ impl Group {
             }
             Report::Outdated(table) => self.discard_early_rows(table),
             Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
-            Report::TrainsSince(table, since) => {
-                let dates = self.trains_since.entry(table).or_default();
-                dates.remove(&shard);
-                dates.extend(since.map(|since| (shard, since)));
-            }
+            Report::Announced(table, generation) => self.generations.hear(table, generation),
+            Report::Answered(ticket) => self.has_news |= self.generations.handle_answer(ticket),
+            Report::Adopted { table, generation, step } => self.generations.adopt(table, generation, step),
             Report::Lost(table, lost) => {
                 // A partition that has forgotten the table no longer knows why.
                 let reason = self.tables.for_writing(table).err().unwrap_or(*lost.reason.clone());
@@ -226,9 +234,9 @@ impl Group {
         self.tables.stats().nth(table.0 as usize)
     }
 
-    /// Where each shard's log was when the host began to train a table, as far as that was known at the last flush.
-    pub fn trains_since(&self, table: Handle) -> Vec<(ShardId, LogIndex)> {
-        self.trains_since.get(&table).into_iter().flatten().map(|(&shard, &since)| (shard, since)).collect()
+    /// The generation that a trainer's updates of a table go under. It is settled from the first of them on.
+    pub fn claim(&self, rank: Rank, table: Handle) -> Claim {
+        self.generations.claim(rank, table)
     }
 
     /// The counts of every table that was ever opened.
@@ -274,26 +282,19 @@ impl Group {
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
                 self.tables.check_flushed(rank, &tables, earlier_reports)?;
             }
-            Call::Overwrite(rows) => ready!(self.overwrite(rank, rows, progress, earlier_reports))?,
+            Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
             Call::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 tables.iter().for_each(|&table| self.forget_batches(table));
                 self.out.send(Order::Evict(tables.clone()));
             }
-            Call::Rejoin(tables) => {
-                tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
-                self.out.send(Order::Rejoin(tables.clone()));
-            }
-            Call::DateTraining(table, dates) => {
-                self.tables.get(*table)?;
-                dates.sort();
-                self.out.send(Order::DateTraining(*table, dates.clone()));
-            }
-            Call::DateArrival(table, dates) => {
-                self.tables.get(*table)?;
-                dates.sort();
-                self.out.send(Order::DateArrival(*table, dates.clone()));
+            // What the trainer has handed over was accepted under its old claims.
+            Call::Claim(_) if self.steps.is_waiting(rank) => return Poll::Pending,
+            Call::Claim(claims) => {
+                claims.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
+                let step = self.steps.current(rank);
+                claims.iter().for_each(|&(table, claim)| self.generations.replace(rank, table, claim, step));
             }
             Call::StepsAllRows(tables) => {
                 tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
@@ -310,9 +311,6 @@ impl Group {
             }
             Call::Leave => {
                 self.handle_departure(now, rank);
-                if self.config.job.is_none() && matches!(progress, Progress::NotBegun) {
-                    self.out.send(Order::Leave);
-                }
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
@@ -445,6 +443,7 @@ impl Group {
                 let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.positions(shard).is_empty());
                 self.turns.begin(now, ticket, (0..self.config.shards).map(ShardId).filter(is_needed));
             }
+            self.dates.begin(began, rank, ticket, gradients.iter().map(|it| it.table), &mut self.out);
             *progress = Progress::Split(ticket, batches);
         }
         let Progress::Split(ticket, batches) = progress else { unreachable!("a step only splits") };
@@ -455,6 +454,16 @@ impl Group {
         }
         self.steps.check_rates(rank, &tables, gradients)?;
         self.check_all_rows(gradients)?;
+        // A trainer that comes later may have loaded the table, so the last one asks for all of them.
+        if self.steps.lacks_one() {
+            let stepped = self.steps.tables().chain(gradients.iter().map(|it| it.table));
+            let untaken = BTreeSet::from_iter(stepped.filter(|&table| !self.generations.is_taken(table)));
+            if !untaken.is_empty()
+                && !self.generations.ask(now, *ticket, &Vec::from_iter(untaken), &mut self.out)
+            {
+                return Poll::Pending;
+            }
+        }
         if !consent() {
             return Poll::Ready(Err(Error::Interrupted));
         }
@@ -464,29 +473,45 @@ impl Group {
         parts.iter().for_each(|part| self.tables.count_accepted(part.table.handle, part.batch.rows()));
         self.turns.take(now, *ticket);
         self.batches.note_handover(rank, self.steps.current(rank));
-        self.steps.hand_over(rank, parts, began);
+        self.dates.accept(*ticket);
+        self.steps.hand_over(rank, parts);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
     }
 
     fn overwrite(
         &mut self,
+        now: Time,
         rank: Rank,
         rows: &mut Gradients,
         progress: &mut Progress,
         earlier_reports: u64,
     ) -> Poll<Result<()>> {
-        let mut batch = None;
-        if matches!(progress, Progress::NotBegun) && !self.steps.is_waiting(rank) {
+        let mut accepted = None;
+        if !matches!(progress, Progress::Awaiting(_)) && !self.steps.is_waiting(rank) {
             self.steps.check_present(rank)?;
             let table = &self.tables.all_for_writing(std::slice::from_ref(rows))?[0];
+            let is_taken = matches!(self.generations.claim(rank, rows.table), Claim::Settled(_));
+            if !is_taken && !rows.batch.distinct().is_empty() {
+                let ticket =
+                    if let Progress::Asking(ticket) = progress { *ticket } else { self.out.ticket() };
+                *progress = Progress::Asking(ticket);
+                if !self.generations.ask(now, ticket, &[rows.table], &mut self.out) {
+                    return Poll::Pending;
+                }
+            }
+            if let Progress::Asking(ticket) = progress {
+                self.generations.end_call(*ticket, &mut self.out);
+            }
             self.tables.count_accepted(rows.table, rows.batch.distinct().len());
-            batch = Some(self.batches.split(table, &rows.batch));
+            accepted = Some((
+                self.batches.split(table, &rows.batch),
+                self.generations.for_overwrite(rank, rows.table),
+            ));
         }
-        ready!(self.await_shards(rank, progress, |ticket| Order::Overwrite {
-            ticket,
-            batch: batch.expect("it is split just before the order is given"),
-            values: rows.values.clone(),
+        ready!(self.await_shards(rank, progress, |ticket| {
+            let (batch, generation) = accepted.expect("it is accepted just before the order is given");
+            Order::Overwrite { ticket, batch, values: rows.values.clone(), generation }
         }));
         self.tables.for_writing(rows.table)?;
         Poll::Ready(self.tables.check_flushed(rank, &[rows.table], earlier_reports))
@@ -505,8 +530,10 @@ impl Group {
 
     fn take_step(&mut self, now: Time) {
         let (number, mut step) = self.steps.take();
-        (step.steps_to_drain, step.given_at) = (self.steps_to_drain().unwrap_or(0), now);
+        step.steps_to_drain = self.steps_to_drain().unwrap_or(0);
+        step.calls = self.dates.take_step(&mut self.out);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
+        step.claims = self.generations.take_step(&stepped);
         let next = self.batches.finish_step(number, &stepped, &mut step);
         self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));
         self.out.send(Order::Step(Arc::new(step)));
@@ -612,7 +639,12 @@ impl Group {
     fn end(&mut self, pending: &mut PendingCall) {
         match std::mem::take(&mut pending.progress) {
             Progress::NotBegun => {}
-            Progress::Split(ticket, _) => self.has_news |= self.turns.end(ticket),
+            Progress::Split(ticket, _) => {
+                self.has_news |= self.turns.end(ticket);
+                self.dates.end(pending.rank, ticket);
+                self.generations.end_call(ticket, &mut self.out);
+            }
+            Progress::Asking(ticket) => self.generations.end_call(ticket, &mut self.out),
             Progress::Fetching(fetches) => {
                 for (ticket, batch) in fetches {
                     self.fetches.cancel(ticket, &mut self.out);

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Error, Full, Result, Time};
+use embank_wire::{Error, Full, Result};
 
 use crate::arena::Values;
 use crate::batch::SplitBatch;
@@ -22,8 +22,6 @@ pub(super) struct Steps {
     /// The number of the step that is being handed over.
     next: u64,
     trainers: Vec<Trainer>,
-    /// When the latest call began of those that have handed a step over.
-    called_at: Time,
     /// The shards that have not yet said that they can take another step.
     unready: BTreeSet<ShardId>,
     /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
@@ -57,7 +55,6 @@ impl Steps {
             host: config.job.as_ref().map(|job| job.host),
             next: config.first_step(),
             trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
-            called_at: Time::default(),
             unready: BTreeSet::new(),
             waiting: BTreeMap::new(),
             full: BTreeMap::new(),
@@ -81,13 +78,23 @@ impl Steps {
         self.trainers.iter().all(|it| it.handed_over.is_some())
     }
 
+    /// Whether just one trainer has yet to hand the next step over.
+    pub fn lacks_one(&self) -> bool {
+        self.trainers.iter().filter(|it| it.handed_over.is_none()).count() == 1
+    }
+
+    /// The tables that any trainer has handed gradients over for.
+    pub fn tables(&self) -> impl Iterator<Item = Handle> {
+        self.trainers.iter().flat_map(|it| it.handed_over.iter().flatten()).map(|it| it.table.handle)
+    }
+
     pub fn has_handovers(&self) -> bool {
         self.trainers.iter().any(|it| it.handed_over.is_some())
     }
 
     /// Whether any trainer has handed over some for the next step.
     pub fn has_gradients_for(&self, table: Handle) -> bool {
-        self.trainers.iter().flat_map(|it| it.handed_over.iter().flatten()).any(|it| it.table.handle == table)
+        self.tables().any(|it| it == table)
     }
 
     pub fn check_open(&self) -> Result<()> {
@@ -144,14 +151,13 @@ impl Steps {
         Ok(())
     }
 
-    pub fn hand_over(&mut self, rank: Rank, parts: Vec<Handover>, called_at: Time) {
-        self.called_at = self.called_at.max(called_at);
+    pub fn hand_over(&mut self, rank: Rank, parts: Vec<Handover>) {
         self.trainers[rank.0 as usize].handed_over = Some(parts);
     }
 
     /// Joins what has been handed over into one step, and returns it with its number.
     pub fn take(&mut self) -> (u64, JointStep) {
-        let (mut tables, called_at) = (BTreeMap::new(), self.is_complete().then_some(self.called_at));
+        let mut tables = BTreeMap::new();
         for Handover { table, batch, values, lr } in
             self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten()
         {
@@ -159,7 +165,7 @@ impl Steps {
             tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
         }
         planted!(Bug::StepInArrivalOrder, super::planted_bugs::sort_by_arrival(tables.values_mut()));
-        let step = JointStep { tables: tables.into_values().collect(), called_at, ..JointStep::default() };
+        let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
         self.unready.extend(concerned);

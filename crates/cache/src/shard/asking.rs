@@ -195,6 +195,18 @@ pub(super) fn ask_exactly(ticket: Ticket, into: &Arc<BatchRows>, state: &mut Sta
     questions.send(state);
 }
 
+/// Asks for the generations of these `tables`, on behalf of the call with this `ticket` if any waits for them.
+pub(super) fn ask_for_generations(mut ticket: Option<Ticket>, tables: &[Handle], state: &mut State) {
+    let mut questions = Questions::new(ReadKind::Plain, state.step, false, false, state);
+    let mut known = tables.iter().filter_map(|table| state.tables.get(table)).peekable();
+    while let Some(table) = known.next().map(|known| known.table.clone()) {
+        // Many tables may take several reads, and the call waits for the last.
+        let destination = Destination::Generations(ticket.take_if(|_| known.peek().is_none()));
+        questions.add(Section { table, rows: WantedRows::default(), destination, held_until: Vec::new() });
+    }
+    questions.send(state);
+}
+
 /// Asks again for the doubtful leases of the rows in these `batches`, which are for the step that the host has come to.
 ///
 /// A shard decays a row once for a step only if all hosts push that step's gradients in one round, so they must agree on
@@ -313,7 +325,9 @@ impl Arrived {
         let (was_for_later, slots) = match destination {
             Destination::Copies(slots) => (false, slots),
             Destination::LaterCopies(slots) => (true, slots),
-            Destination::Leases(_) | Destination::Trainer { .. } => (false, Vec::new()),
+            Destination::Leases(_) | Destination::Trainer { .. } | Destination::Generations(_) => {
+                (false, Vec::new())
+            }
         };
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
         let values = &mut state.copies.values;

@@ -12,12 +12,12 @@ use std::ops::{Index, IndexMut};
 use embank_rows::{HeldSteps, RowId, Uses, Version, mix, prefetch};
 
 use super::buffers::{Buffer, Buffers};
-use super::dating::Date;
 use super::index::{self, Slot, Tag};
 use super::pages::Pages;
 use super::reports::Reports;
 use crate::ahead::{AHEAD, ahead};
 use crate::config::{Handle, Table};
+use crate::date::Date;
 
 const MAX_USES: u8 = 4;
 /// A solo cache keeps rows at first sight while they take under one part in so many of it, as all of a small table do.
@@ -89,7 +89,7 @@ pub(super) struct Held {
     pub due: u64,
     /// The steps that they came from, as seen from step 0. A solo host notes none, since it decays the row itself.
     pub uses: Uses,
-    /// When the first was made. A synchronous host notes none.
+    /// When the first was made.
     pub date: Date,
 }
 

@@ -8,7 +8,6 @@ use embank_rows::{
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{Copies, Flags};
-use super::dating::Date;
 use super::index::Slot;
 use super::joint::{Joint, Row};
 use super::plan::Plan;
@@ -19,7 +18,8 @@ use crate::arena::BatchRows;
 use crate::batch::Piece;
 use crate::command::TableGradients;
 use crate::config::{Handle, Mode};
-use crate::stream::{Block, Outgoing};
+use crate::date::Date;
+use crate::stream::{Block, Outgoing, WholeRows};
 
 /// One table's gradients in a step, if it has any.
 struct Summands<'a> {
@@ -58,7 +58,6 @@ impl<'a> Summands<'a> {
 /// Adds this step's gradients to what the plan's held rows hold, and takes them off its list. A solo host also takes
 /// the optimizer's step on their copies.
 pub(super) fn hold(plan: &mut Plan, state: &mut State) {
-    let date = if state.mode == Mode::Synchronous { Date::default() } else { state.dating.step };
     for rows in std::mem::take(&mut plan.held).chunk_by(|a, b| a.table == b.table) {
         let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts the step that has it");
         let (spec, is_solo) = (known.table.spec(), state.mode == Mode::Solo);
@@ -70,10 +69,15 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
             let (entry, gradient) = (&mut entries[row.slot as usize], summands.sum(rows, i, None));
             if !entry.held.exists() {
                 entry.held = held.take(if is_solo { spec.row_floats() } else { spec.dim });
-                held.get_mut(entry.held).1.date = date;
+                held.get_mut(entry.held).1.date = plan.date;
                 newly_dirty += 1;
             }
             let (floats, held) = held.get_mut(entry.held);
+            // Another thread's call may have been blocked since before the row's first update.
+            if plan.date < held.date {
+                state.watermark.release(std::mem::replace(&mut held.date, plan.date));
+                state.watermark.hold(plan.date, 1);
+            }
             let earlier = (held.mean_rate, held.updates);
             (held.updates, held.due) = (held.updates + row.updates, row.due);
             held.occurrences = held.occurrences.saturating_add(row.occurrences);
@@ -94,6 +98,7 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
             }
         }
         known.dirty_rows += newly_dirty;
+        state.watermark.hold(plan.date, newly_dirty);
         let counts = state.reports.counts(rows[0].table);
         counts.dirty_rows = counts.dirty_rows.wrapping_add(newly_dirty as u64);
     }
@@ -101,20 +106,31 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
 
 /// Takes from the front of `rows` as many as fit in one push with this `room`, with all that they hold.
 pub(super) fn encode(plan: &Plan, rows: &mut &[Row], mut room: Room, state: &mut State) -> Outgoing {
-    let mut push = Outgoing { last_step: u64::MAX, ..Outgoing::default() };
-    while let Some(of_one_table) = rows.chunk_by(|a, b| a.table == b.table).next() {
-        let block = encode_block(plan, of_one_table, room, &mut push, state);
+    let mut push = Outgoing { last_step: u64::MAX, claims: state.claims.clone(), ..Outgoing::default() };
+    while let Some(alike) = rows.chunk_by(|a, b| a.table == b.table).next() {
+        let alike = match state.tables[&alike[0].table].alone_since() {
+            // A block has whole rows or updates, and not both.
+            Some(_) => alike.chunk_by(|a, b| holds(a, state) == holds(b, state)).next().unwrap_or(alike),
+            None => alike,
+        };
+        let block = encode_block(plan, alike, room, &mut push, state);
         let count = block.push.rows.ids().len();
         (*rows, room) = (&rows[count..], room.without(&block));
         push.blocks.extend((count > 0).then_some(block));
-        if count < of_one_table.len() {
+        if count < alike.len() {
             break;
         }
     }
     push
 }
 
+/// Whether a row holds updates, which a solo host has applied to its copy.
+fn holds(row: &Row, state: &State) -> bool {
+    state.copies[row.slot].held.exists()
+}
+
 fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, state: &mut State) -> Block {
+    let has_stepped_copies = holds(&rows[0], state);
     let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts what it holds");
     let (table, is_solo) = (&*known.table, state.mode == Mode::Solo);
     let (spec, format, dim) = (table.spec(), table.format, table.spec().dim);
@@ -128,7 +144,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     let (noise, mut to_amend) = (mix(table.noise ^ mix(state.step)), Vec::new());
     let has_moves = is_solo && spec.optimizer.sends_moves(format);
     let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
-    let mut date = Date::default();
+    let mut date = None::<Date>;
 
     for (i, row) in rows.iter().enumerate() {
         if !room.holds(i + 1, builder.bytes() + most_for_a_row) {
@@ -180,8 +196,11 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
                 state.copies.drop_copy(row.slot);
             }
         }
-        // What a row holds is older than what it gets now.
-        date = date.or_earlier(if held.date.known().is_some() { held.date } else { state.dating.step });
+        let made = if entry.held.exists() { held.date } else { plan.date };
+        date = Some(date.map_or(made, |oldest| oldest.min(made)));
+        if entry.held.exists() {
+            state.watermark.release(held.date);
+        }
         all_updates += u64::from(updates);
         most_steps = most_steps.max(u64::from(held.steps.steps()) + u64::from(row.updates > 0));
         cleaned += usize::from(entry.held.exists());
@@ -215,11 +234,32 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
         }
     }
     push.bytes += rows.bytes() + entries.len() * table.row_bytes as usize;
-    let mut push = TablePush { table: table.info.id, rows };
-    push.rows.trains_since = known.training.since();
-    push.rows.made_by = date.known();
-    push.rows.waited_ms = date.known().map_or(0, |_| state.dating.waited_ms);
-    Block { handle: table.handle, push, updates: all_updates, made_at: date.time(), entries }
+    let (handle, table) = (table.handle, table.info.id);
+    let mut block =
+        Block { handle, push: TablePush { table, rows }, whole: None, updates: all_updates, date, entries };
+    if has_stepped_copies {
+        block.whole = whole_rows(&block, state).map(Box::new);
+        push.bytes += block.whole.as_ref().map_or(0, |whole| whole.rows.bytes());
+    }
+    block
+}
+
+/// The copies of a block's rows, if the host may push those. A merged update gives the same row only to rounding, so
+/// the shard's bits would depend on which steps happened to share a push.
+fn whole_rows(block: &Block, state: &State) -> Option<WholeRows> {
+    let known = &state.tables[&block.handle];
+    let (alone_since, spec) = (known.alone_since()?, known.table.spec());
+    planted!(Bug::RowsAsIsAfterForeignWrite, let alone_since = state.stream.seen.position);
+    let mut builder = PushedRowsBuilder::new(Format::F32, spec.dim, known.lr, block.entries.len());
+    for ((row, _), &(slot, steps)) in block.push.rows.iter(spec).zip(&block.entries) {
+        let (values, optimizer_state) =
+            state.copies.values.floats(state.copies[slot].copy).split_at(spec.dim);
+        let update = RowUpdate { steps, state: optimizer_state, ..RowUpdate::plain(values, known.lr) };
+        builder.add_update(row, update, Precision::FINEST, 0);
+    }
+    let rows = builder.finish().into_whole_rows();
+    // Training can take a row beyond what a push may carry.
+    rows.check(spec).is_ok().then_some(WholeRows { rows, alone_since })
 }
 
 /// Copies the rows in these `slots` out, if each is good for `step` and was read at the `oldest_clock` or later. Also

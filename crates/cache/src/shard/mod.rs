@@ -7,8 +7,8 @@
 mod asking;
 mod batches;
 mod buffers;
+mod claims;
 mod copies;
-mod dating;
 mod execute;
 mod flush_timer;
 mod forecast;
@@ -18,11 +18,12 @@ mod pages;
 mod plan;
 mod planted_bugs;
 mod reading;
+mod replies;
 mod reports;
 pub(crate) mod room;
+mod solitude;
 mod state;
-mod training;
-mod watch;
+mod watermark;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,27 +32,24 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{
-    Cause, Error, Fingerprint, InForecast, Landmark, ReadKind, Refusal, ReplyBody, RequestBody, Time,
-};
+use embank_wire::{Cause, Error, Fingerprint, Landmark, LogIndex, News, ReadKind, RequestBody, Time};
 
 use self::asking::{Occasion, Wanted};
-use self::dating::{Date, Dating};
 use self::flush_timer::FlushTimer;
 use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
 use self::reading::Reader;
 use self::state::{State, TableState};
-use self::watch::Watch;
 use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
-use crate::stream::{Destination, News, Stream};
+use crate::date::Date;
+use crate::stream::{Destination, Stream};
 
 /// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
 /// would keep the cores on which they are about to wake.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
 /// A host that holds a table's updates asks for news of it after so long without any, whatever its `max_read_delay` is.
-/// A new `ttl` or `max_rows` comes into force after twice this at the soonest.
+/// A new `max_rows` comes into force after twice this at the soonest.
 const NEWS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct ShardCache {
@@ -78,12 +76,11 @@ pub(crate) struct ShardCache {
     flushes: Vec<(Ticket, Option<u64>)>,
     /// When the host leaves its job, even if its round is still open.
     leaves_at: Option<Time>,
-    /// The tables whose copies may hold updates that were lost.
+    /// The tables whose copies may be wrong. They are dropped once no step is under way.
     spoiled: Vec<Handle>,
-    /// The history of its tables, and the latest entry of that which the shard has named.
-    seen: Landmark,
+    /// The last position that the shard could not vouch for.
+    unvouched: Option<LogIndex>,
     fingerprints: BTreeMap<TableId, Fingerprint>,
-    watch: Watch,
     requests: Vec<(RequestBody, bool)>,
     /// When there is next something to do.
     wakes_at: Option<Time>,
@@ -107,34 +104,30 @@ impl ShardCache {
             flushes: Vec::new(),
             leaves_at: None,
             spoiled: Vec::new(),
-            seen: Landmark::default(),
+            unvouched: None,
             fingerprints: BTreeMap::new(),
-            watch: Watch::default(),
             requests: Vec::new(),
             wakes_at: None,
         }
     }
 
     pub fn handle_order(&mut self, now: Time, order: &Arc<Order>) {
-        let State { stream, mode, dating, .. } = &mut self.state;
-        stream.pushes.heard.note_time(now);
-        match &**order {
-            Order::Step(step) if !step.tables.is_empty() => {
-                stream.pushes.heard.note_step(*mode == Mode::Synchronous)
-            }
-            Order::Overwrite { .. } => stream.pushes.heard.note_overwrite(),
-            Order::Leave => stream.pushes.heard.end_job(),
-            _ => {}
-        }
+        let State { stream, watermark, .. } = &mut self.state;
         // These must not queue behind a round that may never close.
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
-            // The question stands until the host's next step, through new primaries and rounds that have yet to open.
-            Order::AskWhoIsMissing => stream.pushes.asks_who_is_missing = true,
-            Order::Step(ref step) => {
-                dating.note_given_step(step, *mode, stream.is_connected);
-                stream.pushes.asks_who_is_missing = false;
+            Order::AskWhoIsMissing => stream.pushes.ask_who_is_missing(true),
+            Order::Step(_) => stream.pushes.ask_who_is_missing(false),
+            Order::Date { call, at } => {
+                return watermark.note_call(call, Date { position: stream.seen.position, time: at });
+            }
+            // Nor must these, once their tables are open.
+            Order::Train(ref tables) | Order::AskGenerations { ref tables, .. }
+                if tables.iter().all(|table| self.state.tables.contains_key(table)) =>
+            {
+                self.carry_out(order);
+                return self.wake();
             }
             _ => {}
         }
@@ -142,91 +135,8 @@ impl ShardCache {
         self.wake();
     }
 
-    pub fn handle_reply(&mut self, now: Time, reply: ReplyBody, at: Landmark) {
-        let is_ours = at.history == self.seen.history;
-        let is_disowned = is_ours && matches!(reply, ReplyBody::Refused { refusal: Refusal::GoneBack, .. });
-        // Whatever it refuses, a shard may not have compared its log with ours yet.
-        if is_ours && !matches!(reply, ReplyBody::Refused { .. }) {
-            self.watch.note_reply(now, &reply, at.position);
-            if at.position > self.seen.position {
-                self.seen = at;
-            }
-        }
-        let state = &mut self.state;
-        (state.now, state.position) = (now, self.seen.position);
-        if is_ours && let ReplyBody::Waiting { writer, staged, is_set_aside: false, .. } = reply {
-            state.stream.pushes.note_spared(writer, staged, at.position);
-        }
-        let host = state.config.job.as_ref().map_or(0, |job| job.host);
-        let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
-        training::note_meeting(state);
-        if std::mem::take(&mut state.stream.pushes.has_closed_round) {
-            state.tables.values_mut().for_each(|known| known.training.note_position(state.position));
-            state.dating.step = Date::default();
-        }
-        if let Some(as_of) = state.stream.pushes.acknowledged_as_of.take() {
-            state.dating.note_answer(state.position, as_of);
-        }
-        if state.stream.take_gone_back() || is_disowned {
-            state.reports.add(Report::GoneBack(self.seen.history));
-        }
-        // The other hosts may have closed that round or not, so a step that is queued must not begin another.
-        if state.mode == Mode::Synchronous && state.stream.pushes.lost_part.is_some() {
-            self.leaves_at = Some(now);
-        }
-        self.spoiled.extend(writing::settle(state));
-        let holds_updates = || self.plan.is_some() || state.tables.values().any(|known| known.dirty_rows > 0);
-        state.stream.pushes.forget_cut_unless(holds_updates);
-        match news {
-            None => {}
-            Some(News::Answer(question, answer, as_of)) => {
-                state.dating.note_answer(answer.position, as_of);
-                if self.reader.has_lookups() {
-                    state.dating.note_lookup(now);
-                }
-                for section in question.sections.iter().filter(|_| state.mode != Mode::Synchronous) {
-                    if let Some(known) = state.tables.get_mut(&section.table.handle) {
-                        known.training.note_answer(now, question.number, answer.position);
-                    }
-                }
-                if matches!(
-                    question.kind,
-                    ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }
-                ) {
-                    self.expected.peeked = answer.peeked;
-                }
-                for section in question.sections.iter().filter(|_| answer.has_forgotten_forecast) {
-                    state.count_unrepeatable(section.table.handle);
-                }
-                self.reader.handle_answer(question, &answer.tables, as_of, state)
-            }
-            Some(News::Waiting(hosts)) => {
-                self.plan.iter().for_each(|plan| writing::name_unsent(plan, state));
-                self.has_reported_wait = true;
-                state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
-            }
-            Some(News::Full(full)) if state.mode == Mode::Synchronous => {
-                self.has_reported_wait = true;
-                state.reports.add(Report::Full(full));
-            }
-            Some(News::Full(_)) => {}
-            Some(News::Dropped(id)) => {
-                let dropped = state.tables.values().find(|known| known.table.info.id == id);
-                if let Some(known) = dropped {
-                    state.reports.add(Report::Dropped(known.table.handle));
-                }
-            }
-            Some(News::HistoryOver) => state.reports.add(Report::HistoryOver(self.seen.history)),
-            Some(News::Invalid(why)) => state.reports.add(Report::Broken(why)),
-        }
-        self.wake();
-    }
-
     pub fn handle_link(&mut self, is_connected: bool) {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
-        let holds_updates = self.state.tables.values().any(|known| known.dirty_rows > 0);
-        self.state.stream.pushes.note_new_link(holds_updates);
-        (self.state.dating.was_cut_off, self.state.dating.waited_ms) = (true, 0);
         self.state.stream.handle_link(is_connected);
         self.wake();
     }
@@ -246,7 +156,6 @@ impl ShardCache {
     /// Does all that can be done, except for the second half of a step.
     pub fn advance(&mut self, now: Time) {
         self.state.now = now;
-        self.state.stream.pushes.heard.note_time(now);
         self.leave_if_due();
         self.drop_spoiled_copies();
         if self.has_reported_wait && !self.is_in_round() {
@@ -258,7 +167,9 @@ impl ShardCache {
             self.carry_out(&order);
         }
         self.heed_retentions();
-        self.reader.serve(self.plan.is_none(), &mut self.state);
+        if self.spoiled.is_empty() {
+            self.reader.serve(self.plan.is_none(), &mut self.state);
+        }
         self.state.recall_overtaken_rows();
         let is_needed = self.reader.has_lookups() && !self.reader.is_peeking(&self.state);
         self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || is_needed);
@@ -266,22 +177,9 @@ impl ShardCache {
             self.push_old_gradients();
         }
         self.report_progress();
-        self.requests.extend(std::iter::from_fn(|| self.state.stream.poll(now)));
-        let stream =
-            Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
-        self.wakes_at = stream
-            .into_iter()
-            .chain(self.flush_deadline())
-            .chain(self.news_deadline())
-            .chain(self.leaves_at)
-            .chain(self.gives_way_until)
-            .min();
-        let due = self.wakes_at.or(self.plan.as_ref().map(|_| now));
-        self.state.stream.pushes.heard.note_timer(now, due);
-        if self.state.stream.is_connected && !self.state.tables.is_empty() {
-            self.requests.extend(self.watch.poll(now, self.seen).map(|request| (request, false)));
-            self.wakes_at = self.wakes_at.into_iter().chain(self.watch.deadline(self.seen)).min();
-        }
+        self.poll_requests();
+        let timers = [self.flush_deadline(), self.news_deadline(), self.leaves_at, self.gives_way_until];
+        self.wakes_at = timers.into_iter().flatten().chain(self.state.stream.deadline()).min();
         planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
@@ -306,7 +204,7 @@ impl ShardCache {
         let (shard, has_requests) = (self.state.shard, !self.requests.is_empty());
         requests.extend(self.requests.drain(..).map(|(body, is_retry)| {
             let fingerprint = Fingerprint::of(body.table_ids().map(|id| self.fingerprints.get(&id).copied()));
-            (shard, self.seen, fingerprint.unwrap_or_default(), body, is_retry)
+            (shard, self.state.stream.seen, fingerprint.unwrap_or_default(), body, is_retry)
         }));
         events.extend(self.state.reports.take().map(|report| Event(shard, report)));
         has_requests
@@ -318,7 +216,7 @@ impl ShardCache {
             Destination::Copies(slots) | Destination::LaterCopies(slots) | Destination::Leases(slots) => {
                 &slots[..]
             }
-            Destination::Trainer { .. } => &[],
+            Destination::Trainer { .. } | Destination::Generations(_) => &[],
         });
         let pushed =
             stream.pushes.pending().flat_map(|it| &it.blocks).flat_map(|it| &it.entries).map(|it| &it.0);
@@ -331,6 +229,37 @@ impl ShardCache {
         for (&table, known) in &self.state.tables {
             let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.exists());
             assert_eq!(dirty.len(), known.dirty_rows, "a table's dirty rows are counted");
+        }
+        let dirty_rows = self.state.tables.values().map(|known| known.dirty_rows).sum::<usize>();
+        assert_eq!(self.state.watermark.held_rows(), dirty_rows, "the watermark covers every dirty row");
+    }
+
+    /// Takes the stream's requests, and has each say whose it is and how far the host has delivered its updates.
+    fn poll_requests(&mut self) {
+        let State { stream, watermark, tables, config, now, .. } = &mut self.state;
+        // The first update of a table with a `ttl` needs a recent date too.
+        let needs_heartbeat =
+            |it: &&TableState| it.retention.ttl.is_some() || watermark.trains(it.table.info.id);
+        let shortest_ttl = |a: &&TableState, b: &&TableState| {
+            a.retention.ttl.unwrap_or(f64::MAX).total_cmp(&b.retention.ttl.unwrap_or(f64::MAX))
+        };
+        let strictest = tables.values().min_by(shortest_ttl).map(|known| known.retention).unwrap_or_default();
+        stream.set_heartbeat(tables.values().find(needs_heartbeat).map(|_| strictest.heartbeat()));
+        let mut current = None;
+        while let Some((mut request, is_retry)) = stream.poll(*now) {
+            let signature = match &mut request {
+                RequestBody::Push(push, attempt) => Some((&mut push.author, &mut attempt.progress)),
+                RequestBody::Read(read) => Some((&mut read.author, &mut read.progress)),
+                RequestBody::Open(_) | RequestBody::Close(_) => None,
+            };
+            if let Some((author, progress)) = signature {
+                *author = config.author();
+                progress.clone_from(current.get_or_insert_with(|| watermark.progress(stream)));
+                if strictest.ttl.is_some() {
+                    progress.name = config.name();
+                }
+            }
+            self.requests.push((request, is_retry));
         }
     }
 
@@ -346,7 +275,6 @@ impl ShardCache {
         }
         let state = &mut self.state;
         writing::stop_merging_rowless(state);
-        state.dating.begin_half(state.now, state.mode);
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
         }
@@ -355,7 +283,7 @@ impl ShardCache {
                 known.oldest_gathered = None;
             }
         }
-        training::note_step(&step, state);
+        claims::begin_step(&step, state);
         std::mem::take(&mut self.expected).settle(state);
         if state.mode == Mode::FreeRunning {
             plan::make_due(
@@ -366,13 +294,9 @@ impl ShardCache {
         }
         let mut plan = Plan::new(step, state, &mut self.reader.batches, &mut self.calendar);
         state.step += 1;
-        state.stream.pushes.heard.note_round_begun();
         match state.mode {
             Mode::Solo => execute::hold(&mut plan, state),
-            Mode::Synchronous => {
-                training::name_arrivals(state);
-                writing::push_first_part(&mut plan, state)
-            }
+            Mode::Synchronous => writing::push_first_part(&mut plan, state),
             // Its one part goes before the peek, which would otherwise lack this host's own gradients.
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
@@ -384,12 +308,12 @@ impl ShardCache {
     /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
-        state.dating.begin_half(state.now, state.mode);
         plan.add_cold_rows(state);
         execute::hold(&mut plan, state);
         if state.mode != Mode::FreeRunning {
             writing::push_rest(&plan, state);
         }
+        state.watermark.finish_calls_before(plan.step.calls.end);
         self.reader.prefetch(&plan.step.announced, state);
         if let Some(batches) = self.reader.batches_of(state.step).filter(|_| state.mode == Mode::Synchronous)
         {
@@ -413,7 +337,6 @@ impl ShardCache {
         let Stream { pushes, reads, .. } = &self.state.stream;
         match order {
             Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
-            Order::DateTraining(..) | Order::DateArrival(..) => true,
             _ if self.plan.is_some() => false,
             // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
             // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
@@ -432,9 +355,8 @@ impl ShardCache {
         let state = &mut self.state;
         match order {
             Order::Open(table) => {
-                if self.seen.history != table.history {
-                    self.seen = Landmark { history: table.history, ..Landmark::default() };
-                    (state.dating, self.watch) = (Dating::default(), Watch::default());
+                if state.stream.seen.history != table.history {
+                    state.stream.begin_history(table.history);
                 }
                 self.fingerprints.insert(table.info.id, table.info.fingerprint());
                 if state.tables.contains_key(&table.handle) {
@@ -443,13 +365,10 @@ impl ShardCache {
                 let known =
                     state.tables.entry(table.handle).or_insert_with(|| TableState::new(table.clone()));
                 (known.table, known.is_unreadable) = (table.clone(), false);
-                if table.info.retention.ttl.is_some() {
-                    dating::ask_for_position(state);
-                }
             }
             Order::Forget(table) => {
                 if let Some(known) =
-                    state.tables.get(table).filter(|it| it.table.history == self.seen.history)
+                    state.tables.get(table).filter(|it| it.table.history == state.stream.seen.history)
                 {
                     self.fingerprints.remove(&known.table.info.id);
                 }
@@ -459,8 +378,8 @@ impl ShardCache {
                 self.give_up(&Error::HistoryChanged);
                 self.state.stream.pushes.end_history();
                 self.state.stream.reads.end_history();
-                (self.state.dating, self.watch) = (Dating::default(), Watch::default());
-                self.seen = Landmark { history: self.seen.history, ..Landmark::default() };
+                self.state.stream.begin_history(self.state.stream.seen.history);
+                self.state.watermark.end_history();
             }
             Order::Prefetch(batches) => {
                 self.reader
@@ -484,12 +403,13 @@ impl ShardCache {
                 self.begin_step(step.clone())
             }
             Order::Step(step) => {
-                training::note_step(step, state);
+                claims::begin_step(step, state);
+                state.watermark.finish_calls_before(step.calls.end);
                 self.reader.batches.release(&step.finished, state)
             }
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
-            Order::Overwrite { ticket, batch, values } => {
-                writing::overwrite(batch, values.get(), state);
+            Order::Overwrite { ticket, batch, values, generation } => {
+                writing::overwrite(batch, values.get(), *generation, state);
                 self.flushes.push((*ticket, Some(state.stream.pushes.count())));
             }
             Order::Evict(tables) => {
@@ -497,29 +417,35 @@ impl ShardCache {
                 for table in tables {
                     if let Some(known) = state.tables.get_mut(table) {
                         known.heard = None;
+                        known.solitude.stop_watching();
                     }
                 }
             }
-            Order::Rejoin(tables) => self.rejoin(tables),
-            Order::DateTraining(table, dates) | Order::DateArrival(table, dates) => {
-                if let Some(known) = state.tables.get_mut(table) {
-                    match (dates.binary_search_by_key(&state.shard, |it| it.0), order) {
-                        (Ok(at), Order::DateArrival(..)) => {
-                            known.training.note_arrival(dates[at].1, state.mode)
-                        }
-                        (Ok(at), _) => known.training.note_date(dates[at].1),
-                        (Err(_), _) => known.training.forget_news(state.stream.reads.last_number()),
-                    }
+            Order::Train(tables) => {
+                for known in tables.iter().filter_map(|table| state.tables.get(table)) {
+                    state.watermark.set_trained(known.table.info.id, true);
+                    state.stream.pushes.keep_writer();
                 }
+                // If the job ends before its last trainer has come and asked, the step goes by this answer.
+                if state.config.trainers() > 1 {
+                    asking::ask_for_generations(None, tables, state);
+                }
+            }
+            Order::AskGenerations { ticket, tables } => {
+                asking::ask_for_generations(Some(*ticket), tables, state)
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
-            Order::AskWhoIsMissing | Order::Leave | Order::LeaveNow | Order::RowsTaken => {}
+            Order::AskWhoIsMissing
+            | Order::Leave
+            | Order::LeaveNow
+            | Order::RowsTaken
+            | Order::Date { .. } => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));
             }
         }
-        writing::settle(&mut self.state);
+        self.handle_events(&News::default());
     }
 
     fn flush(&mut self, ticket: Ticket, tables: &[Handle]) {
@@ -547,19 +473,6 @@ impl ShardCache {
         };
         let awaited = pushes.pending().rposition(is_awaited).map_or(0, |last| last as u64 + 1);
         self.flushes.push((ticket, Some(pushes.settled() + awaited)));
-    }
-
-    /// What is held is of the earlier training, and goes as such. In a job it stays, and so does that training.
-    fn rejoin(&mut self, tables: &[Handle]) {
-        let state = &mut self.state;
-        for table in tables {
-            if state.mode == Mode::Solo && state.tables.get(table).is_some_and(|known| known.dirty_rows > 0) {
-                writing::push_held(&state.copies.select(|entry| entry.table == *table), state);
-            }
-            if let Some(known) = state.tables.get_mut(table).filter(|known| known.dirty_rows == 0) {
-                known.training.begin_anew(state.stream.reads.last_number());
-            }
-        }
     }
 
     fn give_up(&mut self, reason: &Error) {
@@ -597,7 +510,6 @@ impl ShardCache {
             state.copies.unpin(slot);
         }
         state.stream.pushes.leave_rounds();
-        training::note_meeting(state);
         state.mode = Mode::Solo;
         self.reader.batches.join_ahead(&[], state);
         self.reader.begin_step(state);
@@ -630,7 +542,7 @@ impl ShardCache {
     }
 
     /// A row in use must not be removed because its updates are being held. So even a host that pauses hears of a new
-    /// retention, and shows its shard that it is still there.
+    /// retention.
     fn heed_retentions(&mut self) {
         if self.plan.is_none() {
             let tables = self.state.tables.iter_mut();
@@ -671,11 +583,6 @@ impl ShardCache {
         let is_done =
             |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
         for (ticket, _) in self.flushes.extract_if(.., |flush| is_done(flush.1)) {
-            for (&table, known) in &mut state.tables {
-                if let Some(since) = known.training.take_change() {
-                    state.reports.add(Report::TrainsSince(table, since));
-                }
-            }
             state.reports.add(Report::Done(ticket));
         }
         if is_ready {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_wire::Lost;
 
 use super::batches::Batches;
@@ -15,6 +16,7 @@ use super::joint::{Joint, Row};
 use super::state::State;
 use crate::command::{JointStep, Report, TableGradients};
 use crate::config::Mode;
+use crate::date::Date;
 
 /// For each step, the rows whose leases end in it. It pins them, and counts them as kept.
 pub(super) type Calendar = BTreeMap<u64, Vec<Slot>>;
@@ -24,6 +26,8 @@ pub(super) type Calendar = BTreeMap<u64, Vec<Slot>>;
 pub(super) struct Plan {
     pub step: Arc<JointStep>,
     number: u64,
+    /// When the step's updates were made.
+    pub date: Date,
     /// For each of the step's tables.
     pub joints: Vec<Joint>,
     /// The rows that take a step on their copy, on a solo host, or else add to a sum.
@@ -57,7 +61,9 @@ impl Plan {
         batches: &mut Batches,
         calendar: &mut Calendar,
     ) -> Self {
-        let mut plan = Self { step: step.clone(), number: state.step, ..Self::default() };
+        let date = state.watermark.date_of(step.calls.start).expect("a call is dated until its step is over");
+        planted!(Bug::DatesStepWhenTaken, let date = Date { position: state.stream.seen.position, time: state.now });
+        let mut plan = Self { step: step.clone(), number: state.step, date, ..Self::default() };
         let mut planned = Vec::new();
         for gradients in &step.tables {
             let joint = plan.join(gradients, state, batches);
@@ -93,6 +99,7 @@ impl Plan {
             return Joint::default();
         };
         known.lr = gradients.lr;
+        known.is_in_round = true;
         let joint = batches.take_joint(gradients, &self.step.finished, &mut self.pinned, state);
         let rows = joint.hot.len() + joint.cold.len();
         if rows > 0 {

@@ -89,8 +89,7 @@ impl Reader {
 
     pub fn cancel(&mut self, ticket: Ticket, state: &mut State) {
         self.lookups.retain(|lookup| lookup.ticket != ticket);
-        let is_its =
-            |to: &Destination| matches!(to, Destination::Trainer { ticket: own, .. } if *own == ticket);
+        let is_its = |to: &Destination| matches!(to, Destination::Trainer { ticket: own, .. } | Destination::Generations(Some(own)) if *own == ticket);
         state.stream.reads.cancel(|question| question.sections.iter().any(|it| is_its(&it.destination)));
     }
 
@@ -102,7 +101,7 @@ impl Reader {
             Destination::Copies(slots) => {
                 !slots.is_empty() && slots.iter().all(|&slot| copies[slot].pins == 1)
             }
-            Destination::LaterCopies(_) | Destination::Leases(_) | Destination::Trainer { .. } => false,
+            _ => false,
         };
         for question in stream.reads.cancel(|question| question.sections.iter().all(is_unwanted)) {
             self.handle_answer(question, &[], state.now, state);

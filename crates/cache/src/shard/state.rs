@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::{RowId, ShardId, TypicalGradient, Version};
-use embank_wire::{FoundRows, LogIndex, Retention, Time};
+use embank_wire::{Claim, FoundRows, Generation, LogIndex, PerTable, Retention, Time};
 
 use super::copies::{Copies, Flags};
-use super::dating::Dating;
 use super::reports::Reports;
-use super::training::Training;
+use super::solitude::Solitude;
+use super::watermark::Watermark;
 use crate::command::Report;
 use crate::config::{Handle, HostConfig, Mode, Table};
 use crate::stream::{ReadNumber, Stream};
@@ -24,9 +24,9 @@ pub(super) struct State {
     /// The pushes that a host made before it left its job, of which no entry knows.
     pub left_after: u64,
     pub now: Time,
-    /// The latest entry of its log that the shard has named.
-    pub position: LogIndex,
-    pub dating: Dating,
+    pub watermark: Watermark,
+    /// Every table's [`TableState::claim`], as a push names them.
+    pub claims: PerTable<Claim>,
     pub tables: BTreeMap<Handle, TableState>,
     pub copies: Copies,
     pub stream: Stream,
@@ -45,8 +45,6 @@ pub(super) struct TableState {
     /// As the shard last told it.
     pub retention: Retention,
     has_short_leases: bool,
-    /// From then until the first eviction, the job's other hosts send what they hold outside of its rounds.
-    awaits_eviction: bool,
     /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
     pub holds_too_much: bool,
     /// Whether any entry may be [`Flags::ROWLESS`].
@@ -73,7 +71,12 @@ pub(super) struct TableState {
     pub typical: Arc<TypicalGradient>,
     /// How many rows hold gradients.
     pub dirty_rows: usize,
-    pub training: Training,
+    /// The generation that the shard last named, and the one that the host's updates go under.
+    pub announced: Option<Generation>,
+    pub claim: Claim,
+    /// Whether the open round is known to train it.
+    pub is_in_round: bool,
+    pub solitude: Solitude,
 }
 
 impl State {
@@ -84,8 +87,8 @@ impl State {
             step: config.first_step(),
             left_after: 0,
             now: Time::default(),
-            position: LogIndex::default(),
-            dating: Dating::default(),
+            watermark: Watermark::default(),
+            claims: PerTable::default(),
             tables: BTreeMap::new(),
             copies: Copies::new(config.cache.row_budget() / u64::from(config.shards), config.seed),
             stream: Stream::default(),
@@ -136,8 +139,6 @@ impl State {
             Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
         };
         known.has_short_leases |= rows.has_short_leases;
-        let was_awaiting = known.awaits_eviction || (is_eviction_due && self.mode == Mode::Synchronous);
-        known.awaits_eviction = was_awaiting && !has_lost_rows && rows.retention().max_rows.is_some();
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         // An acknowledgement does not say whether an update was admitted, but a later answer without a `min_count` does.
@@ -146,25 +147,31 @@ impl State {
                 self.copies[slot].flags -= Flags::ROWLESS;
             }
         }
-        let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
-            Mode::Solo => rise > 0,
-            // One round may have been open when the clock was last heard.
-            Mode::Synchronous => rise > self.step - then + 1,
-            Mode::FreeRunning => false,
-        });
-        if has_lost_rows || is_eviction_due || (is_foreign && was_awaiting) {
+        known.heard = Some((as_of, self.step));
+        if has_lost_rows || is_eviction_due {
             self.count_unrepeatable(table);
-        } else if is_foreign && self.mode == self.config.mode() {
-            // The other hosts of a job that this one has left are no strangers.
+        }
+        Some(clock)
+    }
+
+    /// Takes the position of each table's `latest` write by somebody outside this host's job.
+    pub fn hear_of_outside_writes(&mut self, latest: &PerTable<LogIndex>) {
+        if latest.values().all(|position| position == LogIndex(0)) {
+            return;
+        }
+        for (&table, known) in &mut self.tables {
+            if !known.solitude.hear_of_write(latest.get(known.table.info.id)) {
+                continue;
+            }
             let staleness = known.table.info.staleness;
             // A client that only reads has nothing to hold back, and goes on caching.
             if staleness.adaptive && self.step > self.config.first_step() {
                 known.shared_until = self.step + u64::from(staleness.write_bound);
             }
-            self.reports.counts(table).foreign_writes += 1;
-            self.count_unrepeatable(table);
+            let counts = self.reports.counts(table);
+            counts.foreign_writes += 1;
+            counts.unrepeatable_events += u64::from(self.mode == Mode::Synchronous);
         }
-        Some(clock)
     }
 }
 
@@ -176,7 +183,6 @@ impl TableState {
             first_version: Version(0),
             retention: table.info.retention,
             has_short_leases: false,
-            awaits_eviction: false,
             holds_too_much: false,
             has_rowless: false,
             first_pushed: Vec::new(),
@@ -190,7 +196,10 @@ impl TableState {
             lr: table.spec().optimizer.lr(),
             typical: Arc::default(),
             dirty_rows: 0,
-            training: Training::default(),
+            announced: None,
+            claim: Claim::None,
+            is_in_round: false,
+            solitude: Solitude::default(),
             table,
         }
     }
@@ -201,6 +210,11 @@ impl TableState {
     pub fn most_held_steps(&self, version: Version) -> u64 {
         let most = u64::from(self.table.most_held_steps);
         if self.retention.max_rows.is_some() { most.min(version.age()) } else { most }
+    }
+
+    /// If the host pushes its copies in place of merged updates: the position up to which they have all outside writes.
+    pub fn alone_since(&self) -> Option<LogIndex> {
+        self.solitude.alone_since().filter(|_| self.table.may_push_whole_rows && self.retention.keeps_all())
     }
 
     /// Whether an update that has been accepted by `now` comes before the return of any change that sets a `min_count`.

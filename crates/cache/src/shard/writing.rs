@@ -1,7 +1,10 @@
 //! Pushes: sending a plan's rows or whatever else is held, and taking in what became of them.
 
 use embank_rows::Format;
-use embank_wire::{Lost, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush, UnsentIds};
+use embank_wire::{
+    Cause, Claim, Error, Generation, Lost, News, Part, PerTable, PushedRow, PushedRowsBuilder, RoundTag,
+    Step, TablePush,
+};
 
 use super::copies::Flags;
 use super::execute::encode;
@@ -10,6 +13,7 @@ use super::joint::Row;
 use super::plan::Plan;
 use super::room::Room;
 use super::state::State;
+use super::watermark::{Verdict, judge};
 use crate::ahead::{AHEAD, ahead};
 use crate::batch::SplitBatch;
 use crate::command::Report;
@@ -29,24 +33,21 @@ pub(super) fn push_first_part(plan: &mut Plan, state: &mut State) {
     }
 }
 
-/// Tells a waiting round which rows its last part will update, so that they do not expire before it can be sent.
-pub(super) fn name_unsent(plan: &Plan, State { config, tables, copies, stream, .. }: &mut State) {
-    let mut room = UnsentIds::share_of_round(config.job.as_ref().map_or(1, |job| job.hosts));
-    let list = |rows: &[Row]| {
-        let known = tables.get(&rows[0].table).filter(|known| known.retention.ttl.is_some())?;
-        let ids = rows.iter().take(UnsentIds::max_ids(room)).map(|row| copies[row.slot].id);
-        let list = UnsentIds::new(known.table.info.id, ids);
-        room = room.checked_sub(list.max_bytes())?;
-        Some(list)
-    };
-    stream.pushes.name_unsent(|| plan.last.chunk_by(|a, b| a.table == b.table).filter_map(list).collect());
-}
-
 /// Sends all else that a step pushes.
 pub(super) fn push_rest(plan: &Plan, state: &mut State) {
+    let mut sorted;
     let mut rows = &plan.last[..];
     match state.mode {
-        Mode::Solo => {}
+        Mode::Solo => {
+            // The rows that go whole come last in their table, and so share a block.
+            sorted = plan.last.clone();
+            for of_table in sorted.chunk_by_mut(|a, b| a.table == b.table) {
+                if state.tables[&of_table[0].table].alone_since().is_some() {
+                    of_table.sort_by_key(|row| row.updates == 0);
+                }
+            }
+            rows = &sorted;
+        }
         Mode::FreeRunning => {
             let (share, mut before) = (share_of_round(plan, state), rows.len());
             push_free_part(plan, &mut rows, share, state);
@@ -105,16 +106,26 @@ pub(super) fn drop_copies(tables: &[Handle], state: &mut State) {
     let slots = state.copies.select(|entry| tables.binary_search(&entry.table).is_ok());
     push_held(&slots, state);
     let_go_of(&slots, state);
+    let is_overwriting = state
+        .stream
+        .pushes
+        .pending()
+        .flat_map(|push| &push.blocks)
+        .any(|block| block.push.rows.is_overwrite());
     for &table in tables {
         if let Some(it) = state.tables.get_mut(&table) {
             it.void_reads = state.stream.reads.last_number();
+            // A row that is read now may lack an overwrite that is on its way.
+            if !is_overwriting {
+                it.solitude.drop_copies();
+            }
         }
         state.reports.add(Report::Outdated(table));
     }
 }
 
 /// Sends what a table holds, and then the new `values` of a batch's rows, exactly whatever the table's wire is.
-pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], state: &mut State) {
+pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], generation: Generation, state: &mut State) {
     let handle = batch.table;
     let Some(known) = state.tables.get(&handle) else { return };
     let (table, spec) = (known.table.info.id, *known.table.spec());
@@ -127,26 +138,28 @@ pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], state: &mut State) {
             rows.add(row, &values[position * spec.dim..][..spec.dim], 0);
         }
         let (bytes, push) = (rows.bytes(), TablePush { table, rows: rows.finish().into_overwrite() });
-        let blocks = vec![Block {
-            handle,
-            push,
-            updates: positions.len() as u64,
-            made_at: state.now,
-            entries: Vec::new(),
-        }];
-        state.stream.pushes.add(
-            state.now,
-            Outgoing { tag: None, blocks, last_step: u64::MAX, bytes, ..Outgoing::default() },
-        );
+        let updates = positions.len() as u64;
+        let blocks = vec![Block { handle, push, whole: None, updates, date: None, entries: Vec::new() }];
+        let claims = PerTable::all(Claim::Settled(generation));
+        state.stream.pushes.add(Outgoing { tag: None, blocks, claims, last_step: u64::MAX, bytes });
+        state.tables.entry(handle).and_modify(|known| known.solitude.fall_behind());
     }
 }
 
 /// Forgets a table, and gives up on all of its updates.
-pub(super) fn forget(table: Handle, reason: &embank_wire::Error, state: &mut State) {
+pub(super) fn forget(table: Handle, reason: &Error, state: &mut State) {
     let Some(known) = state.tables.remove(&table) else { return };
     state.stream.pushes.remove_table(known.table.info.id, reason);
     let slots = state.copies.select(|entry| entry.table == table);
-    let refused = slots.iter().map(|&slot| u64::from(state.copies.drop_held(slot).updates)).sum();
+    let mut refused = 0;
+    for &slot in &slots {
+        if state.copies[slot].held.exists() {
+            let held = state.copies.drop_held(slot);
+            state.watermark.release(held.date);
+            refused += u64::from(held.updates);
+        }
+    }
+    state.watermark.set_trained(known.table.info.id, false);
     let_go_of(&slots, state);
     state.copies.values.trim();
     state.copies.held.trim();
@@ -157,41 +170,48 @@ pub(super) fn forget(table: Handle, reason: &embank_wire::Error, state: &mut Sta
     }
 }
 
-/// Takes in the fates of pushes. Returns the tables whose copies may hold updates that were lost.
-pub(super) fn settle(state: &mut State) -> Vec<Handle> {
-    let mut spoiled = Vec::new();
-    for (Block { handle, updates, entries, .. }, fate) in state.stream.pushes.take_fates() {
-        let is_applied = matches!(fate, Fate::Acknowledged);
-        for (i, &(slot, steps)) in entries.iter().enumerate() {
-            ahead(&entries, i, 2 * AHEAD).for_each(|it| state.copies.prefetch_entry(it.0));
-            let entry = &mut state.copies[slot];
-            if is_applied && steps > 0 && entry.is(Flags::ROWLESS) && entry.version.age() == 0 {
-                state.tables.entry(handle).and_modify(|known| known.first_pushed.push(entry.id));
-            }
-            entry.version.0 = entry.version.0.saturating_add(u64::from(steps) * u64::from(is_applied));
+/// Takes in a block's fate, and the `news` that came with it. Returns its table if that one's copies may now be wrong.
+pub(super) fn settle(block: Block, fate: Fate, news: &News, state: &mut State) -> Option<Handle> {
+    let Block { handle, push, updates, date, entries, .. } = block;
+    let is_applied = matches!(fate, Fate::Acknowledged);
+    for (i, &(slot, steps)) in entries.iter().enumerate() {
+        ahead(&entries, i, 2 * AHEAD).for_each(|it| state.copies.prefetch_entry(it.0));
+        let entry = &mut state.copies[slot];
+        if is_applied && steps > 0 && entry.is(Flags::ROWLESS) && entry.version.age() == 0 {
+            state.tables.entry(handle).and_modify(|known| known.first_pushed.push(entry.id));
         }
-        state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
-        let lost = match fate {
-            Fate::Acknowledged => {
-                let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
-                if let Some(known) = state.tables.get_mut(&handle) {
-                    known.own_clock += rise;
-                    known.training.note_position(state.position);
-                }
-                state.reports.counts(handle).updates_acknowledged += updates;
-                continue;
+        entry.version.0 = entry.version.0.saturating_add(u64::from(steps) * u64::from(is_applied));
+    }
+    state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
+    let lost = match fate {
+        Fate::Acknowledged => {
+            let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
+            state.tables.entry(handle).and_modify(|known| known.own_clock += rise);
+            let verdict =
+                date.map_or(Verdict::InTime, |date| judge(date, news.cuts.get(push.table), state.now));
+            let counts = state.reports.counts(handle);
+            if verdict != Verdict::InTime {
+                counts.updates_overtaken += updates;
             }
-            Fate::Refused(reason) => Lost { refused: updates, unknown: 0, reason: reason.into() },
-            Fate::Unknown(reason) => Lost { refused: 0, unknown: updates, reason: reason.into() },
-        };
-        state.reports.add(Report::Lost(handle, lost));
-        spoiled.push(handle);
-    }
-    // The host cannot know whether that round has closed, and so which step the others are at.
-    if let Some(reason) = state.stream.pushes.lost_part.take().filter(|_| state.mode == Mode::Synchronous) {
-        state.reports.add(Report::Broken(reason.to_string()));
-    }
-    spoiled
+            if verdict != Verdict::Lost {
+                counts.updates_acknowledged += updates;
+                return None;
+            }
+            let why = format!(
+                "this host was paused or cut off for so long that shard {} stopped waiting for it, and rows have expired \
+                 meanwhile. Its updates are applied, but some may have started a new row. Restore a checkpoint to get \
+                 those rows back, and use a longer ttl",
+                state.shard
+            );
+            Lost { refused: 0, unknown: updates, reason: Error::from(Cause::Other(why)).into() }
+        }
+        Fate::Refused(reason) => Lost { refused: updates, unknown: 0, reason: reason.into() },
+        Fate::Unknown(reason) => Lost { refused: 0, unknown: updates, reason: reason.into() },
+    };
+    state.reports.add(Report::Lost(handle, lost));
+    // The copies have the lost updates in them.
+    state.tables.entry(handle).and_modify(|known| known.solitude.fall_behind());
+    Some(handle)
 }
 
 /// Whether the shard could take another step within the write bound.
@@ -233,18 +253,14 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut
         is_exact: state.config.cache.max_read_delay.is_zero(),
         steps_to_drain: plan.step.steps_to_drain,
         forecast: None,
-        was_cut_off: false,
-        arrivals: Vec::new(),
-        has_met: false,
-        unsent: Vec::new(),
     });
-    state.stream.pushes.add(state.now, push);
+    state.stream.pushes.add(push);
 }
 
 fn push_plainly(plan: &Plan, mut rows: &[Row], state: &mut State) {
     while !rows.is_empty() {
         let push = encode(plan, &mut rows, Room::PLAIN, state);
-        state.stream.pushes.add(state.now, push);
+        state.stream.pushes.add(push);
     }
 }
 

@@ -5,16 +5,23 @@
 //! rise, and no copy has one of the host's own updates twice.
 
 mod backoff;
-mod heard;
+mod event;
+mod heartbeat;
 mod pushes;
+mod queue;
 mod reads;
+mod round;
+mod writer;
 
 use std::time::Duration;
 
-use embank_rows::TableId;
-use embank_wire::{Full, Refusal, ReplyBody, RequestBody, Rows, Subject, Time};
+use embank_planted::planted;
+use embank_wire::{History, Landmark, Refusal, ReplyBody, RequestBody, Rows, Subject, Time};
 
-pub(crate) use self::pushes::{Block, Fate, Outgoing, Pushes};
+pub(crate) use self::event::{Fate, StreamEvent};
+use self::heartbeat::Heartbeat;
+pub(crate) use self::pushes::Pushes;
+pub(crate) use self::queue::{Block, Outgoing, WholeRows};
 pub(crate) use self::reads::{Destination, Question, ReadNumber, Reads, Section};
 
 #[derive(Default)]
@@ -22,30 +29,41 @@ pub(crate) struct Stream {
     pub pushes: Pushes,
     pub reads: Reads,
     pub is_connected: bool,
-}
-
-/// What a reply means, besides the fates of pushes.
-pub(crate) enum News {
-    /// An answer, which holds as of the given time.
-    Answer(Question, Rows, Time),
-    /// The open round waits for these hosts.
-    Waiting(Vec<u32>),
-    /// A server has no room for a push.
-    Full(Full),
-    Dropped(TableId),
-    HistoryOver,
-    /// A read can never be answered, or a push is refused for good. That push may hold no update to report as lost.
-    Invalid(String),
+    /// The history of the host's tables, and the latest entry of that which the shard has named.
+    pub seen: Landmark,
+    heartbeat: Heartbeat,
 }
 
 impl Stream {
-    /// The next request to send, and whether it was sent before.
+    /// The next request to send, and whether it was sent before. It has yet to be given its author and progress.
     pub fn poll(&mut self, now: Time) -> Option<(RequestBody, bool)> {
         if !self.is_connected {
             return None;
         }
+        self.heartbeat.is_urgent = self.pushes.awaits_word_on_writer(now);
         // A read goes as soon as the pushes that it waits for have gone, and ahead of any later ones.
-        self.reads.poll(now, &self.pushes).or_else(|| self.pushes.poll(now))
+        let request = match self.reads.poll(now, &self.pushes).or_else(|| self.pushes.poll(now)) {
+            Some(request) => request,
+            None if self.heartbeat.deadline(self.seen)? <= now => {
+                (RequestBody::Read(Heartbeat::read(self.pushes.writer.incarnation())), false)
+            }
+            None => return None,
+        };
+        if matches!(request.0, RequestBody::Read(_) | RequestBody::Push(..)) {
+            self.heartbeat.spoke_at = Some(now);
+        }
+        Some(request)
+    }
+
+    /// The next thing that has happened, in order.
+    pub fn poll_event(&mut self) -> Option<StreamEvent> {
+        self.pushes.events.pop_front()
+    }
+
+    /// Has the shard hear from the host at least once in every `interval`.
+    pub fn set_heartbeat(&mut self, interval: Option<Duration>) {
+        planted!(Bug::IdleHostIsSilent, let interval = None);
+        self.heartbeat.interval = interval;
     }
 
     /// `host` is this host's number in its job. A server may be full for `full_timeout` before that is final.
@@ -53,59 +71,57 @@ impl Stream {
         &mut self,
         now: Time,
         reply: ReplyBody,
+        at: Landmark,
         host: u32,
         full_timeout: Duration,
-    ) -> Option<News> {
+    ) {
+        let is_ours = at.history == self.seen.history;
+        match &reply {
+            _ if !is_ours => {}
+            ReplyBody::Refused { refusal: Refusal::GoneBack, .. } => self.tell(StreamEvent::GoneBack),
+            // Whatever it refuses, a shard may not have compared its log with ours yet.
+            ReplyBody::Refused { .. } => {}
+            ReplyBody::Rows(rows) if Heartbeat::is_one(rows.id) => self.see(at),
+            _ => {
+                self.heartbeat.relied_on = self.heartbeat.relied_on.max(at.position);
+                self.see(at);
+            }
+        }
         match reply {
-            ReplyBody::Opened { id, writer } => self.pushes.handle_opened(now, id, writer),
+            ReplyBody::Opened { id, writer } => {
+                self.pushes.handle_opened(now, id, writer);
+                // The shard knows no watermark of a new writer.
+                self.heartbeat.spoke_at = None;
+            }
             ReplyBody::Acknowledged { writer, applied } => self.pushes.handle_applied(now, writer, applied),
             ReplyBody::Closed { writer, applied } => self.pushes.handle_closed(now, writer, applied),
-            ReplyBody::Rows(rows) => {
-                let (question, as_of) = self.reads.handle_rows(now, &rows, &mut self.pushes)?;
-                self.pushes.heard.note(rows.position);
-                return Some(News::Answer(question, rows, as_of));
-            }
-            ReplyBody::Waiting { writer, staged, hosts, .. }
+            ReplyBody::Rows(rows) => self.handle_rows(now, rows),
+            ReplyBody::Waiting { writer, staged, hosts }
                 if self.pushes.handle_staged(now, writer, staged) =>
             {
                 // A round that waits for this very host may be waiting for a peek that was lost.
                 if !hosts.contains(&host) {
                     self.reads.handle_waiting(now);
                 }
-                return Some(News::Waiting(hosts));
+                self.tell(StreamEvent::Waiting(hosts));
             }
             ReplyBody::Waiting { .. } | ReplyBody::Remembers { .. } | ReplyBody::Routes(_) => {}
-            ReplyBody::Refused { subject: Subject::Read(id), refusal } => {
-                self.reads.handle_refusal(now, id, &refusal, &mut self.pushes)?;
-                return match refusal {
-                    Refusal::HistoryChanged => Some(News::HistoryOver),
-                    Refusal::Invalid(why) => Some(News::Invalid(why)),
-                    _ => None,
-                };
-            }
             ReplyBody::Refused { subject, refusal } => {
-                self.pushes.handle_refusal(now, subject, &refusal, full_timeout)?;
-                return match refusal {
-                    Refusal::HistoryChanged => Some(News::HistoryOver),
-                    Refusal::Full(full) => Some(News::Full(full)),
-                    Refusal::Dropped(table) => Some(News::Dropped(table)),
-                    Refusal::Invalid(why) => Some(News::Invalid(why)),
-                    _ => None,
-                };
+                self.handle_refusal(now, subject, refusal, full_timeout)
             }
         }
-        None
     }
 
-    /// Whether the shard has shown, since this was last asked, that it has lost some of what it had committed.
-    pub fn take_gone_back(&mut self) -> bool {
-        std::mem::take(&mut self.pushes.has_gone_back)
+    /// Starts on a `history`, of whose log nothing is known.
+    pub fn begin_history(&mut self, history: History) {
+        self.seen = Landmark { history, ..Landmark::default() };
+        self.heartbeat = Heartbeat::default();
     }
 
     /// The connection behind the shard has changed, so all that is unanswered is sent again.
     pub fn handle_link(&mut self, is_connected: bool) {
         self.is_connected = is_connected;
-        self.pushes.heard.note_outage();
+        self.heartbeat.spoke_at = None;
         self.pushes.handle_reset();
         self.reads.handle_reset();
     }
@@ -117,6 +133,50 @@ impl Stream {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.pushes.deadline().into_iter().chain(self.reads.deadline()).min()
+        let all = [self.pushes.deadline(), self.reads.deadline(), self.heartbeat.deadline(self.seen)];
+        all.into_iter().flatten().min().filter(|_| self.is_connected)
+    }
+
+    fn handle_rows(&mut self, now: Time, rows: Rows) {
+        let present = self.pushes.writer.incarnation();
+        if let Some(writer) = present.writer.filter(|_| rows.id == Heartbeat::id(present)) {
+            self.pushes.handle_applied(now, writer, rows.applied);
+        } else if let Some((question, as_of)) = self.reads.handle_rows(now, &rows, &mut self.pushes) {
+            self.tell(StreamEvent::Answer(question, rows, as_of));
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Time, subject: Subject, refusal: Refusal, full_timeout: Duration) {
+        let is_news = match subject {
+            Subject::Read(id) if id == Heartbeat::id(self.pushes.writer.incarnation()) => {
+                if refusal == Refusal::UnknownWriter {
+                    self.pushes.handle_forgotten();
+                }
+                false
+            }
+            Subject::Read(id) => self.reads.handle_refusal(now, id, &refusal, &mut self.pushes).is_some(),
+            _ => self.pushes.handle_refusal(now, subject, &refusal, full_timeout),
+        };
+        match refusal {
+            _ if !is_news => {}
+            Refusal::HistoryChanged => self.tell(StreamEvent::HistoryOver),
+            Refusal::Invalid(why) => self.tell(StreamEvent::Invalid(why)),
+            _ if matches!(subject, Subject::Read(_)) => {}
+            Refusal::Full(full) => self.tell(StreamEvent::Full(full)),
+            Refusal::Dropped(table) => self.tell(StreamEvent::Dropped(table)),
+            Refusal::NotAlone(table) => self.tell(StreamEvent::NotAlone(table)),
+            Refusal::Disagreed(claims) => self.tell(StreamEvent::Agreed(claims)),
+            _ => {}
+        }
+    }
+
+    fn see(&mut self, at: Landmark) {
+        if at.position > self.seen.position {
+            self.seen = at;
+        }
+    }
+
+    fn tell(&mut self, event: StreamEvent) {
+        self.pushes.events.push_back(event);
     }
 }

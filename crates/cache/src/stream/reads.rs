@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use embank_rows::number;
 use embank_wire::{
-    InForecast, LogIndex, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, Sequence, TableRead, Time,
-    WantedRows,
+    Author, InForecast, LogIndex, Progress, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, Sequence,
+    TableRead, Time, WantedRows,
 };
 
 use super::backoff::Backoff;
-use super::pushes::{Incarnation, Pushes};
+use super::event::StreamEvent;
+use super::pushes::Pushes;
+use super::writer::Incarnation;
 use crate::arena::BatchRows;
 use crate::command::Ticket;
 use crate::config::{JobSpec, Table};
@@ -53,6 +55,8 @@ pub(crate) enum Destination {
     Leases(Vec<u32>),
     /// To a trainer's exact read, after so many of this shard's rows.
     Trainer { ticket: Ticket, rows: Arc<BatchRows>, offset: usize },
+    /// It has none, and only asks for the table's generation. The call with this ticket waits for that.
+    Generations(Option<Ticket>),
 }
 
 #[derive(Default)]
@@ -142,13 +146,13 @@ impl Reads {
         let mut unsent = self.pending.iter_mut().filter(|pending| pending.attempt.is_none());
         let (after, pending) = unsent.find_map(|it| Some((pushes.sequence_of(it.question.after)?, it)))?;
         self.last_request = self.last_request.next();
-        let (id, writer) = (self.last_request, pushes.incarnation());
+        let (id, writer) = (self.last_request, pushes.writer.incarnation());
         pending.attempt = Some(Attempt {
             id,
             sent_at: now,
             writer,
             position: self.position,
-            acknowledged: pushes.acknowledged(),
+            acknowledged: pushes.writer.acknowledged,
         });
         let Question { kind, confirm, ref sections, answer_bytes, .. } = pending.question;
         self.backoff.sent(now, answer_bytes);
@@ -157,7 +161,17 @@ impl Reads {
             revision: table.info.revision,
             rows: rows.clone(),
         });
-        let read = Read { id, writer: writer.writer, after, confirm, kind, tables: tables.collect() };
+        let (author, progress) = (Author::default(), Progress::default());
+        let read = Read {
+            id,
+            writer: writer.writer,
+            after,
+            confirm,
+            kind,
+            tables: tables.collect(),
+            author,
+            progress,
+        };
         Some((RequestBody::Read(read), std::mem::replace(&mut pending.was_sent, true)))
     }
 
@@ -170,7 +184,9 @@ impl Reads {
     ) -> Option<(Question, Time)> {
         let i = self.position_of(rows.id)?;
         let attempt = self.pending[i].attempt.take()?;
-        pushes.has_gone_back |= rows.position < attempt.position || rows.applied < attempt.acknowledged;
+        if rows.position < attempt.position || rows.applied < attempt.acknowledged {
+            pushes.events.push_back(StreamEvent::GoneBack);
+        }
         // An earlier read may have been lost, and answers to later ones must not put off its retry for ever.
         if !self.pending.iter().filter_map(|it| it.attempt).any(|earlier| earlier.id < attempt.id) {
             self.handle_waiting(now);
@@ -210,8 +226,8 @@ impl Reads {
         let i = self.position_of(id)?;
         let attempt = self.pending[i].attempt.take()?;
         self.backoff.refused(now);
-        if *refusal == Refusal::UnknownWriter && attempt.writer == pushes.incarnation() {
-            pushes.handle_forgotten(refusal);
+        if *refusal == Refusal::UnknownWriter && attempt.writer == pushes.writer.incarnation() {
+            pushes.handle_forgotten();
         }
         Some(())
     }

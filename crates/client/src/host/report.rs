@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use embank_cache::JobSpec;
 use embank_wire::Time;
 use embank_wire::activity::{Activity, Holdings, WorkerReport};
 
@@ -35,8 +34,6 @@ impl Reporter {
         }
         let done = total.since(&self.reported);
         self.reported = total;
-        let job = shared.config.job.iter().filter(|job| job.is_synchronous && job.hosts > 1);
-        let jobs = job.filter(|_| held.unacknowledged > 0).map(|job| JobSpec::id_of(&job.name)).collect();
-        Some(WorkerReport { done, held, jobs })
+        Some(WorkerReport { done, held })
     }
 }

@@ -61,15 +61,14 @@ impl Trainer {
 
     fn counts(&self, table: Option<Handle>) -> Counts {
         let (shared, trainers) = (&self.host.shared, self.trainers());
-        let trains_since =
-            table.map(|table| shared.state.lock().group.trains_since(table)).unwrap_or_default();
+        let claim = table.map(|table| shared.state.lock().group.claim(self.rank, table)).unwrap_or_default();
         let table =
             table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
         let agent = (trainers > 1).then(|| {
             let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
             AgentStats { pid: std::process::id(), trainers, cpu_us: cpu.as_micros() as u64 }
         });
-        Counts { table, traffic: *shared.traffic.lock(), agent, trains_since }
+        Counts { table, traffic: *shared.traffic.lock(), agent, claim }
     }
 
     fn count_wait(&self, operation: &Operation, wait: Duration) {

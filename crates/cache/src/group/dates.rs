@@ -1,0 +1,65 @@
+//! Which call dates each update. An update is made when its trainer first calls with it, however long the call is
+//! blocked and however often it is repeated. The partitions note where their shards' logs were at that moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use embank_wire::Time;
+
+use super::Orders;
+use crate::command::{Order, Ticket};
+use crate::config::{Handle, Rank};
+
+/// A date goes by the ticket of the call for which it was noted.
+#[derive(Default)]
+pub(super) struct Dates {
+    trained: BTreeSet<Handle>,
+    /// The date that was noted since the last step, if any. Later calls share it, since too early a date is safe.
+    latest: Option<Ticket>,
+    /// For each call that waits to be accepted.
+    waiting: BTreeMap<Ticket, Ticket>,
+    /// For each trainer whose last call has failed, and may be repeated.
+    failed: BTreeMap<Rank, Ticket>,
+    /// The earliest among what is handed over of the next step.
+    handed_over: Option<Ticket>,
+}
+
+impl Dates {
+    /// Dates a `call` that has gradients for these `tables`.
+    pub fn begin(
+        &mut self,
+        at: Time,
+        rank: Rank,
+        call: Ticket,
+        tables: impl Iterator<Item = Handle>,
+        out: &mut Orders,
+    ) {
+        let new = Vec::from_iter(tables.filter(|&table| self.trained.insert(table)));
+        if !new.is_empty() {
+            out.send(Order::Train(new));
+        }
+        let date = self.failed.remove(&rank).or(self.latest).unwrap_or_else(|| {
+            out.send(Order::Date { call, at });
+            *self.latest.insert(call)
+        });
+        self.waiting.insert(call, date);
+    }
+
+    pub fn accept(&mut self, call: Ticket) {
+        self.handed_over = self.handed_over.into_iter().chain(self.waiting.remove(&call)).min();
+    }
+
+    /// Ends a call. Unless it was accepted, the trainer's next one takes over its date.
+    pub fn end(&mut self, rank: Rank, call: Ticket) {
+        if let Some(date) = self.waiting.remove(&call) {
+            self.failed.entry(rank).and_modify(|earlier| *earlier = date.min(*earlier)).or_insert(date);
+        }
+    }
+
+    /// Returns [`crate::command::JointStep::calls`] for the step that is taken now.
+    pub fn take_step(&mut self, out: &mut Orders) -> Range<Ticket> {
+        self.latest = None;
+        let unfinished = self.waiting.values().chain(self.failed.values()).min().copied();
+        self.handed_over.take().expect("a step has a call")..unfinished.unwrap_or_else(|| out.ticket())
+    }
+}

@@ -1,0 +1,39 @@
+//! All that a stream tells its owner.
+
+use embank_rows::TableId;
+use embank_wire::{Claim, Error, Full, Rows, Time};
+
+use super::queue::Block;
+use super::reads::Question;
+
+pub(crate) enum StreamEvent {
+    /// An answer, which holds as of the given time.
+    Answer(Question, Rows, Time),
+    Settled(Block, Fate),
+    /// A part of a round was given up, for this reason. It may have had no rows.
+    PartLost(Error),
+    /// A synchronous round has closed.
+    RoundClosed,
+    /// The open round waits for these hosts.
+    Waiting(Vec<u32>),
+    /// The open round is sent again under these generations, on which the job's hosts agree.
+    Agreed(Vec<(TableId, Claim)>),
+    /// Somebody else has changed this table, so its rows go as merged updates.
+    NotAlone(TableId),
+    /// A server has no room for a push.
+    Full(Full),
+    Dropped(TableId),
+    HistoryOver,
+    /// The shard lacks some of what it had committed.
+    GoneBack,
+    /// A read can never be answered, or a push is refused for good. That push may hold no update to report as lost.
+    Invalid(String),
+}
+
+/// What became of a block.
+#[derive(Clone)]
+pub(crate) enum Fate {
+    Acknowledged,
+    Refused(Error),
+    Unknown(Error),
+}

@@ -1,0 +1,56 @@
+//! What only applies to the pushes that are parts of a round.
+
+use embank_wire::{Claim, Forecast, PerTable};
+
+use super::pushes::Pushes;
+
+/// Whether to repeat an open round's first part, which a shard answers with whom it waits for.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Inquiry {
+    #[default]
+    Unwanted,
+    Due,
+    /// It has been repeated since the parts were last sent.
+    Made,
+}
+
+impl Pushes {
+    /// The question stands until it is taken back, through new primaries and rounds that have yet to open.
+    pub fn ask_who_is_missing(&mut self, asks: bool) {
+        self.inquiry = if asks { Inquiry::Due } else { Inquiry::Unwanted };
+    }
+
+    /// Adds a `forecast` to the last part that was just added.
+    pub fn add_forecast(&mut self, forecast: Forecast) {
+        if let Some(tag) = self.queue.pushes.iter_mut().rev().find_map(|push| push.tag.as_mut()) {
+            tag.forecast = Some(forecast);
+        }
+    }
+
+    /// Says that the part which was just added only continues the one before it, by naming no rates.
+    pub fn mark_continuation(&mut self) {
+        if let Some(tag) = self.queue.pushes.back_mut().and_then(|push| push.tag.as_mut()) {
+            tag.rates = Vec::new();
+        }
+    }
+
+    /// Gives the open round the `claims` that its hosts have agreed on. So it does for the rows that did not fit in it.
+    pub fn reclaim_round(&mut self, claims: &PerTable<Claim>) {
+        let of_round = self.queue.pushes.iter_mut().skip_while(|push| push.tag.is_none());
+        for push in of_round.filter(|push| push.blocks.iter().all(|block| !block.push.rows.is_overwrite())) {
+            push.claims = claims.clone();
+        }
+    }
+
+    /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.
+    pub fn leave_rounds(&mut self) {
+        if self.queue.pushes.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
+            self.handle_reset();
+        }
+    }
+
+    /// Giving up on those would end a synchronous job, although it has lost nothing.
+    pub(super) fn has_only_empty_parts(&self) -> bool {
+        self.pending().len() > 0 && self.pending().all(|push| push.is_synchronous() && push.blocks.is_empty())
+    }
+}
