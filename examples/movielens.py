@@ -8,6 +8,7 @@ factorisation that predicts whether a user gives a film four stars or more.
 
 import argparse
 import copy
+import re
 import sys
 from pathlib import Path
 
@@ -18,6 +19,7 @@ import embank
 import embank.torch
 
 DIM, BATCH, LR = 16, 1024, 0.05
+RATING = re.compile(r"(\d{1,8})::(\d{1,8})::([0-5](?:\.[05])?)::\d+")
 
 
 class Factorisation(nn.Module):
@@ -37,9 +39,16 @@ class Factorisation(nn.Module):
 
 def read(file: Path) -> tuple[Tensor, Tensor]:
     """Each rating's user and film, and its label, in a random order."""
-    ratings = torch.tensor([list(map(int, line.split("::"))) for line in file.read_text().splitlines()])
-    ratings = ratings[torch.randperm(len(ratings))]
-    return ratings[:, :2], (ratings[:, 2] >= 4).float()
+    rows = []
+    for number, line in enumerate(file.read_text(encoding="utf-8-sig").splitlines(), 1):
+        if match := RATING.fullmatch(line.strip()):
+            rows.append((int(match[1]), int(match[2]), float(match[3]) >= 4))
+        elif line.strip():
+            raise ValueError(f"line {number} must be user::film::stars::time, not {line[:60]!r}")
+    if len(rows) < 2:
+        raise ValueError(f"it has {len(rows)} ratings, too few to train on some and test on others")
+    ratings = torch.tensor(rows)[torch.randperm(len(rows))]
+    return ratings[:, :2], ratings[:, 2].float()
 
 
 def train(model: nn.Module, optimizer: torch.optim.Optimizer, loader, epochs: int) -> None:
@@ -55,10 +64,12 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="the folder that holds ratings.dat")
     parser.add_argument("--epochs", type=int, default=2)
     options = parser.parse_args()
-    if not (file := options.folder / "ratings.dat").exists():
-        sys.exit(f"error: {file} does not exist")
+    file = options.folder / "ratings.dat"
     torch.manual_seed(0)
-    ids, labels = read(file)
+    try:
+        ids, labels = read(file)
+    except (OSError, ValueError) as error:
+        sys.exit(f"error: {file}: {error}")
     split = len(ids) * 9 // 10
     loader = list(zip(ids[:split].split(BATCH), labels[:split].split(BATCH), strict=True))
 

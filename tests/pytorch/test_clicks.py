@@ -1,9 +1,10 @@
-"""The example's reader of Criteo's files."""
+"""The examples' readers of Criteo's and MovieLens's files."""
 
 import gzip
 import math
 
 import clicks
+import movielens
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -54,9 +55,13 @@ def test_ranks_get_equal_shares_and_can_start_late(tmp_path, name):
     [
         ("day.tsv", 0, "2", "column 1 must be 0 or 1, not '2'"),
         ("day.tsv", 3, "1.5", "column 4 must be an integer"),
+        ("day.tsv", 3, "1.000", "column 4 must be an integer"),
+        ("day.tsv", 20, "1.2E+71", "column 21 must be up to 8 hex digits"),
+        ("day.tsv", 39, '"ab', "a quote is misplaced"),
+        ("day.parquet", 3, math.inf, "column 4 must be finite"),
         ("day.gz", 20, "xyz", "column 21 must be up to 8 hex digits"),
         ("day.tsv", 20, "a\tb", "41 tab-separated columns"),
-        ("day.parquet", 0, None, "the label must be 0 or 1"),
+        ("day.parquet", 0, None, "column 1 must be 0 or 1, not None"),
         ("day.parquet", 20, "xyz", ".*xyz"),
     ],
 )
@@ -74,6 +79,141 @@ def test_a_truncated_or_missing_file_is_named(tmp_path, name):
     for unreadable in path, tmp_path / "missing":
         with pytest.raises(clicks.BadData, match=unreadable.name):
             list(clicks.read([unreadable], 5))
+
+
+NAMES = ["label", *(f"I{at}" for at in range(1, 14)), *(f"C{at}" for at in range(1, 27))]
+# Every cell differs from all others, and every column but the label has a gap.
+CELLS = [
+    [row % 2, *(None if row == at else 4096 + 40 * row + at for at in range(1, 40))] for row in range(40)
+]
+
+
+def assert_reads_the_cells(path):
+    [batch] = clicks.read([path], 64)
+    assert batch.labels.tolist() == [row[0] for row in CELLS]
+    counts = torch.tensor([[it or 0 for it in row[1:14]] for row in CELLS])
+    assert batch.numbers.double().expm1().round().long().equal(counts)
+    ids = [[field << 56 | (it or 1 << 55) for field, it in enumerate(row[14:])] for row in CELLS]
+    assert batch.ids.tolist() == ids
+
+
+def parquet(folder, ids=lambda it: it, reshape=lambda it: it):
+    columns = [pa.array(it) for it in zip(*CELLS, strict=True)]
+    pq.write_table(reshape(pa.table([*columns[:14], *map(ids, columns[14:])], NAMES)), folder / "day.parquet")
+    return folder / "day.parquet"
+
+
+def text(delimiter="\t", count="{}", cell="{}", header=None, step=1):
+    forms = [count] * 14 + ["{:08x}"] * 26
+    rows = [
+        ["" if it is None else form.format(it) for form, it in zip(forms, row, strict=True)] for row in CELLS
+    ]
+    lines = [header, *rows] if header else rows
+    return "".join(delimiter.join(map(cell.format, line[::step])) + "\n" for line in lines)
+
+
+def cases(name, **values):
+    return pytest.mark.parametrize(name, list(values.values()), ids=list(values))
+
+
+@cases(
+    "ids",
+    int32=lambda it: it.cast("int32"),
+    uint64=lambda it: it.cast("uint64"),
+    floats=lambda it: it.cast("float64"),
+    floats_with_nan=lambda it: it.cast("float32").fill_null(math.nan),
+    decimals=lambda it: it.cast(pa.decimal128(20)),
+    categories=lambda it: pa.array([at and f"{at:X}" for at in it.to_pylist()]).dictionary_encode(),
+    bytes=lambda it: pa.array([b"%x" % at if at else b"" for at in it.to_pylist()]),
+)
+def test_an_id_is_the_same_whatever_type_parquet_stores_it_in(tmp_path, ids):
+    assert_reads_the_cells(parquet(tmp_path, ids))
+
+
+@pytest.mark.parametrize(("kind", "value"), [("float32", 2.0**24), ("float64", -(2.0**53)), ("float64", 0.5)])
+def test_an_id_that_a_float_may_have_rounded_is_refused(tmp_path, kind, value):
+    with pytest.raises(clicks.BadData, match="column 15 must be stored as an integer"):
+        clicks.check([parquet(tmp_path, lambda it: pa.array([value] * len(it), kind))])
+
+
+@cases(
+    "reshape",
+    sorted=lambda it: it.select(sorted(NAMES)),
+    with_an_index=lambda it: it.append_column("__index_level_0__", [range(40)]),
+    other_names=lambda it: it.rename_columns(
+        ["y", *(f"int_{at}" for at in range(13)), *(f"cat_{at}" for at in range(26))]
+    ).select(range(39, -1, -1)),
+    numbered=lambda it: it.rename_columns([f"_c{at}" for at in range(40)]).select(sorted(range(40), key=str)),
+)
+def test_columns_go_by_their_names(tmp_path, reshape):
+    assert_reads_the_cells(parquet(tmp_path, reshape=reshape))
+
+
+@cases(
+    "reshape",
+    unknown=lambda it: it.rename_columns([f"{name}_x" for name in NAMES]),
+    twice=lambda it: it.rename_columns([*NAMES[:-1], "C1"]),
+    no_label=lambda it: it.drop_columns("label"),
+)
+def test_names_that_do_not_give_the_roles_are_refused(tmp_path, reshape):
+    with pytest.raises(clicks.BadData, match="Name them label, I1 to I13 and C1 to C26"):
+        clicks.check([parquet(tmp_path, reshape=reshape)])
+
+
+@cases(
+    "saved",
+    blank_lines="\n" + text().replace("\n", "\n\n") + "\t" * 39,
+    windows="\ufeff" + text().replace("\n", "\r\n"),
+    no_last_newline=text()[:-1],
+    trailing_delimiter=text().replace("\n", "\t\n"),
+    float_counts=text(count="{}.0"),
+    commas=text(",", header=NAMES),
+    quoted_and_reversed=text(";", cell='"{}"', header=NAMES, step=-1),
+    padded=text(", ", header=NAMES),
+    numbered=text(header=range(40)),
+)
+@pytest.mark.parametrize("name", ["day.txt", "DAY.GZ"])
+def test_text_is_read_as_people_save_it(tmp_path, saved, name):
+    (tmp_path / name).write_bytes(gzip.compress(saved.encode()) if "GZ" in name else saved.encode())
+    assert_reads_the_cells(tmp_path / name)
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("bad.tsv", b"", "is empty"),
+        ("bad.csv", ",".join(NAMES).encode(), "is empty"),
+        ("bad.gz", gzip.compress(b"\n"), "is empty"),
+        ("bad.gz", gzip.compress(b"")[:10] + b"\xff" * 20, "decompressing"),
+        ("bad.parquet", b"", "0 bytes"),
+        ("bad.tsv", text().encode("utf-16"), "not UTF-8"),
+    ],
+    ids=range(6),
+)
+def test_an_empty_or_unreadable_file_is_named_before_the_first_batch(tmp_path, name, content, message):
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(clicks.BadData, match=f"{name}.*{message}"):
+        next(clicks.read([parquet(tmp_path), tmp_path / name], 5))
+
+
+def test_data_that_is_too_little_for_one_step_is_refused(tmp_path):
+    with pytest.raises(clicks.BadData, match="2 batches for 3 ranks"):
+        next(clicks.read([parquet(tmp_path)], 20, ranks=3))
+
+
+def test_ratings_are_read_as_people_save_them(tmp_path):
+    (tmp_path / "ratings.dat").write_bytes(b"\xef\xbb\xbf1::20::4::9\r\n\r\n3::40::3.5::9 \r\n\r\n")
+    ids, labels = movielens.read(tmp_path / "ratings.dat")
+    assert sorted(zip(ids.tolist(), labels.tolist(), strict=True)) == [([1, 20], 1), ([3, 40], 0)]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"), [("", "0 ratings"), ("1::2::3::4\n1::2::3", "line 2"), ("1::2::978::4", "line 1")]
+)
+def test_ratings_that_are_missing_or_malformed_are_named(tmp_path, content, message):
+    (tmp_path / "ratings.dat").write_text(content)
+    with pytest.raises(ValueError, match=message):
+        movielens.read(tmp_path / "ratings.dat")
 
 
 def test_auc_counts_ties_as_half():
