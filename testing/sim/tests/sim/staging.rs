@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use embank_sim::{Counters, Plan, World};
 
+use crate::seeds::{map_seeds, total};
+
 pub const SEEDS: u64 = 10;
 
 pub fn seconds(count: f64) -> Duration {
@@ -13,12 +15,10 @@ pub fn seconds(count: f64) -> Duration {
 /// Stages `scenario` on a running cluster with one shard, for several seeds. Returns what happened in all.
 pub fn stage(
     servers: u32,
-    adjust: impl Fn(&mut Plan),
-    scenario: impl Fn(&mut World, usize, usize),
+    adjust: impl Fn(&mut Plan) + Sync,
+    scenario: impl Fn(&mut World, usize, usize) + Sync,
 ) -> Counters {
-    let mut total = Counters::new();
-    for seed in 0..SEEDS {
-        println!("seed {seed}");
+    total(map_seeds(SEEDS, |seed| {
         let mut plan = Plan::calm(seed, servers, 1);
         adjust(&mut plan);
         let mut world = World::new(plan);
@@ -27,9 +27,8 @@ pub fn stage(
         world.take_longest_wait();
         let holders = world.holders(0);
         scenario(&mut world, holders[0], holders[holders.len() - 1]);
-        world.finish().into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times);
-    }
-    total
+        world.finish()
+    }))
 }
 
 pub fn as_is(_: &mut Plan) {}

@@ -1,14 +1,12 @@
 //! What operators do, at any moment: no copy may be deleted or given up while it could be the best one.
 
-#[allow(dead_code, reason = "other scenarios use the rest")]
-mod staging;
-
 use embank_placement::{Change, RowsHeld};
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Server};
 use embank_sim::{DiskFault, Fault, Mode, Stop, World};
 use embank_wire::Retention;
 
+use crate::seeds::all_seeds;
 use crate::staging::{as_is, seconds, slow_copy, stage, trains, wait};
 
 const ACCEPT_LOSS: Fault = Fault::Change(Change::AcceptLoss { shard: ShardId(0) });
@@ -171,7 +169,5 @@ fn a_primary_that_has_heard_of_a_new_retention_writes_nothing_under_the_old_one(
 
 #[test]
 fn random_seeds_with_an_operator_keep_the_promises() {
-    for seed in 0..30 {
-        assert_eq!(Mode::Operator.run(seed).map(drop), Ok(()), "seed {seed}");
-    }
+    all_seeds(Mode::Operator, 30);
 }

@@ -1,27 +1,12 @@
 //! The simulator is trusted because it catches these bugs. Each must fail for the reason given.
 
-mod seeds;
-
 use embank_planted::Bug;
 use embank_sim::Mode;
 
-use crate::seeds::first_seed;
-
-/// Far more than any of them needs, so that a change to the simulator does not make this flaky.
-const SEEDS: u64 = 2000;
+use crate::seeds::assert_caught_in;
 
 fn assert_caught(bug: Bug, reasons: &[&str]) {
     assert_caught_in(Mode::Undeclared, bug, reasons);
-}
-
-fn assert_caught_in(mode: Mode, bug: Bug, reasons: &[&str]) {
-    let is_caught = |seed| {
-        let result = embank_planted::with(bug, || mode.run(seed));
-        result.is_err_and(|why| reasons.iter().any(|reason| why.contains(reason)))
-    };
-    let seed = first_seed(SEEDS, is_caught).unwrap_or_else(|| panic!("{bug:?} passed {SEEDS} seeds"));
-    println!("{bug:?} is caught by seed {seed}");
-    assert_eq!(mode.run(seed).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
 }
 
 #[test]

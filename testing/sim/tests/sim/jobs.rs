@@ -1,9 +1,5 @@
 //! The promises hold for every kind of job, and the random runs really reach what they are meant to test.
 
-mod seeds;
-#[allow(dead_code, reason = "the other scenarios use the rest")]
-mod staging;
-
 use embank_sim::Host::Worker;
 use embank_sim::{Counters, Fault, Mode, Plan, Stop, Training};
 

@@ -1,7 +1,5 @@
 //! Telling failures apart, and what the map may call a healthy shard.
 
-mod staging;
-
 use embank_placement::Change;
 use embank_sim::Host::{Coordinator, Server, Worker};
 use embank_sim::{DiskFault, Fault, Plan, Stop, World};

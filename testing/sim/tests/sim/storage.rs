@@ -1,15 +1,11 @@
 //! Files that rot while their server runs, copies and replays, and rows that are removed.
 
-mod seeds;
-#[allow(dead_code, reason = "the other scenarios use the rest")]
-mod staging;
-
 use embank_planted::Bug;
-use embank_sim::Host::{Server, Worker};
+use embank_sim::Host::{Etcd, Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
-use crate::seeds::all_seeds;
-use crate::staging::{is_led_by, seconds, slow_copy, stage, trains, wait};
+use crate::seeds::{all_seeds, assert_caught_within, map_seeds};
+use crate::staging::{SEEDS, is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
 fn files_that_rot_on_both_holders_of_an_idle_shard_are_repaired_before_a_power_cut() {
@@ -92,7 +88,7 @@ fn a_primary_that_is_asked_to_stop_serves_on_while_its_restarted_backup_replays_
 #[test]
 fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
     let time_to_heal = |returns: bool| {
-        let longest = std::cell::Cell::new(seconds(0.0));
+        let times = std::sync::Mutex::new(Vec::new());
         stage(
             3,
             |plan| plan.replica.copy_bytes_per_s = 1024,
@@ -107,10 +103,10 @@ fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
                     world.inject(Fault::Start(Server(backup)));
                 }
                 wait(world, |world| world.map().is_redundant());
-                longest.set(longest.get().max(world.now() - began));
+                times.lock().unwrap().push(world.now() - began);
             },
         );
-        longest.get()
+        times.into_inner().unwrap().into_iter().max().unwrap()
     };
     let (with_it, without_it) = (time_to_heal(true), time_to_heal(false));
     assert!(with_it < without_it + seconds(0.3), "{with_it:?} against {without_it:?}");
@@ -129,19 +125,17 @@ fn every_update_counts_once_though_its_row_is_removed_while_in_use() {
 #[test]
 fn every_promise_holds_while_rows_are_admitted_expire_and_return() {
     let events = ["updates not admitted", "rows expired", "rows evicted by shards", "checkpoints of changes"];
-    let run = |seed| Mode::Retention.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    let runs = Vec::from_iter((0..50).map(run));
+    let counters = all_seeds(Mode::Retention, 50);
     for event in events {
-        assert!(runs.iter().filter_map(|counters| counters.get(event)).sum::<u64>() > 1000, "{event}");
+        assert!(counters[event] > 1000, "{event}");
     }
 }
 
 #[test]
 fn every_promise_holds_while_a_retention_is_set_changed_and_lifted_also_in_outages() {
-    let run = |seed| Mode::LateRetention.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    let runs = Vec::from_iter((0..50).map(run));
+    let counters = all_seeds(Mode::LateRetention, 50);
     for event in ["rows expired", "rows evicted by shards"] {
-        assert!(runs.iter().filter_map(|counters| counters.get(event)).sum::<u64>() > 100, "{event}");
+        assert!(counters[event] > 100, "{event}");
     }
 }
 
@@ -149,6 +143,38 @@ fn every_promise_holds_while_a_retention_is_set_changed_and_lifted_also_in_outag
 #[test]
 fn the_seed_in_which_a_pause_aged_rows_keeps_the_promises() {
     assert_eq!(Mode::LateRetention.run(7_200_080).map(drop), Ok(()));
+}
+
+/// The pause hides the start of each lapse, so that what the primary sees of it is short enough to pass for a hitch.
+#[test]
+fn a_lapse_of_the_lease_that_begins_in_a_pause_ages_no_row() {
+    map_seeds(SEEDS, |seed| {
+        let mut world = World::new(Plan::calm(seed, 2, 1));
+        world.watch_retention();
+        assert!(trains(&mut world, 2.0));
+        // Nobody may replace the backup.
+        world.inject(Fault::Pause(Etcd));
+        let [primary, backup] = world.holders(0)[..] else { panic!("no pair") };
+        let serves = |world: &World| world.replica(primary, 0).unwrap().is_serving();
+        let links = vec![(Server(backup), Server(primary))];
+        for _ in 0..10 {
+            world.inject(Fault::Cut(links.clone()));
+            world.inject(Fault::Pause(Server(primary)));
+            world.run_for(seconds(0.85));
+            world.inject(Fault::Resume(Server(primary)));
+            world.run_for(seconds(0.55));
+            assert!(!serves(&world));
+            world.inject(Fault::Mend(links.clone()));
+            wait(&mut world, serves);
+            world.run_for(seconds(1.0));
+        }
+        world.finish();
+    });
+}
+
+#[test]
+fn the_seed_in_which_a_lapse_of_the_lease_aged_rows_keeps_the_promises() {
+    assert_eq!(Mode::Retention.run(9_101_613).map(drop), Ok(()));
 }
 
 #[test]
@@ -166,10 +192,7 @@ fn a_short_pause_before_a_clean_stop_is_judged_like_any_other() {
 
 #[test]
 fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
-    let run = |seed| Mode::Admission.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    assert!(
-        (0..50).map(run).filter_map(|counters| counters.get("rows admitted").copied()).sum::<u64>() > 1000
-    );
+    assert!(all_seeds(Mode::Admission, 50)["rows admitted"] > 1000);
 }
 
 fn run_removals(mode: Mode) {
@@ -178,6 +201,5 @@ fn run_removals(mode: Mode) {
 
 #[test]
 fn a_removed_row_that_returns_after_a_restart_is_caught() {
-    let run = |seed| embank_planted::with(Bug::RemovedRowReturns, || Mode::Removals.run(seed));
-    assert!((0..100).any(|seed| run(seed).is_err_and(|why| why.contains("resurrected"))));
+    assert_caught_within(100, Mode::Removals, Bug::RemovedRowReturns, &["resurrected"]);
 }

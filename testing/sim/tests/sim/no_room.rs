@@ -5,6 +5,8 @@ use std::time::Duration;
 use embank_planted::Bug;
 use embank_sim::{Fault, Host, Mode, Plan, Stop, World};
 
+use crate::seeds::{each_seed, map_seeds};
+
 const SEEDS: u64 = 3;
 
 /// Trains until the tables are full, gives each server a budget of which it uses `percent`, and kills server 0.
@@ -36,11 +38,11 @@ fn lose_a_server(seed: u64, servers: usize, shards: u32, percent: u64) -> World 
 
 #[test]
 fn one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent() {
-    for seed in 0..SEEDS {
+    map_seeds(SEEDS, |seed| {
         let world = lose_a_server(seed, 12, 48, 80);
         assert!(world.is_fully_replicated(), "{}", world.describe());
         world.finish();
-    }
+    });
 }
 
 #[test]
@@ -65,6 +67,11 @@ fn copying_without_asking_for_room_is_caught() {
 
 #[test]
 fn forty_random_seeds_with_little_memory_keep_the_promises() {
-    let run = |seed| Mode::LittleMemory.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    assert!((0..40).map(run).filter(|counters| counters.contains_key("copies without room")).count() > 5);
+    assert!(
+        each_seed(Mode::LittleMemory, 40)
+            .iter()
+            .filter(|counters| counters.contains_key("copies without room"))
+            .count()
+            > 5
+    );
 }

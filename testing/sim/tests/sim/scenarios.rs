@@ -3,16 +3,13 @@
 //! The oracle runs throughout, and every scenario ends with [`World::finish`], so each also shows that
 //! all acknowledged updates are there once and that the cluster becomes whole again.
 
-mod seeds;
-mod staging;
-
 use embank_placement::{Change, Durability, RowsHeld};
 use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
-use crate::seeds::all_seeds;
+use crate::seeds::{all_seeds, map_seeds};
 use crate::staging::{SEEDS, as_is, is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
@@ -539,7 +536,7 @@ fn training_goes_on_if_etcd_fails_in_the_middle_of_a_planned_move() {
 
 #[test]
 fn training_goes_on_whoever_is_told_of_a_step_of_a_planned_move_before_the_coordinator_dies() {
-    for seed in 0..3 {
+    map_seeds(3, |seed| {
         // A drain of a primary takes it through every kind of step.
         for (steps, told) in (1..=5).flat_map(|steps| (0..5).map(move |told| (steps, told))) {
             let mut world = World::new(Plan::calm(seed, 3, 1));
@@ -563,7 +560,7 @@ fn training_goes_on_whoever_is_told_of_a_step_of_a_planned_move_before_the_coord
             world.inject(Fault::Mend(links));
             world.finish();
         }
-    }
+    });
 }
 
 #[test]
@@ -720,9 +717,7 @@ fn a_cluster_grows_from_four_to_eight_shrinks_to_three_and_restarts_with_no_wait
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
-        assert_eq!(Mode::Undeclared.run(seed), Mode::Undeclared.run(seed));
-    }
+    map_seeds(20, |seed| assert_eq!(Mode::Undeclared.run(seed), Mode::Undeclared.run(seed)));
 }
 
 #[test]
