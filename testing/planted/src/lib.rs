@@ -50,26 +50,44 @@ macro_rules! bugs {
 bugs! {
     /// A shard acknowledges some pushes without applying them.
     AcknowledgedButDropped = "acknowledged-but-dropped",
+    /// A shard takes a push that names a generation below the enforced one.
+    AdmitsOldGeneration = "admits-old-generation",
+    /// A shard tells a job of the job's own write as if it were someone else's.
+    BlamesOwnWrite = "blames-own-write",
     /// A shard does not remember its deletions, so a late copy of one removes the rows again.
     BlindDeletion = "blind-deletion",
     /// A checkpoint of changes names no removed rows, so a restore brings them back and does not notice.
     CheckpointKeepsRemovedRows = "checkpoint-keeps-removed-rows",
     /// A checkpoint leaves some rows out, and a restore does not notice.
     CheckpointMissesRows = "checkpoint-misses-rows",
+    /// A coordinator chooses a new backup without regard to whether it could be dialled.
+    ChoosesUndialledServer = "chooses-undialled-server",
     /// Removing rows does not raise the table's clock, so caches go on serving them.
     CopyOutlivesRow = "copy-outlives-row",
+    /// A coordinator places a blank map's shards without an operator's call.
+    CreatesClusterUnasked = "creates-cluster-unasked",
+    /// An expiry does not log its cut, so no acknowledgement shows it.
+    CutNotLogged = "cut-not-logged",
+    /// A host dates a step when its cache takes it, however long the call has waited.
+    DatesStepWhenTaken = "dates-step-when-taken",
     /// A lookup that has waited for a while returns a row's initial value.
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// An exporter leaves some changed rows out of its deltas.
     DeltaMissesRows = "delta-misses-rows",
+    /// Rows expire by the clock alone.
+    ExpiryIgnoresWatermarks = "expiry-ignores-watermarks",
     /// A failover empties the workers' caches, so that they all read everything again.
     FailoverForgetsCopies = "failover-forgets-copies",
     /// A cache sends all its old gradients at one moment, instead of spreading them out.
     FlushesInLockstep = "flushes-in-lockstep",
+    /// A table forgets that someone else wrote it before its last author.
+    ForgetsForeignWrite = "forgets-foreign-write",
     /// A server starts without the map that it saved.
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
+    /// A host that has nothing to ask of a shard sends it no watermark.
+    IdleHostIsSilent = "idle-host-is-silent",
     /// A cache serves a copy however far its table's clock has risen since it was read.
     IgnoresClock = "ignores-clock",
     /// A coordinator has rows copied to a server without asking whether they fit.
@@ -80,10 +98,16 @@ bugs! {
     JointStepDropsGradient = "joint-step-drops-gradient",
     /// A host accepts a trainer's part in a joint step without asking for room.
     JointStepIgnoresBound = "joint-step-ignores-bound",
+    /// A host keeps its copies when their shard cannot vouch for its position.
+    KeepsUnvouchedCopies = "keeps-unvouched-copies",
     /// All rows' leases of one length end in the same step.
     LeasesInPhase = "leases-in-phase",
     /// A host serves a trainer's next lookup before the joint step that it handed over is complete.
     LookupOvertakesStep = "lookup-overtakes-step",
+    /// A table keeps its moment when its rows change.
+    MomentOutlivesWrite = "moment-outlives-write",
+    /// A new primary does not wait for a writer until it has heard from it.
+    NewPrimaryForgetsWriters = "new-primary-forgets-writers",
     /// A push that is sent again is applied again.
     NoDedup = "no-dedup",
     /// A replica acknowledges the log of a primary that has been deposed.
@@ -98,14 +122,18 @@ bugs! {
     NoWaitForLearner = "no-wait-for-learner",
     /// A server lets its replicas log a table that is not in its saved map.
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
-    /// A solo cache applies a gradient twice to its copy of a row that has a push in flight.
-    OwnGradientTwice = "own-gradient-twice",
     /// A primary counts the time for which its shard was out of service towards the ages of its rows.
     OutageAgesRows = "outage-ages-rows",
+    /// A host does not count an update that expiry has overtaken.
+    OvertakenUntold = "overtaken-untold",
+    /// A solo cache applies a gradient twice to its copy of a row that has a push in flight.
+    OwnGradientTwice = "own-gradient-twice",
     /// A peek sees the last parts that happen to have come already.
     PeekSeesLastParts = "peek-sees-last-parts",
     /// A part that has come again as a plain push stays in its open round.
     PlainPushLeavesTwin = "plain-push-leaves-twin",
+    /// A push names the latest generation that its host has heard of.
+    PushNamesLatestGeneration = "push-names-latest-generation",
     /// A reader of deltas goes on serving the rows that they remove.
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
     /// A row that was removed reads as being at version 0 again.
@@ -114,16 +142,24 @@ bugs! {
     RemovedRowReturns = "removed-row-returns",
     /// A restart applies entries again to rows that were saved after them.
     ReplaysOverNewerRows = "replays-over-newer-rows",
+    /// A reset of the optimizer's state leaves the state as it was.
+    ResetKeepsState = "reset-keeps-state",
     /// A round steps at its table's default learning rate, whatever its hosts name.
     RoundIgnoresSchedule = "round-ignores-schedule",
     /// A round's gradients are added up in the order in which they came.
     RoundInArrivalOrder = "round-in-arrival-order",
+    /// A synchronous round closes though its parts name different generations.
+    RoundMixesGenerations = "round-mixes-generations",
+    /// A solo cache pushes its rows as they are, though it has heard of another's write.
+    RowsAsIsAfterForeignWrite = "rows-as-is-after-foreign-write",
     /// A host hands out rows that it looked up in advance, however long ago that was.
     ServesEarlyRows = "serves-early-rows",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A host adds up its trainers' gradients in the order in which their batches came.
     StepInArrivalOrder = "step-in-arrival-order",
+    /// A primary takes rows as they are, overlooking another's write that is not applied yet.
+    TakesRowsOverForeignWrite = "takes-rows-over-foreign-write",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
     /// A coordinator changes the map that it loaded before it has heard from the servers.
@@ -132,8 +168,14 @@ bugs! {
     VersionFalls = "version-falls",
     /// A host's joint steps go on waiting for a trainer that has died.
     WaitsForDeadTrainer = "waits-for-dead-trainer",
+    /// Expiry waits for ever for a host that asks on but takes no step.
+    WaitsForHungHost = "waits-for-hung-host",
     /// A server makes all workers wait for one that has fallen silent.
     WaitsForSlowWorker = "waits-for-slow-worker",
+    /// A host's watermark passes updates that it still holds.
+    WatermarkSkipsHeldRows = "watermark-skips-held-rows",
+    /// A host's watermark passes updates that it has sent, before they are acknowledged.
+    WatermarkSkipsSentPushes = "watermark-skips-sent-pushes",
 }
 
 impl Bug {
