@@ -23,3 +23,10 @@ def test_the_image_and_the_manifest_name_the_pinned_compiler() -> None:
     [pinned] = re.findall(r'channel = "(\d+\.\d+)\.\d+"', (ROOT / "rust-toolchain.toml").read_text())
     assert f'rust-version = "{pinned}"' in (ROOT / "Cargo.toml").read_text()
     assert f"FROM rust:{pinned}-" in (ROOT / "deploy/Dockerfile").read_text()
+
+
+def test_the_changelog_and_the_images_name_the_version_of_the_package() -> None:
+    [version] = re.findall(r'^version = "(.*)"', (ROOT / "Cargo.toml").read_text(), re.MULTILINE)
+    assert re.findall(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[0] == version
+    assert f"newTag: {version}\n" in (ROOT / "deploy/kubernetes/kustomization.yaml").read_text()
+    assert f"embank:{version} " in (ROOT / "deploy/Dockerfile").read_text()

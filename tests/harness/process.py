@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import TypeVar
 
@@ -24,18 +25,24 @@ T = TypeVar("T")
 PATIENCE_S = 120.0
 
 
-def embank_command() -> list[str]:
-    """The `embank` command: the Python package's, unless `EMBANK_BINARY` names another."""
-    binary = os.environ.get("EMBANK_BINARY")
-    return [binary] if binary else [sys.executable, "-m", "embank"]
+def embank_command(env: Mapping[str, str] = os.environ) -> list[str]:
+    """The `embank` command of the package that `env` would import, unless `EMBANK_BINARY` names another.
+
+    It is in the form in which the command starts its own servers, which skips importing NumPy.
+    """
+    if binary := env.get("EMBANK_BINARY"):
+        return [binary]
+    package = PathFinder.find_spec("embank", [*env.get("PYTHONPATH", "").split(os.pathsep), *sys.path])
+    assert package and package.origin, "run `make setup` first"
+    return [sys.executable, "-S", str(Path(package.origin).with_name("__main__.py"))]
 
 
 def run_embank(
     *args: object, env: Mapping[str, str] | None = None, launcher: Sequence[str] = ()
 ) -> "subprocess.CompletedProcess[str]":
     """Run a command to its end, whatever its exit code."""
-    command = [*launcher, *embank_command(), *map(str, args)]
     environment = {**os.environ, **(env or {})}
+    command = [*launcher, *embank_command(environment), *map(str, args)]
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
 
 
@@ -117,8 +124,8 @@ class Node:
         return self.spawn().wait_until_ready()
 
     def spawn(self) -> "Node":
-        command = [*self.launcher, *embank_command(), *self.args, "--until-stdin-closes"]
         pipe, environment = subprocess.PIPE, {**os.environ, **self.env}
+        command = [*self.launcher, *embank_command(environment), *self.args, "--until-stdin-closes"]
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
                 command, env=environment, stdin=pipe, stdout=pipe, stderr=log, start_new_session=True

@@ -9,6 +9,11 @@ import torch
 import embank
 
 
+def pytest_itemcollected(item: pytest.Item) -> None:
+    if "device" in getattr(item, "fixturenames", ()):
+        item.add_marker("on_device")
+
+
 @pytest.fixture(scope="session")
 def shared_client() -> Iterator[embank.Client]:
     torch.set_num_threads(1)

@@ -1,19 +1,61 @@
 """Runs a function as several ranks, in processes of their own."""
 
+import multiprocessing
+import os
+import pickle
 import threading
 import time
 from contextlib import suppress
+from multiprocessing.reduction import DupFd, ForkingPickler
 from pathlib import Path
 
+import numpy as np
 import torch
 import torch.distributed as dist
 import torch.multiprocessing
 from fsdp_on_cpu import allow_fsdp_on_cpu
 
+_PYTHONPATH = os.environ.get("PYTHONPATH")
+
+
+def spawn(function, args, nprocs):
+    """Like `torch.multiprocessing.spawn`, but quicker: it forks a process that has imported PyTorch."""
+    if os.environ.get("PYTHONPATH") != _PYTHONPATH:  # The test wants another build imported.
+        return torch.multiprocessing.spawn(function, args, nprocs)
+    multiprocessing.set_forkserver_preload(
+        ["embank.torch", "torch._dynamo", "torch.distributed.fsdp", "pytest"]
+    )
+    calls = [bytes(ForkingPickler.dumps((function, args))) for _ in range(nprocs)]
+    inherited = dict(os.environ), [_Output(1), _Output(2)]
+    torch.multiprocessing.start_processes(
+        _as_if_spawned, (*inherited, calls), nprocs, start_method="forkserver"
+    )
+
+
+class _Output(int):
+    """A file descriptor that is passed to each new process, so that pytest captures what it prints."""
+
+    def __reduce__(self):
+        return _inherit, (DupFd(int(self)), int(self))
+
+
+def _inherit(passed, number):
+    os.dup2(passed.detach(), number)
+
+
+def _as_if_spawned(rank, environment, _outputs, calls):
+    os.environ.clear()
+    os.environ.update(environment)
+    torch.seed()
+    np.random.seed()
+    # A table connects as it is unpickled, and reads the environment then.
+    function, args = pickle.loads(calls[rank])
+    function(rank, *args)
+
 
 def on_ranks(ranks, function, table, folder):
     """Runs `function(table, rank)` in new processes, and returns what each returned."""
-    torch.multiprocessing.spawn(_run_rank, (ranks, function, table, folder), nprocs=ranks)
+    spawn(_run_rank, (ranks, function, table, folder), nprocs=ranks)
     (folder / "store").unlink(missing_ok=True)
     return [torch.load(folder / f"result-{rank}") for rank in range(ranks)]
 
