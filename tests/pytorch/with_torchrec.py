@@ -85,6 +85,28 @@ def test_tables_on_the_meta_device_start_as_their_configs_say(client):
     assert_close(model(features)["user"], 2.0 * features["user"].lengths().unsqueeze(1).expand(-1, 4))
 
 
+def test_tables_on_the_meta_device_follow_their_init_fn(client):
+    tables = configs(torchrec.EmbeddingConfig, 10**12, init_fn=lambda it: torch.nn.init.normal_(it, 1, 0.5))
+    convert(torchrec.EmbeddingCollection(tables, device=torch.device("meta")), client)
+    assert [(it.init.mean, it.init.std) for it in client.tables()] == [(1, 0.5)] * 3
+
+
+@pytest.mark.parametrize("is_root", [True, False])
+@pytest.mark.parametrize("kind", ["EmbeddingBag"])
+def test_sharding_a_converted_collection_is_refused(client, tmp_path, kind, is_root):
+    tables = configs(getattr(torchrec, f"{kind}Config"))
+    collection = getattr(torchrec, f"{kind}Collection")(tables, device=torch.device("meta"))
+    model = collection if is_root else torch.nn.Sequential(collection)
+    convert(model, client, include=lambda name, _: name.endswith("products"))
+    torch.distributed.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
+    try:
+        with pytest.raises(embank.torch.WeightError, match="DistributedModelParallel"):
+            torchrec.distributed.DistributedModelParallel(model, device=torch.device("cpu"))
+    finally:
+        torch.distributed.destroy_process_group()
+    assert collection in model.modules()
+
+
 def test_embanks_own_collection_takes_a_real_jagged_tensor(client):
     plain = torchrec.EmbeddingBagCollection(
         configs(torchrec.EmbeddingBagConfig, features={"products": ["item", "seen"]})

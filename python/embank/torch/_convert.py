@@ -3,14 +3,11 @@
 from __future__ import annotations
 
 import gc
-import re
 import warnings
-from abc import ABC
-from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
-from typing import Any, Generic, Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import torch
 import torch.distributed as dist
@@ -19,24 +16,17 @@ from torch import nn
 import embank
 from embank import Client, Staleness
 from embank._config import Init, Optimizer
-from embank.torch._converted import Converted, Plain, check_before_loading, convert_in_place
+from embank.torch._converted import Converted, check_before_loading, convert_in_place
+from embank.torch._convertible import find_tables
 from embank.torch._creating import NewTable, create_tables
 from embank.torch._fingerprint import current_check
 from embank.torch._guess import FetchTogether
-from embank.torch._modules import check_options
 from embank.torch._past import forget_past
 from embank.torch._ranks import Ranks
+from embank.torch._replaced import note_collections
 from embank.torch._table_module import TableModule, identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
-
-# What only builds or prints a module, and what Python gives every class.
-_DISPENSABLE = {
-    *("__init__", "reset_parameters", "extra_repr", "__repr__", "__constants__", "__slots__", "__dict__"),
-    *("__module__", "__doc__", "__weakref__", "__firstlineno__", "__static_attributes__", "__orig_bases__"),
-    *("__annotations__", "__annotate_func__", "__annotations_cache__", "__parameters__", "__slotnames__"),
-    *("__abstractmethods__", "_abc_impl"),
-}
 
 _CONVERTED: dict[tuple[str, str], dict[tuple[int, int], int]] = {}
 """By address and name, the tables that this process has converted to, each with how many came before it."""
@@ -88,8 +78,8 @@ def convert(
         include: Takes a module's name and the module, and says whether to move it. For example,
             ``lambda name, module: module.num_embeddings > 1000`` leaves the small tables dense.
         init: The first values of rows that the module has no weights for: all of them if it is on the
-            ``meta`` device, and otherwise those beyond ``num_embeddings``. By default the range that a
-            TorchRec config gives, or else as for :meth:`embank.Client.table`.
+            ``meta`` device, and otherwise those beyond ``num_embeddings``. By default what a TorchRec
+            config or a subclass's ``reset_parameters`` says, or else as for :meth:`embank.Client.table`.
         staleness: For all the tables.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
@@ -118,7 +108,7 @@ def convert(
     if if_exists not in ("warn", "keep", "replace"):
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
     ranks, weights = Ranks(group), list[NewTable]()
-    ranks.on_all(lambda: weights.extend(_find_weights(model, include, prefix)))
+    ranks.on_all(lambda: weights.extend(find_tables(model, include, prefix, init)))
     if step_all_rows:
         ranks.on_all(lambda: _refuse_large(weights, small_table_bytes))
         staleness = staleness or Staleness(slack=0)  # Or rare rows would seem popular, and earn leases.
@@ -160,107 +150,13 @@ def convert(
         )
     if not isinstance(model, Converted):
         model.register_load_state_dict_pre_hook(check_before_loading)  # type: ignore[no-untyped-call]
+    note_collections(model)
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
         inside = [it for it in parent.modules() if isinstance(it, TableModule)]
         if len(inside) > 1 and type(parent).forward is not nn.Module.forward:
             FetchTogether(inside).attach(parent)
     return model
-
-
-def _find_weights(
-    model: nn.Module, include: Callable[[str, Any], bool] | None, prefix: str
-) -> list[NewTable]:
-    weights: dict[int, NewTable] = {}
-    inits, users = _torchrec_inits(model), defaultdict(list)
-    for name, module in model.named_modules():
-        for tensor in *module.parameters(recurse=False), *module.buffers(recurse=False):
-            users[_memory_of(tensor)].append((name, module, tensor))
-        is_plain = isinstance(module, Plain) and not isinstance(module, TableModule)
-        if is_plain and (include is None or include(name, module)):
-            _check_movable(name, module)
-            table_name = prefix + (re.sub(r"[^\w.-]", "_", name) or "embedding")
-            weight = NewTable(table_name, module.weight, inits.get(module))
-            weights.setdefault(id(module.weight), weight).modules.append(module)
-    if not weights:
-        raise ValueError(f"{type(model).__name__} has no nn.Embedding or nn.EmbeddingBag to convert")
-    if len({weight.name for weight in weights.values()}) < len(weights):
-        raise ValueError("two modules' names differ only in characters that a table's name cannot have")
-    for weight in weights.values():
-        for name, module, tensor in users[_memory_of(weight.parameter)]:
-            if tensor is not weight.parameter and (tensor.requires_grad or weight.parameter.requires_grad):
-                raise ValueError(
-                    f"the weight of {weight.name!r} shares its memory with another tensor of {name!r}, which "
-                    "would stay behind. Clone that tensor, tie two embeddings with `a.weight = b.weight`, or "
-                    "leave this one out with `include`."
-                )
-            if tensor is weight.parameter and module not in weight.modules:
-                raise ValueError(
-                    f"the weight of {weight.name!r} is tied to {name!r}, which would stay behind. "
-                    "Convert both or, with `include`, neither."
-                )
-    return list(weights.values())
-
-
-def _memory_of(tensor: torch.Tensor) -> tuple[object, int]:
-    """Equal for tensors that start at the same address, as ``nn.Parameter(weight)`` and ``weight.T`` do."""
-    has_memory = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
-    return (tensor.device, tensor.data_ptr()) if has_memory and tensor.data_ptr() else (None, id(tensor))
-
-
-def _check_movable(name: str, module: Plain) -> None:
-    base = nn.Embedding if isinstance(module, nn.Embedding) else nn.EmbeddingBag
-    problem = None
-    if type(module).forward is not base.forward:
-        problem = "has a forward of its own"
-    elif module._forward_hooks or module._forward_pre_hooks or module._backward_hooks:
-        problem = "has hooks"
-    elif module.weight._backward_hooks or module.weight._post_accumulate_grad_hooks:
-        problem = "has hooks on its weight, which would never see a gradient"
-    elif type(module.weight) is not nn.Parameter or list(module.state_dict()) != ["weight"]:
-        problem = "has more than a plain weight"
-    elif lost := _own_attributes(type(module), base):
-        problem = f"is a {type(module).__name__}, whose {', '.join(lost)} it would lose"
-    elif not _fits_float32(module.weight):
-        problem = (
-            "has float64 weights, which a table would round to float32. Call float() on it to accept that"
-        )
-    try:
-        check_options({"max_norm": module.max_norm, "scale_grad_by_freq": module.scale_grad_by_freq})
-    except ValueError as error:
-        problem = f"cannot be kept as it is, since {error}"
-    if problem:
-        raise ValueError(f"the embedding {name!r} {problem}. Change it, or leave it out with `include`.")
-
-
-def _own_attributes(kind: type, base: type) -> list[str]:
-    """What a subclass of PyTorch's module defines, and would lose with its class."""
-    own = {name for it in kind.__mro__ if it not in (*base.__mro__, ABC, Generic) for name in vars(it)}
-    return sorted(own - _DISPENSABLE)
-
-
-def _fits_float32(weight: torch.Tensor) -> bool:
-    if weight.dtype != torch.float64 or weight.is_meta:
-        return True
-    return all(torch.equal(it.float().double(), it) for it in torch.split(weight.detach(), 1 << 16))
-
-
-def _torchrec_inits(model: nn.Module) -> dict[nn.Module, Init]:
-    """TorchRec's collections keep their tables' initialisers in configs, beside the plain modules."""
-    inits: dict[nn.Module, Init] = {}
-    for parent in model.modules():
-        for configs, tables in (
-            ("embedding_bag_configs", "embedding_bags"),
-            ("embedding_configs", "embeddings"),
-        ):
-            if hasattr(parent, configs) and isinstance(
-                modules := getattr(parent, tables, None), nn.ModuleDict
-            ):
-                for it in getattr(parent, configs)():
-                    inits[modules[it.name]] = embank.Uniform(
-                        it.get_weight_init_min(), it.get_weight_init_max()
-                    )
-    return inits
 
 
 def _names_to_create(ranks: Ranks, weights: list[NewTable]) -> set[str]:

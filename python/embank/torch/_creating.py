@@ -6,7 +6,7 @@ import time
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import astuple, dataclass, field
 from typing import Any
 
 import numpy as np
@@ -47,7 +47,7 @@ def create_tables(
 
     def options_of(it: NewTable) -> tuple[Optimizer, Init | None, None, bool]:
         rule = optimizer or _native.default_table(it.name, it.parameter.shape[1]).optimizer
-        return rule, init or it.init, None, overwrite
+        return rule, it.init, None, overwrite
 
     for group in _groups([it for it in weights if overwrite or it.name not in listed]):
         try:
@@ -58,9 +58,16 @@ def create_tables(
             for it in group:
                 _create_alone(client, it, *options_of(it)[:2], overwrite)
     for it in [] if overwrite else [it for it in weights if it.name in listed]:
-        # Like any other call that opens a table, this refuses another `init` than it has.
-        wanted = (init or it.init) if it.parameter.is_meta else None
-        table = client._open_table(listed[it.name], it.name, it.parameter.shape[1], init=wanted)
+        # Like any other call that opens a table, this refuses an `init` of the caller's that is not its own.
+        demanded = init if it.parameter.is_meta else None
+        table = client._open_table(listed[it.name], it.name, it.parameter.shape[1], init=demanded)
+        if it.init and (init or it.parameter.is_meta) and not _is_same_distribution(it.init, table.init):
+            warnings.warn(
+                f"the table {it.name!r} exists, so its new rows start from {table.init} and not from "
+                f"{it.init}. To accept that, give convert the table's own as `init`.",
+                RuntimeWarning,
+                stacklevel=5,
+            )
         if if_exists == "warn" and not _is_untouched(table, it.parameter):
             warnings.warn(
                 f"the table {it.name!r} exists, so the model gets its rows and not the module's weights. "
@@ -69,6 +76,11 @@ def create_tables(
                 RuntimeWarning,
                 stacklevel=5,
             )
+
+
+def _is_same_distribution(one: Init, other: Init) -> bool:
+    """Seeds aside, and in the float32 in which a table keeps these settings."""
+    return type(one) is type(other) and np.allclose(astuple(one)[:2], astuple(other)[:2], rtol=1e-6, atol=0)
 
 
 def _groups(weights: list[NewTable]) -> Iterator[list[NewTable]]:
