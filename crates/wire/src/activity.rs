@@ -1,11 +1,10 @@
 //! The figures that workers send to a coordinator, which adds them up.
 //!
 //! Workers are many and short-lived, so nobody should have to find and scrape them. The figures are
-//! only for people: they may have gaps, and no decision rests on them. But servers go by the jobs that workers name.
+//! only for people: they may have gaps, and no decision rests on them.
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::JobId;
 use crate::histogram::Histogram;
 
 /// From one worker, or the sum of several.
@@ -15,8 +14,6 @@ pub struct WorkerReport {
     pub done: Activity,
     /// What it holds now.
     pub held: Holdings,
-    /// The synchronous job whose updates it holds, if any. A server that it cannot reach then keeps their rows.
-    pub jobs: Vec<JobId>,
 }
 
 /// Counts that only rise, for all tables together. `crates/cache/src/stats.rs` says what goes into each.

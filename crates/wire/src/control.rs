@@ -14,6 +14,7 @@ use crate::cluster::{
     Catalog, ClusterId, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
 use crate::error::{Cause, Error};
+use crate::generation::{Fence, Generation};
 use crate::hello::Role;
 use crate::status::Status;
 pub use crate::transfer::TableStats;
@@ -121,8 +122,8 @@ pub struct AcceptedLoss {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ServerCall {
-    /// Counts a table's rows on one shard: [`ServerAnswer::TableStats`].
-    TableStats { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Counts these tables' rows on one shard: [`ServerAnswer::TableStats`].
+    TableStats { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
     /// Moves rows out of one shard or into it: [`ServerAnswer::Transfer`].
     Transfer { cluster: ClusterId, shard: ShardId, transfer: TransferRequest },
     /// Removes whichever of these rows one shard has, once for each `ticket`: [`ServerAnswer::Deleted`].
@@ -144,12 +145,11 @@ pub enum ServerCall {
     IsHeld { cluster: ClusterId, shard: ShardId, table: TableId, job: Option<JobId> },
     /// Whether one shard has taken a gradient for a table: [`ServerAnswer::Trained`].
     IsTrained { cluster: ClusterId, shard: ShardId, table: TableId },
-    /// Shuts out the gradients that jobs have for a table now, unless they train on: [`ServerAnswer::Fenced`].
-    Fence { cluster: ClusterId, shard: ShardId, table: TableId },
-    /// Also shuts out those that train on, if they began before the latest fence: [`ServerAnswer::Fenced`].
-    ShutOut { cluster: ClusterId, shard: ShardId, table: TableId },
-    /// Whom a table has shut out: [`ServerAnswer::LastLoad`].
-    LastLoad { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// To shard 0, for a generation that is above any of these tables' and that no other load of them gets:
+    /// [`ServerAnswer::Drawn`]. That shard has then announced it.
+    Draw { cluster: ClusterId, history: History, tables: Vec<TableId> },
+    /// Takes one shard to a stage of a load: [`ServerAnswer::Fenced`].
+    Fence { cluster: ClusterId, shard: ShardId, fence: Fence },
 }
 
 impl ServerCall {
@@ -161,8 +161,8 @@ impl ServerCall {
     /// The least role that may make this call.
     pub fn role(&self) -> Role {
         match self {
-            Self::TableStats { .. } | Self::IsHeld { .. } | Self::LastLoad { .. } => Role::Counter,
-            Self::Fence { .. } | Self::ShutOut { .. } | Self::IsTrained { .. } => Role::Counter,
+            Self::TableStats { .. } | Self::IsHeld { .. } => Role::Counter,
+            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } => Role::Counter,
             _ => Role::Operator,
         }
     }
@@ -187,8 +187,8 @@ pub struct DeletionTicket {
 /// From a server to an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServerAnswer {
-    /// What was counted.
-    TableStats(TableStats),
+    /// What was counted, in the order asked for.
+    TableStats(Vec<TableStats>),
     /// How the transfer stands.
     Transfer(TransferReply),
     /// The call cannot succeed as it stands.
@@ -207,9 +207,8 @@ pub enum ServerAnswer {
     Trained(bool),
     /// The fence is committed, and all pushes that were logged ahead of it are applied.
     Fenced,
-    /// Trainers that began before the first position are shut out. The log is now at the second, and the table's
-    /// latest fence is at the third.
-    LastLoad(crate::LogIndex, crate::LogIndex, #[serde(default)] crate::LogIndex),
+    /// The load's generation.
+    Drawn(Generation),
 }
 
 impl From<Error> for Answer {

@@ -12,14 +12,17 @@ mod error;
 mod forecast;
 mod found_values;
 pub mod frame;
+mod generation;
 mod hello;
 mod histogram;
+mod legacy;
 mod limits;
 mod lineage;
 mod malformed;
+mod per_table;
 mod protobuf;
 mod pulled;
-mod pushed;
+mod push;
 mod retention;
 mod round_times;
 mod short_ids;
@@ -28,6 +31,7 @@ mod staleness;
 pub mod status;
 mod time;
 pub mod transfer;
+mod watermark;
 mod worker;
 pub mod zero_copy;
 
@@ -38,20 +42,27 @@ pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
 pub use found_values::{FoundValues, ValuesReader};
+pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
+pub use legacy::Retired;
 pub use limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES};
 pub use lineage::{Landmark, Lineage, Mark};
 pub use malformed::Malformed;
+pub use per_table::PerTable;
 pub use protobuf::strict;
 pub use pulled::{Found, FoundRows, FoundRowsBuilder, RowLease, WantedRow, WantedRows, WantedRowsBuilder};
-pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt, UpdateReader};
+pub use push::{
+    Attempt, Author, Part, Push, PushedRow, PushedRows, PushedRowsBuilder, RoundTag, TablePush, UpdateAt,
+    UpdateReader,
+};
 pub use retention::{RemovalCause, Retention, RetentionCounts, Verdict};
 pub use round_times::RoundTimes;
 pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use staleness::Staleness;
 pub use time::Time;
+pub use watermark::Progress;
 pub use worker::{
-    Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag, Rows,
-    Sequence, Step, Subject, TablePush, TableRead, TableRows, UnsentIds, WriterId,
+    News, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Step,
+    Subject, TableRead, TableRows, WriterId,
 };

@@ -1,7 +1,8 @@
 //! How large a request can get on its way to the backup's log. Hosts, connections and shards all count by these, so
 //! that none accepts what the next would refuse.
 
-use crate::worker::{Push, RequestBody, UnsentIds};
+use crate::push::Push;
+use crate::worker::RequestBody;
 
 /// The most bytes of rows in one round. Each of a job's hosts may send an equal share of them.
 pub const MAX_ROUND_BYTES: usize = 32 << 20;
@@ -9,16 +10,12 @@ pub const MAX_ROUND_BYTES: usize = 32 << 20;
 /// backup holds that, after a batch of earlier entries.
 pub const MAX_ROUND_ENTRY_BYTES: usize = 60 << 20;
 
-const MAX_UNSENT_BYTES: usize = 4 << 20;
-
 /// What surrounds a request, a push in the log, or one table's rows in either.
 const ENVELOPE_BYTES: usize = 48;
-/// The address of a request, and a part's tag or a read's terms.
-const REQUEST_BYTES: usize = 192;
+/// The address of a request, and a part's tag and attempt or a read's terms, without their lists.
+const REQUEST_BYTES: usize = 256;
 /// A table's learning rate in a tag.
 const RATE_BYTES: usize = 13;
-/// A table's arrival in a tag, which no log entry keeps.
-const ARRIVAL_BYTES: usize = 19;
 /// What a row may gain after it has left the cache: its verdict, the gradient that a candidate keeps, and the flags
 /// of a short name.
 const ADDED_ROW_BYTES: usize = 9;
@@ -30,7 +27,6 @@ impl Push {
         Self::max_empty_bytes(self.tag.as_ref().map_or(0, |tag| tag.rates.len()))
             + blocks.sum::<usize>()
             + self.forecast().map_or(0, |it| it.bytes())
-            + self.tag.iter().flat_map(|tag| &tag.unsent).map(UnsentIds::max_bytes).sum::<usize>()
     }
 
     /// The same for a push with so many `rates` in its tag, and no rows.
@@ -45,32 +41,18 @@ impl Push {
     }
 }
 
-impl UnsentIds {
-    /// The most that it takes in a frame, and about the memory that it takes.
-    pub fn max_bytes(&self) -> usize {
-        ENVELOPE_BYTES + self.bytes()
-    }
-
-    /// The most that the lists of one of so many `hosts` may come to. They fit in a frame beside any first part.
-    pub fn share_of_round(hosts: u32) -> usize {
-        (MAX_ROUND_BYTES / hosts.max(1) as usize).min(MAX_UNSENT_BYTES)
-    }
-
-    /// How many ids fit in a list of so many `bytes`.
-    pub fn max_ids(bytes: usize) -> usize {
-        bytes.saturating_sub(ENVELOPE_BYTES) / size_of::<u64>()
-    }
-}
-
 impl RequestBody {
     /// The most that the request takes in a frame.
     pub fn max_bytes(&self) -> usize {
         REQUEST_BYTES
             + match self {
-                Self::Push(push) => {
-                    push.max_bytes() + push.tag.as_ref().map_or(0, |it| it.arrivals.len()) * ARRIVAL_BYTES
+                Self::Push(push, attempt) => push.max_bytes() + attempt.max_bytes(),
+                Self::Read(read) => {
+                    read.row_bytes()
+                        + read.row_count()
+                        + read.tables.len() * ENVELOPE_BYTES
+                        + read.progress.max_bytes()
                 }
-                Self::Read(read) => read.row_bytes() + read.row_count() + read.tables.len() * ENVELOPE_BYTES,
                 Self::Open(_) | Self::Close(_) => 0,
             }
     }

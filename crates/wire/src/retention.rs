@@ -41,6 +41,9 @@ impl Retention {
     /// A shard looks through a table several times in each `ttl`.
     const MIN_TTL_SECONDS: f64 = 0.1;
     const HOLDS_A_TTL: u32 = 16;
+    const HEARTBEATS_A_TTL: u32 = 32;
+    const MIN_HEARTBEAT: Duration = Duration::from_millis(50);
+    const MAX_HEARTBEAT: Duration = Duration::from_secs(30);
     /// A busy machine or network may delay any update by this much.
     const HITCH: Duration = Duration::from_secs(2);
 
@@ -69,8 +72,14 @@ impl Retention {
         Duration::try_from_secs_f64(self.ttl?).ok()
     }
 
-    /// How long an update may take to reach its shard, if its worker goes by the clock. A row is kept that much longer
-    /// than its `ttl`, since an update that was made in time may still be on its way.
+    /// A host that trains the table reports its [`crate::Progress`] to every shard at least this often, even when idle.
+    pub fn heartbeat(&self) -> Duration {
+        let ttl = self.time_to_live().unwrap_or(Duration::MAX);
+        (ttl / Self::HEARTBEATS_A_TTL).clamp(Self::MIN_HEARTBEAT, Self::MAX_HEARTBEAT)
+    }
+
+    /// Every cut is an entry that was logged at least this long ago. So no expiry has overtaken a younger update,
+    /// whatever its date is.
     pub fn longest_hold(&self) -> Option<Duration> {
         self.time_to_live().map(|ttl| ttl / Self::HOLDS_A_TTL)
     }

@@ -18,7 +18,8 @@ use embank_rows::{Format, prefetch_at};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
-use crate::worker::{Push, Read, ReadKind, RequestBody};
+use crate::push::Push;
+use crate::worker::{Read, ReadKind, RequestBody};
 
 /// The id is at the cursor, which moves past it.
 const NEXT: u8 = 0;
@@ -313,7 +314,7 @@ fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &m
             ..
         }) => (Remember::No, &mut tables[..], &mut [][..], None),
         RequestBody::Read(Read { tables, .. }) => (Remember::Yes, &mut tables[..], &mut [][..], None),
-        RequestBody::Push(Push { tables, tag, .. }) => {
+        RequestBody::Push(Push { tables, tag, .. }, _) => {
             (Remember::No, &mut [][..], &mut tables[..], tag.as_mut().and_then(|tag| tag.forecast.as_mut()))
         }
         RequestBody::Open(_) | RequestBody::Close(_) => (Remember::No, &mut [][..], &mut [][..], None),

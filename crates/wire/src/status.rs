@@ -109,6 +109,19 @@ pub struct ShardStatus {
     pub lag: u64,
     /// What its backup still has to do before it could take over at once.
     pub rebuild: Option<Rebuild>,
+    /// The table whose expiry a host holds back the most, if any does.
+    pub expiry_lag: Option<ExpiryLag>,
+}
+
+/// How far a table's expiry is behind, because a host may still have updates to deliver.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiryLag {
+    /// The table's name.
+    pub table: String,
+    /// Its rows go this much later than they would without that host.
+    pub lag_ms: u64,
+    /// What the host calls itself. It is empty if the primary has not heard from it.
+    pub host: String,
 }
 
 /// How far a backup is with catching up.

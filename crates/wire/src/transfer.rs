@@ -10,6 +10,7 @@ use embank_rows::{RowId, ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
+use crate::generation::{Generation, Moment};
 use crate::lineage::{Lineage, Mark};
 use crate::retention::RetentionCounts;
 use crate::worker::Step;
@@ -200,6 +201,14 @@ pub struct TableStats {
     pub retention: RetentionCounts,
     /// How many of the `updates` have set a row's values. A restore starts it at 0.
     pub overwrites: u64,
+    /// The table's moment, or one shard's part of it.
+    pub moment: Moment,
+    /// The generation that a new trainer takes.
+    pub announced: Generation,
+    /// Pushes under a lower generation are refused.
+    pub enforced: Generation,
+    /// The steps that have trained the table, as far as a shard has heard. The table's count is its shards' highest.
+    pub steps: u64,
 }
 
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.
@@ -234,4 +243,9 @@ pub struct ResumedTable {
     pub retention: RetentionCounts,
     /// See [`SnapshotInfo::times_ms`].
     pub time_ms: u64,
+    /// This shard's part of [`TableStats::moment`]. Loading rows does not move it. With 0, as from a checkpoint that
+    /// has none, it follows from the counts.
+    pub moment: Moment,
+    /// See [`TableStats::steps`].
+    pub steps: u64,
 }

@@ -3,17 +3,19 @@
 //! Requests may be lost or repeated, and a host repeats one until it is answered. Some answers wait for the log or
 //! for other hosts, so they may be overtaken.
 
-use bytes::Bytes;
-use embank_rows::{Format, RowId, ShardId, TableId, number};
+use embank_rows::{Format, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, Fingerprint, History, JobId, LogIndex, Routes};
+use crate::cluster::{ClusterId, Fingerprint, History, LogIndex, Routes};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
-use crate::forecast::{Forecast, InForecast, Marks};
+use crate::forecast::{InForecast, Marks};
+use crate::generation::{Claim, Generation};
 use crate::lineage::Landmark;
+use crate::per_table::PerTable;
 use crate::pulled::{FoundRows, WantedRows};
-use crate::pushed::PushedRows;
+use crate::push::{Attempt, Author, Part, Push};
+use crate::watermark::Progress;
 
 number! {
     /// One host's stream of pushes to one shard, for all of its tables. It is the index of the log entry
@@ -59,125 +61,11 @@ pub enum RequestBody {
     /// For a new writer: [`ReplyBody::Opened`]. A repeat opens one more, which expires unused.
     Open(RequestId),
     /// To apply gradients: [`ReplyBody::Acknowledged`], or [`ReplyBody::Closed`] if the writer is.
-    Push(Push),
+    Push(Push, Attempt),
     /// To settle for good which of a writer's pushes count: [`ReplyBody::Closed`].
     Close(WriterId),
     /// For rows: [`ReplyBody::Rows`].
     Read(Read),
-}
-
-/// Gradients that a shard applies together or not at all. The log holds them in this form.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Push {
-    /// Whose they are.
-    pub writer: WriterId,
-    /// Only the writer's next push is applied. An earlier one is acknowledged again, whatever its tag.
-    pub sequence: Sequence,
-    /// The round that it is part of. A push without one is *plain*, and is applied on arrival.
-    pub tag: Option<RoundTag>,
-    /// The rows and their updates. A table may be named more than once.
-    #[serde(deserialize_with = "columns::short_list")]
-    pub tables: Vec<TablePush>,
-}
-
-/// Which round a push is part of.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RoundTag {
-    /// Whose round it is.
-    pub job: JobId,
-    /// The step that the host has taken.
-    pub step: Step,
-    /// The host's number, from 0.
-    pub host: u32,
-    /// How many hosts the job has.
-    pub hosts: u32,
-    /// Which of the host's parts this is.
-    pub part: Part,
-    /// The step's learning rate for each table for which the host had gradients. The rates inside the pushed rows
-    /// do not count in a round, since a host also pushes rows that fall due in a step in which it had none.
-    #[serde(deserialize_with = "columns::short_list")]
-    pub rates: Vec<(TableId, f32)>,
-    /// Whether the host holds no gradient back whatever the leases are, as with a `max_read_delay` of 0.
-    pub is_exact: bool,
-    /// How many empty steps the host takes in a drain. All hosts of a synchronous job must take as many.
-    pub steps_to_drain: u32,
-    /// In a last part: what the host will do next, if it knows. Unless all hosts do, every urgent row is peeked at.
-    pub forecast: Option<Forecast>,
-    /// Whether a synchronous host has lost its connection while it held updates, and has had no round of its own since.
-    pub was_cut_off: bool,
-    /// Where the log was when a synchronous host came to tables that it has yet to date. Its job began to train one when
-    /// the last host came, whose own load may lie before that.
-    #[serde(deserialize_with = "columns::short_list")]
-    pub arrivals: Vec<(TableId, LogIndex)>,
-    /// Whether the host has had [`Refusal::Met`] for those. The round is not logged before.
-    pub has_met: bool,
-    /// In a first part that has had to wait: the ids of the last, whose rows must not expire meanwhile. It is not logged.
-    #[serde(deserialize_with = "columns::short_list")]
-    pub unsent: Vec<UnsentIds>,
-}
-
-/// One table's ids for which a host has gradients that it cannot send yet.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct UnsentIds {
-    /// Which table.
-    pub table: TableId,
-    /// They have memory of their own, so that they keep no frame alive.
-    ids: Bytes,
-}
-
-impl UnsentIds {
-    /// Lists these `ids`.
-    pub fn new(table: TableId, ids: impl Iterator<Item = RowId>) -> Self {
-        Self { table, ids: ids.flat_map(|id| id.0.to_le_bytes()).collect() }
-    }
-
-    /// The ids.
-    pub fn ids(&self) -> impl Iterator<Item = RowId> + '_ {
-        columns::ids(&self.ids)
-    }
-
-    /// The size of the ids.
-    pub fn bytes(&self) -> usize {
-        self.ids.len()
-    }
-}
-
-/// A host's part in a round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Part {
-    /// In a synchronous job: the urgent rows. Peeks are answered once every host's has come.
-    First,
-    /// In a synchronous job: all other rows, under the next sequence number. The round closes once every host's has come.
-    Last,
-    /// In a free-running job: all rows of the step. It joins whichever round is open.
-    /// Rows beyond the host's share follow in further parts of the same step, which have no rates.
-    Free,
-}
-
-/// One table's rows in a push.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct TablePush {
-    pub table: TableId,
-    pub rows: PushedRows,
-}
-
-impl Push {
-    /// The forecast in its tag, if it has both.
-    pub fn forecast(&self) -> Option<&Forecast> {
-        self.tag.as_ref()?.forecast.as_ref()
-    }
-
-    /// The size of its rows.
-    pub fn row_bytes(&self) -> usize {
-        let forecast = self.forecast().map_or(0, Forecast::bytes);
-        self.tables.iter().map(|it| it.rows.bytes()).sum::<usize>() + forecast
-    }
-
-    /// How many rows it has.
-    pub fn row_count(&self) -> usize {
-        self.tables.iter().map(|it| it.rows.ids().len()).sum()
-    }
 }
 
 /// A read of any number of rows. A table that it names with no rows is only asked for its clock.
@@ -196,6 +84,10 @@ pub struct Read {
     /// The rows. Their answers together must fit in [`crate::MAX_ROWS_BYTES`].
     #[serde(deserialize_with = "columns::short_list")]
     pub tables: Vec<TableRead>,
+    /// Who asks, for [`News::outside_writes`].
+    pub author: Author,
+    /// That of `writer`. A read of no table is how an idle host reports it.
+    pub progress: Progress,
 }
 
 /// What a read's rows are for, which decides when it is answered and with what leases.
@@ -251,6 +143,22 @@ pub struct Reply {
     pub body: ReplyBody,
     /// From a primary: the last entry that it has applied.
     pub at: Landmark,
+    /// What else the host should know, as of that entry.
+    pub news: News,
+}
+
+/// What a primary tells a host with its replies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    /// With every reply about a writer, a read that names one included: the highest cut under which each table has
+    /// lost rows to its `ttl`. While no cut is beyond any of the writer's watermarks, all tables get the highest of any.
+    pub cuts: PerTable<LogIndex>,
+    /// The position of each table's latest push by another [`Author`]. An answer has it for the tables that were read,
+    /// and an acknowledgement for those that the writer has watermarks for. All others get 0.
+    pub outside_writes: PerTable<LogIndex>,
+    /// The position of [`Request::seen`], if the shard no longer has that entry's checksum. The host's copies may then
+    /// be from another log, in which an equal version was another row. So it must drop them.
+    pub unvouched: Option<LogIndex>,
 }
 
 /// What a shard can tell a worker.
@@ -271,8 +179,8 @@ pub enum ReplyBody {
     /// up to so many `ids`.
     Remembers { ids: u32 },
     /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
-    /// for these `hosts`. Unless it `is_set_aside`, their rows are [spared](crate::PushedRows::spared_through).
-    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32>, is_set_aside: bool },
+    /// for these `hosts`.
+    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32> },
     /// For the connection itself, with a [`Refusal::NotPrimary`]: the routes as the server knows them. No coordinator
     /// may be left to tell the worker.
     Routes(Box<Routes>),
@@ -293,6 +201,8 @@ pub struct Rows {
     pub peeked: Marks,
     /// The shard had no room to keep the job's forecasts, so other rows are peeked at than in another run.
     pub has_forgotten_forecast: bool,
+    /// The announced generation of each table that was found. It says nothing about other tables.
+    pub generations: PerTable<Generation>,
 }
 
 /// The answer to a [`TableRead`].
@@ -305,7 +215,7 @@ pub enum TableRows {
     /// Its rows.
     Found {
         /// The table's clock on this shard. It rises at least as fast as any row's version: by 1 in each round that
-        /// has rows of the table, and by [`PushedRows::most_steps`] for each [`TablePush`] of a plain push. An
+        /// has rows of the table, and by [`crate::PushedRows::most_steps`] for each [`TablePush`] of a plain push. An
         /// overwrite adds the read bound to that, and a removal of rows adds one more than the read bound.
         clock: u64,
         /// In the order asked for.
@@ -334,22 +244,18 @@ pub enum Subject {
 impl RequestBody {
     /// The tables that it names, as often as it does.
     pub fn table_ids(&self) -> impl Iterator<Item = TableId> {
-        let (pushed, rates, read): (&[TablePush], &[_], &[TableRead]) = match self {
-            Self::Push(push) => (&push.tables, push.tag.as_ref().map_or(&[], |tag| &tag.rates), &[]),
-            Self::Read(read) => (&[], &[], &read.tables),
-            Self::Open(_) | Self::Close(_) => (&[], &[], &[]),
+        let (push, read) = match self {
+            Self::Push(push, _) => (Some(push), &[][..]),
+            Self::Read(read) => (None, &read.tables[..]),
+            Self::Open(_) | Self::Close(_) => (None, &[][..]),
         };
-        pushed
-            .iter()
-            .map(|it| it.table)
-            .chain(rates.iter().map(|it| it.0))
-            .chain(read.iter().map(|it| it.table))
+        push.into_iter().flat_map(Push::table_ids).chain(read.iter().map(|it| it.table))
     }
 
     /// The size of its rows, if it has any.
     pub fn row_bytes(&self) -> usize {
         match self {
-            Self::Push(push) => push.row_bytes(),
+            Self::Push(push, _) => push.row_bytes(),
             Self::Read(read) => read.row_bytes(),
             Self::Open(_) | Self::Close(_) => 0,
         }
@@ -358,7 +264,7 @@ impl RequestBody {
     /// Whether its answer waits for other hosts' parts of a synchronous round.
     pub fn awaits_round(&self) -> bool {
         match self {
-            Self::Push(push) => push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free),
+            Self::Push(push, _) => push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free),
             Self::Read(read) => matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Ahead { .. }),
             Self::Open(_) | Self::Close(_) => false,
         }
@@ -367,8 +273,8 @@ impl RequestBody {
     /// Whether it has rows in the compact format.
     pub fn is_compact(&self) -> bool {
         match self {
-            Self::Push(push) if push.forecast().is_some_and(|it| it.is_compact) => true,
-            Self::Push(push) => push.tables.iter().any(|it| it.rows.format == Format::Compact),
+            Self::Push(push, _) if push.forecast().is_some_and(|it| it.is_compact) => true,
+            Self::Push(push, _) => push.tables.iter().any(|it| it.rows.format == Format::Compact),
             Self::Read(read) => read.tables.iter().any(|it| it.rows.format() == Format::Compact),
             Self::Open(_) | Self::Close(_) => false,
         }
@@ -378,7 +284,7 @@ impl RequestBody {
     pub fn subject(&self) -> Subject {
         match self {
             Self::Open(id) => Subject::Open(*id),
-            Self::Push(push) => Subject::Push(push.writer, push.sequence),
+            Self::Push(push, _) => Subject::Push(push.writer, push.sequence),
             Self::Close(writer) => Subject::Close(*writer),
             Self::Read(read) => Subject::Read(read.id),
         }
@@ -388,7 +294,7 @@ impl RequestBody {
 impl Reply {
     /// A reply that names no entry.
     pub fn new(shard: ShardId, body: ReplyBody) -> Self {
-        Self { shard, body, at: Landmark::default() }
+        Self { shard, body, at: Landmark::default(), news: News::default() }
     }
 
     /// Whether it sends the worker elsewhere.
@@ -434,35 +340,21 @@ pub enum Refusal {
     /// Give up: the shard's log lacks the entry in [`Request::seen`].
     #[error("the shard has lost updates that it had acknowledged")]
     GoneBack,
-    /// The host has not heard that the table was given other rows at `fence`. If its job is over, give up on that table and send
-    /// the rest again. If not, send all again, as one who has heard of this `position`.
-    #[error(
-        "another process has since loaded a state dict into the table, and this job's gradients were from before"
-    )]
-    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
-    Fenced { table: TableId, fence: LogIndex, position: LogIndex },
-    /// Give up on that table's rows from training that began `before` this position, and send the rest again.
+    /// Give up on that table's rows and rates of generations below the `enforced` one, and send the rest again.
     #[error(
         "another process has loaded a state dict into the table since this one began to train it. To train on from \
          those rows, make a new optimizer or call reopen() on the table"
     )]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
-    ShutOut { table: TableId, before: LogIndex },
-    /// Send all again without [`PushedRows::held_by`], and report that some of those updates may have found no row.
-    #[error("{0}")]
-    TakenForDead(String),
-    /// Send this push again without [`PushedRows::made_by`], and report that some of its updates have found no row.
-    #[error("{0}")]
-    Outlived(String),
-    /// A row of this push has expired, perhaps before its update was made. Send it again with
-    /// [`PushedRows::made_since_ms`], going by the shard's time, which is at least this.
-    #[error("the shard has yet to learn how old some updates are")]
-    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
-    Undated { now_ms: u64 },
-    /// All hosts have come. This is the latest of their [`RoundTag::arrivals`] for each table that all of them name and
-    /// some host trains. Send the parts again, with it as their [`PushedRows::trains_since`].
-    #[error("the job's hosts have yet to learn when their training began")]
-    Met(Vec<(TableId, LogIndex)>),
+    ShutOut { table: TableId, enforced: Generation },
+    /// All parts of a synchronous round have come, and they name different generations of these tables, which some host
+    /// trains. [Merge](Claim::merge) each claim into the host's own, and send the parts again.
+    #[error("the job's hosts have yet to agree on the generations of their tables")]
+    Disagreed(Vec<(TableId, Claim)>),
+    /// Send that table's whole rows again as merged updates, under the same sequence numbers. It has a retention, or after
+    /// [`Attempt::alone_since`] it has had an outside write, a removal or a reset of its optimizer's state.
+    #[error("somebody else has changed the table")]
+    NotAlone(TableId),
 }
 
 impl Refusal {
@@ -474,14 +366,14 @@ impl Refusal {
             | Self::Busy
             | Self::Gap
             | Self::UnknownWriter
-            | Self::Undated { .. }
-            | Self::Met(_) => Error::unavailable(self.to_string()),
+            | Self::Disagreed(_)
+            | Self::NotAlone(_) => Error::unavailable(self.to_string()),
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
             Self::GoneBack => Cause::Other(self.to_string()).into(),
-            Self::Invalid(why) | Self::TakenForDead(why) | Self::Outlived(why) => Cause::Other(why).into(),
-            Self::Fenced { .. } | Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
+            Self::Invalid(why) => Cause::Other(why).into(),
+            Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }
     }
 }

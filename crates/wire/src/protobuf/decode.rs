@@ -88,12 +88,21 @@ impl<'de> Reader<'de> {
 
     #[cold]
     fn skip_fields(&mut self, end_tag: u64, known: u64) -> Result {
-        let mut depth = 0u64;
-        while depth > 0 || self.tag != end_tag {
-            if self.tag == 0 || (depth == 0 && self.tag >> 3 <= known) {
+        while self.tag != end_tag {
+            if self.tag >> 3 <= known {
                 return Err(UNEXPECTED);
             }
+            self.skip_field()?;
+        }
+        if self.unknown_fields == UnknownFields::Refuse { Err(Malformed::Newer) } else { Ok(()) }
+    }
+
+    /// Passes over one field, with all that is nested in it.
+    fn skip_field(&mut self) -> Result {
+        let mut depth = 0u64;
+        loop {
             match self.kind() {
+                _ if self.tag == 0 => return Err(UNEXPECTED),
                 kind::VARINT => _ = self.varint()?,
                 kind::FIXED_64 => _ = self.take(8)?,
                 kind::FIXED_32 => _ = self.take(4)?,
@@ -103,8 +112,10 @@ impl<'de> Reader<'de> {
                 _ => return Err(UNEXPECTED),
             }
             self.next_tag()?;
+            if depth == 0 {
+                return Ok(());
+            }
         }
-        if self.unknown_fields == UnknownFields::Refuse { Err(Malformed::Newer) } else { Ok(()) }
     }
 }
 
@@ -193,11 +204,18 @@ impl<'de> de::Deserializer<'de> for Field<'_, 'de> {
         deserialize_byte_buf() => deserialize_bytes,
         deserialize_unit_struct(&str) => deserialize_unit,
         deserialize_identifier() => deserialize_any,
-        deserialize_ignored_any() => deserialize_any,
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
         Err(Malformed::Content("protobuf does not say what type a field has"))
+    }
+
+    #[inline]
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        while self.reader.is_at(self.number) {
+            self.reader.skip_field()?;
+        }
+        visitor.visit_unit()
     }
 
     #[inline]

@@ -7,8 +7,8 @@ use embank_rows::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{JobId, LogIndex};
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
+use crate::legacy::Retired;
 use crate::malformed::Malformed;
 use crate::retention::Verdict;
 
@@ -87,8 +87,7 @@ pub struct PushedRows {
     states: Bytes,
     /// Stands for `ids` on a connection, and is empty everywhere else.
     pub(crate) short_ids: Bytes,
-    /// The "gradients" are the rows' new values.
-    is_overwrite: bool,
+    contents: Contents,
     /// Two bits for each row, which only a primary sets. It ends after the last row that is not simply applied.
     verdicts: Bytes,
     /// The [`KeptGradient`] of each row that is not simply applied, up to the last that is not zero.
@@ -98,26 +97,24 @@ pub struct PushedRows {
     /// Local steps are how far a row's values moved, and what they add to its state. If not, Adam's replace the state,
     /// as in an earlier release's log.
     has_moves: bool,
-    /// How far the host had heard of the shard's log. Rows from before their table's fence are refused with
-    /// [`crate::Refusal::Fenced`]. 0 passes any fence.
-    pub heard: LogIndex,
-    /// Where the shard's log was when the host began to train the table. If another process has loaded the table since, the
-    /// rows are refused with [`crate::Refusal::ShutOut`]. 0 passes.
-    pub trains_since: LogIndex,
-    /// In a plain push: the synchronous job whose host held these rows when it lost its connection. If that job has been
-    /// given up meanwhile, they are refused with [`crate::Refusal::TakenForDead`].
-    pub held_by: Option<JobId>,
-    /// The oldest of the updates was made at most so many milliseconds after the shard's log had last ended at this
-    /// entry. If they come late and a row of theirs has expired since, they are refused with [`crate::Refusal::Outlived`].
-    /// The entry is 0 if the host had never heard from the shard.
-    pub made_by: Option<(LogIndex, u32)>,
-    /// None of them was made before this time of the shard. It is given after a [`crate::Refusal::Undated`].
-    pub made_since_ms: Option<u64>,
-    /// A primary has said that these rows were in an open round at this entry. So no expiry up to it has harmed them.
-    pub spared_through: Option<LogIndex>,
-    /// For so long after they were made, their synchronous host waited for others or was paused. An expiry in that time
-    /// counts only if the shard knows that it took one of these rows. It is 0 once the host has lost a connection.
-    pub waited_ms: u32,
+    retired_13: Retired,
+    retired_14: Retired,
+    retired_15: Retired,
+    retired_16: Retired,
+    retired_17: Retired,
+    retired_18: Retired,
+    retired_19: Retired,
+    /// In a plain push: how many of its host's steps have had gradients for the table since the host last told this shard.
+    pub new_steps: u32,
+}
+
+/// What the floats of [`PushedRows`] are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Contents {
+    #[default]
+    Updates,
+    Values,
+    WholeRows,
 }
 
 impl PushedRows {
@@ -187,12 +184,24 @@ impl PushedRows {
     /// Makes the gradients stand for new values. They replace the rows' own, and leave the optimizer's state alone.
     #[must_use]
     pub fn into_overwrite(self) -> Self {
-        Self { is_overwrite: true, ..self }
+        Self { contents: Contents::Values, ..self }
     }
 
     /// See [`Self::into_overwrite`].
     pub fn is_overwrite(&self) -> bool {
-        self.is_overwrite
+        self.contents == Contents::Values
+    }
+
+    /// Makes each gradient and state stand for the row as a lone writer's steps have left it. They replace the row's
+    /// own, and are counted like a merged update. Only a plain push in [`Format::F32`] may have such rows.
+    #[must_use]
+    pub fn into_whole_rows(self) -> Self {
+        Self { contents: Contents::WholeRows, ..self }
+    }
+
+    /// See [`Self::into_whole_rows`].
+    pub fn has_whole_rows(&self) -> bool {
+        self.contents == Contents::WholeRows
     }
 
     /// Says that each row's rate is the mean of those that its gradients were made with.
@@ -275,6 +284,10 @@ impl PushedRows {
             "the push is cut short",
         )?;
         ensure(self.states.len() == with_state * state_bytes, "optimizer state of the wrong width")?;
+        if self.has_whole_rows() {
+            ensure(self.format == Format::F32, "whole rows in a lossy format")?;
+            ensure(self.states.len() == rows * state_bytes, "whole rows without their optimizer state")?;
+        }
         ensure(are_rates_sound, "a learning rate is negative, too large or not finite")?;
         ensure(
             self.format.is_within(&self.gradients, spec.dim, MAX_PUSHED_GRADIENT)
@@ -425,19 +438,7 @@ impl PushedRowsBuilder {
             counts: counts.into(),
             gradients: gradients.finish().into(),
             states: states.into(),
-            short_ids: Bytes::new(),
-            is_overwrite: false,
-            verdicts: Bytes::new(),
-            kept: Bytes::new(),
-            has_own_rates: false,
-            has_moves: false,
-            heard: LogIndex(0),
-            trains_since: LogIndex(0),
-            held_by: None,
-            made_by: None,
-            made_since_ms: None,
-            spared_through: None,
-            waited_ms: 0,
+            ..PushedRows::default()
         }
     }
 }

@@ -1,0 +1,36 @@
+//! What hosts and shards tell each other so that no row expires under an update that was made in time.
+//!
+//! A host *dates* each update with the last position that it had heard from the shard when the update was made. Its
+//! *watermark* is the date of its oldest unacknowledged update. A primary's *cut* is the lowest watermark of the writers
+//! that it waits for, and a row's age counts only up to there. Each expiry logs its cut and acknowledgements return it,
+//! so a host that was not waited for learns that it was overtaken.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::LogIndex;
+use crate::per_table::PerTable;
+
+/// How far a writer's host has delivered its updates. A primary keeps the latest, in memory only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Never falls, and rises whenever anything else here changes, so that a late request cannot undo a newer one.
+    /// A request with 0 says nothing of its host's progress.
+    pub serial: u64,
+    /// For each table that the host trains: the date of its oldest unacknowledged update, or else the latest position
+    /// that it has heard. Too low a watermark is safe. The expiry of a table with none does not wait for this host.
+    pub watermarks: PerTable<Option<LogIndex>>,
+    /// Counts its trainers' calls. A host whose watermark and count both stand still for a `ttl` is taken to hang.
+    pub calls: u64,
+    /// What the status calls the host. If it is empty, the last one holds.
+    pub name: String,
+}
+
+impl Progress {
+    /// A primary keeps so many characters of a name.
+    pub const MAX_NAME_CHARS: usize = 96;
+
+    /// The most that its lists take in a frame.
+    pub fn max_bytes(&self) -> usize {
+        self.watermarks.max_bytes() + self.name.len()
+    }
+}
