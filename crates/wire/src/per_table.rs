@@ -1,5 +1,7 @@
 //! A value for each table, whose size does not grow with the number of tables that are alike.
 
+use std::ops::RangeInclusive;
+
 use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +58,17 @@ impl<T: Copy + PartialEq> PerTable<T> {
     /// The most that its exceptions take in a frame.
     pub fn max_bytes(&self) -> usize {
         self.exceptions.len() * EXCEPTION_BYTES
+    }
+}
+
+impl<T> PerTable<Option<T>> {
+    /// No table outside this range has a value.
+    pub fn span(&self) -> RangeInclusive<TableId> {
+        if self.usual.is_some() {
+            return TableId(0)..=TableId(u32::MAX);
+        }
+        let first = self.exceptions.first().map_or(TableId(0), |&(first, ..)| first);
+        first..=self.exceptions.last().map_or(first, |&(_, last, _)| last.max(first))
     }
 }
 

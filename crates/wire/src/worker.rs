@@ -153,8 +153,11 @@ pub struct News {
     /// With every reply about a writer, a read that names one included: the highest cut under which each table has
     /// lost rows to its `ttl`. While no cut is beyond any of the writer's watermarks, all tables get the highest of any.
     pub cuts: PerTable<LogIndex>,
-    /// The position of each table's latest push by another [`Author`]. An answer has it for the tables that were read,
-    /// and an acknowledgement for those that the writer has watermarks for. All others get 0.
+    /// With `cuts`: the `ttl` of each table that the writer has a watermark for, or that has a cut beyond one. 0 is none.
+    /// If such a cut was made under a shorter `ttl`, it is that.
+    pub ttls_ms: PerTable<u64>,
+    /// The position of each table's latest push by another [`Author`]. It is given for the tables that were read,
+    /// or with none for those that the writer has watermarks for. All others get 0.
     pub outside_writes: PerTable<LogIndex>,
     /// The position of [`Request::seen`], if the shard no longer has that entry's checksum. The host's copies may then
     /// be from another log, in which an equal version was another row. So it must drop them.
@@ -347,8 +350,8 @@ pub enum Refusal {
     )]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     ShutOut { table: TableId, enforced: Generation },
-    /// All parts of a synchronous round have come, and they name different generations of these tables, which some host
-    /// trains. [Merge](Claim::merge) each claim into the host's own, and send the parts again.
+    /// All parts of a synchronous round have come, and some host has yet to take the job's generation of these tables,
+    /// which are being trained. [Merge](Claim::merge) each claim into the host's own, and send the parts again.
     #[error("the job's hosts have yet to agree on the generations of their tables")]
     Disagreed(Vec<(TableId, Claim)>),
     /// Send that table's whole rows again as merged updates, under the same sequence numbers. It has a retention, or after

@@ -11,7 +11,7 @@ use crate::worker::{Sequence, Step, WriterId};
 
 number! {
     /// Those whose writes are not *outside* writes to each other. The hosts of a job of several share one, and any other
-    /// host draws its own at random. 0 is nobody, to whom every write is an outside one.
+    /// host draws its own at random. A push with 0 counts as its writer's alone.
     Author(u64)
 }
 

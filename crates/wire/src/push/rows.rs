@@ -289,8 +289,9 @@ impl PushedRows {
             ensure(self.states.len() == rows * state_bytes, "whole rows without their optimizer state")?;
         }
         ensure(are_rates_sound, "a learning rate is negative, too large or not finite")?;
+        let limit = if self.has_whole_rows() { f32::MAX } else { MAX_PUSHED_GRADIENT };
         ensure(
-            self.format.is_within(&self.gradients, spec.dim, MAX_PUSHED_GRADIENT)
+            self.format.is_within(&self.gradients, spec.dim, limit)
                 && self.format.is_state_finite(&self.states, spec.state_floats()),
             "a gradient is too large or not finite",
         )
