@@ -7,6 +7,8 @@
 //! Log positions mean nothing after a restore. So a checkpoint replaces each row's position with a *stamp* of its time,
 //! and a restored row keeps that until its next update.
 
+use std::time::Duration;
+
 use embank_store::RowHeader;
 use embank_wire::LogIndex;
 use serde::{Deserialize, Serialize};
@@ -44,11 +46,17 @@ impl Timeline {
         self.0.last().map_or(0, |&(_, time)| time)
     }
 
-    /// About when the entry `index` was logged: no sooner than the first time, and no later than the second.
-    pub fn span_ms(&self, index: LogIndex) -> (u64, u64) {
-        let place = self.0.partition_point(|&(marked, _)| marked < index);
-        let earliest = place.checked_sub(1).map_or(0, |it| self.0[it].1);
-        (earliest, self.0.get(place).map_or(earliest, |&(_, time)| time))
+    /// The time was at least this when the entry `index` was logged.
+    pub fn time_ms(&self, index: LogIndex) -> u64 {
+        let place = self.0.partition_point(|&(marked, _)| marked <= index);
+        self.0[..place].last().map_or(0, |&(_, time)| time)
+    }
+
+    /// The latest marked entry that was logged at least this long `ago`, or 0.
+    pub fn entry_before(&self, ago: Duration) -> LogIndex {
+        let is_that_old =
+            |&(_, time): &(_, u64)| u128::from(self.now_ms().saturating_sub(time)) >= ago.as_millis();
+        self.0[..self.0.partition_point(is_that_old)].last().map_or(LogIndex(0), |&(index, _)| index)
     }
 
     /// Marks the entry `index`. The older a stretch of the log is, the fewer marks it keeps.

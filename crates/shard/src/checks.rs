@@ -1,10 +1,12 @@
 //! What may be logged. A bad entry would reach every replica, so this is the last place to stop it.
 
+use embank_planted::planted;
 use embank_rows::{Format, RowId, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
 use embank_wire::{
-    Fingerprint, Full, History, Landmark, MAX_ROWS_BYTES, Part, Push, Read, Refusal, TableInfo, TablePush,
+    Fingerprint, Full, History, Landmark, LogIndex, MAX_ROWS_BYTES, Part, Push, Read, Refusal, TableInfo,
+    TablePush,
 };
 
 use crate::block::RowBlock;
@@ -52,6 +54,13 @@ impl Shard {
         }
     }
 
+    /// Whether the entry that a worker has `seen` is known to be in this log. [`Self::check_seen`] also passes one that is
+    /// too old to tell.
+    pub fn vouches_for(&self, seen: Landmark) -> bool {
+        planted!(Bug::VouchesBlindly, return true);
+        seen.position == LogIndex(0) || self.trail.confirms(seen.position, seen.checksums)
+    }
+
     /// Says whether `entry` may be logged. Sequence numbers are the caller's to check, since it knows what is not
     /// yet applied.
     pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
@@ -60,7 +69,6 @@ impl Shard {
             | LogEntry::Mark(_)
             | LogEntry::Catalog(_)
             | LogEntry::Close { .. }
-            | LogEntry::GiveUp(_)
             | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
@@ -73,61 +81,39 @@ impl Shard {
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
-            LogEntry::Fence(table) | LogEntry::ShortenLeases(table) | LogEntry::ShutOut(table) => {
-                self.table(*table).map(drop)
+            LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
+            LogEntry::Fence(fence) => self.check_fence(fence),
+            LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {
+                Err(invalid("only earlier formats have such an entry"))
             }
         }
     }
 
     /// Says whether `push` may be applied, or with a tag, be part of a round.
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
-        for block @ TablePush { table, rows } in &push.tables {
+        for TablePush { table, rows } in &push.tables {
             let stored = self.table(*table)?.1;
-            if is_shut_out(stored, block) {
-                return Err(Refusal::ShutOut { table: *table, before: stored.push_stats.shut_out_before });
-            } else if is_fenced(stored, block) {
-                let fence = stored.push_stats.fenced_at;
-                return Err(Refusal::Fenced { table: *table, fence, position: self.applied });
-            }
-            rows.held_by.map_or(Ok(()), |job| self.check_return(job)).map_err(Refusal::TakenForDead)?;
             rows.check(&stored.spec).map_err(invalid)?;
-            self.check_in_time(block)?;
             self.check_ids(*table, rows.ids())?;
         }
         let Some(tag) = &push.tag else { return Ok(()) };
-        if tag.was_cut_off {
-            self.check_return(tag.job).map_err(invalid)?;
-        }
         if tag.host >= tag.hosts {
             return Err(invalid(format_args!(
                 "there is no host {} in a job of {} hosts, which are numbered from 0",
                 tag.host, tag.hosts
             )));
         }
-        if push.tables.iter().any(|it| it.rows.has_local_steps() || it.rows.is_overwrite()) {
+        if push
+            .tables
+            .iter()
+            .any(|it| it.rows.has_local_steps() || it.rows.is_overwrite() || it.rows.has_whole_rows())
+        {
             return Err(invalid("a round takes only plain gradients"));
         }
         if tag.forecast.is_some() && tag.part != Part::Last {
             return Err(invalid("only a last part has a forecast"));
         }
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
-    }
-
-    /// Pushes for `table` are refused from hosts that began to train it before this position.
-    pub fn shut_out_before(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
-        Ok(self.table(table)?.1.push_stats.shut_out_before)
-    }
-
-    /// The position of the latest fence for `table`, or 0.
-    pub fn fenced_at(&self, table: TableId) -> Result<embank_wire::LogIndex, Refusal> {
-        Ok(self.table(table)?.1.push_stats.fenced_at)
-    }
-
-    /// Whether a fence stops any of a push's rows. One may have come since the push passed its checks.
-    pub fn fences_off(&self, push: &Push) -> bool {
-        push.tables.iter().any(|block| {
-            self.tables.get(&block.table).is_some_and(|it| is_fenced(it, block) || is_shut_out(it, block))
-        })
     }
 
     pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
@@ -184,14 +170,6 @@ impl Shard {
             None => Ok(()),
         }
     }
-}
-
-fn is_fenced(table: &ShardTable, block: &TablePush) -> bool {
-    (1..table.push_stats.fenced_at.0).contains(&block.rows.heard.0)
-}
-
-fn is_shut_out(table: &ShardTable, block: &TablePush) -> bool {
-    (1..table.push_stats.shut_out_before.0).contains(&block.rows.trains_since.0)
 }
 
 pub(crate) fn invalid(why: impl ToString) -> Refusal {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableId};
+use embank_rows::{RowId, TableId, TableSpec};
 use embank_store::{Row, RowCursor, Slot};
 use embank_wire::LogIndex;
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use zerocopy::IntoBytes;
 
 use crate::ages::changed_at;
 use crate::block::{RowBlock, RowBlockBuilder};
+use crate::table::current_floats;
 
 /// The size of a block, and so about the longest that taking one keeps a shard from serving: 0.1 ms.
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
@@ -110,7 +111,8 @@ impl SnapshotState {
         if part.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
             part.saved.push_back(new_block(row_bytes));
         }
-        part.saved.back_mut().expect("just made sure").add(row.header, row.floats.as_bytes());
+        let floats = current_floats(&part.spec, part.state_reset_at, row);
+        part.saved.back_mut().expect("just made sure").add(row.header, floats.as_bytes());
         self.saved_bytes += row_bytes as u64;
     }
 }
@@ -119,6 +121,9 @@ impl SnapshotState {
 pub(crate) struct TableSnapshot {
     pub since: LogIndex,
     pub until: LogIndex,
+    /// The table's latest reset of its optimizer's state, up to `until`.
+    pub state_reset_at: LogIndex,
+    pub spec: TableSpec,
     /// How far the scan has come.
     pub cursor: RowCursor,
     /// Rows as they were before a push changed them. All blocks but the last are full.

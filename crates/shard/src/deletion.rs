@@ -32,6 +32,8 @@ pub struct Deletion {
     pub ticket: DeletionTicket,
     /// Earlier deletions that the same caller has given up on. Those that have not been applied now never are.
     pub abandoned: Vec<DeletionId>,
+    /// In the log: whether it has found anything to remove. Earlier formats do not say.
+    pub moves_moment: bool,
 }
 
 impl Deletion {
@@ -71,6 +73,7 @@ impl Shard {
         let tables = [deletion.table, deletion.table.candidates()];
         [deletion.ids, deletion.candidates] =
             tables.map(|table| self.unchanged_rows(table, &deletion.ids, self.applied));
+        deletion.moves_moment = deletion.removals().count() > 0;
     }
 
     pub(crate) fn check_deletion(&self, deletion: &Deletion) -> Result<(), Refusal> {
@@ -90,6 +93,10 @@ impl Shard {
 
     pub(crate) fn delete(&mut self, at: ApplyContext, deletion: &Deletion) {
         deletion.removals().for_each(|(table, ids, cause)| self.remove(at, table, ids, cause));
+        let entry_name = self.entry_name();
+        if let Some(table) = self.tables.get_mut(&deletion.table).filter(|_| deletion.moves_moment) {
+            table.push_stats.move_moment(entry_name);
+        }
         let SettledDeletions { recent, forgotten_through } = &mut self.writers.deletions;
         recent.extend(deletion.abandoned.iter().chain([&deletion.ticket.id]).map(|&id| (at.index, id)));
         for (index, _) in recent.drain(..recent.len().saturating_sub(MAX_REMEMBERED)) {

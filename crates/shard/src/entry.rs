@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Catalog, Malformed, Mark, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
+use embank_wire::{
+    Catalog, Fence, LogIndex, Malformed, Mark, Push, PushedRows, RemovalCause, Retired, TablePush, WriterId,
+    frame,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::deletion::Deletion;
-use crate::given_up::GivenUpJob;
 use crate::round::Round;
 
 /// Room for what surrounds an entry.
@@ -34,8 +36,8 @@ pub enum LogEntry {
     /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
-    /// version of a later generation.
-    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause },
+    /// version of a later generation. Expired rows were older than their `ttl` at the position `cut`.
+    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
     /// One optimizer step for each row, on the sum of many hosts' gradients.
     Round(Round),
     /// What restored tables had besides their rows. It may be repeated.
@@ -46,14 +48,16 @@ pub enum LogEntry {
     Delete(Deletion),
     /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
     Mark(Mark),
-    /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
-    Fence(TableId),
+    /// Of format 5. It changes nothing.
+    RetiredFence(Retired),
     /// A table with fixed leases has exceeded its `max_rows`. See [`embank_wire::transfer::RoundHistory::has_short_leases`].
     ShortenLeases(TableId),
-    /// Rows are about to expire that would have stayed if this job had not been taken for dead. It changes no row.
-    GiveUp(GivenUpJob),
-    /// No gradient may land any more of a host that began to train the table before its latest fence. It changes no row.
-    ShutOut(TableId),
+    /// Of format 5. It changes nothing.
+    RetiredGiveUp(Retired),
+    /// Of format 5. It changes nothing.
+    RetiredShutOut(Retired),
+    /// A stage of a load. No write is logged behind it until it is applied.
+    Fence(Fence),
 }
 
 impl LogEntry {
@@ -92,6 +96,7 @@ impl LogEntry {
             Self::Delete(it) => {
                 ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
             }
+            Self::Fence(fence) => size_of_val(&fence.tables[..]),
             Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };

@@ -16,17 +16,16 @@
 
 mod admission;
 mod ages;
+mod authors;
 mod block;
 mod checks;
 mod config;
 mod copy_on_write;
+mod cuts;
 mod deletion;
 mod entry;
 mod extents;
-mod given_up;
-mod holds;
-mod jobs;
-mod late;
+mod generations;
 mod lease;
 mod loader;
 mod overlaps;
@@ -48,12 +47,13 @@ mod trail;
 mod writers;
 
 pub use admission::Admission;
+pub use authors::LastWrites;
 pub use block::{BlockRow, RowBlock, RowBlockBuilder};
 pub use config::{SaveConfig, ShardConfig};
+pub use cuts::LoggedCut;
 pub use deletion::Deletion;
 pub use embank_store::RowHeader;
 pub use entry::LogEntry;
-pub use given_up::GivenUpJob;
 pub use loader::Loader;
 pub use overlaps::JobOverlaps;
 pub use preview::Preview;

@@ -113,7 +113,7 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
         return Err(Malformed::Content("an impossible table"));
     }
     let mut shard = Shard::new(config);
-    (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail);
+    (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail.loaded());
     shard.adopt(&head.catalog);
     (shard.writers, shard.overlaps, shard.timeline) = (head.writers, head.overlaps, head.timeline);
     for (id, push_stats) in head.push_stats {
@@ -124,5 +124,6 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
             shard.tables.get_mut(&id).ok_or(Malformed::Content("push statistics of no known table"))?;
         (table.removed, table.push_stats) = (RemovedIds::starting_after(push_stats.removed_at), push_stats);
     }
+    shard.list_expiring_tables();
     Ok(shard)
 }

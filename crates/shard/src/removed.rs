@@ -21,8 +21,6 @@ pub(crate) struct RemovedIds {
     size_ids: usize,
     /// No removal after this entry is missing.
     complete_after: LogIndex,
-    /// The entries among the `batches` whose rows had expired.
-    expiries: VecDeque<LogIndex>,
 }
 
 impl RemovedIds {
@@ -47,21 +45,6 @@ impl RemovedIds {
     pub fn after(&self, position: LogIndex) -> Option<impl Iterator<Item = Arc<[RowId]>>> {
         let first = self.batches.partition_point(|&(index, _)| index <= position);
         (position >= self.complete_after).then(|| self.batches.range(first..).map(|(_, ids)| ids.clone()))
-    }
-
-    /// Notes that the ids of this entry went because of their `ttl`.
-    pub fn note_expiry(&mut self, index: LogIndex) {
-        self.expiries.push_back(index);
-        self.expiries.drain(..self.expiries.partition_point(|&it| it <= self.complete_after));
-    }
-
-    /// The ids that are known to have expired lately, newest first, each with its entry.
-    pub fn expired(&self) -> impl Iterator<Item = &(LogIndex, Arc<[RowId]>)> {
-        self.batches.iter().rev().filter(|(index, _)| self.expiries.binary_search(index).is_ok())
-    }
-
-    pub fn complete_after(&self) -> LogIndex {
-        self.complete_after
     }
 
     pub fn bytes(&self) -> usize {

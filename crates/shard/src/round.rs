@@ -75,10 +75,7 @@ impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         self.overlaps.replace(&round.overlaps);
-        self.writers.given_up.forget(round.overlaps.job);
-        if let Some(step) = round.step.filter(|_| !round.is_exact) {
-            self.writers.jobs.note_round(round.overlaps.job, step, pushes.iter().map(|push| push.writer));
-        }
+        pushes.iter().for_each(|push| self.note_author(push));
         let (rates, mut blocks) =
             (BTreeMap::from_iter(round.rates.iter().copied()), blocks_by_table(&pushes));
         // A table notes a step's rate even if none of this shard's rows is due.
@@ -94,11 +91,6 @@ impl Shard {
                 is_exact: round.is_exact,
                 rules: round.rules,
             };
-            let longest_lease = table.staleness.longest_lease(&table.spec.optimizer);
-            if let Some(step) = round.step.filter(|_| longest_lease > 1) {
-                let adds_holds = terms.rate.is_some() && !round.is_exact;
-                table.push_stats.holds.record(round.overlaps.job, step, at.index, longest_lease, adds_holds);
-            }
             self.snapshots.guard(id, |guard| {
                 table.take_round(at, terms, &self.sums, |slot, row| guard.before_change(slot, row))
             });

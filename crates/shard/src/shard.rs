@@ -1,11 +1,13 @@
 //! The state machine: what an entry does, and what a read returns.
 
+use std::time::Duration;
+
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
     Catalog, History, InForecast, Lineage, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
-    RemovalCause, ReplyBody, Retention, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows,
-    WriterId, frame,
+    RemovalCause, ReplyBody, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows, WriterId,
+    frame,
 };
 
 use crate::admission::CANDIDATES;
@@ -37,6 +39,8 @@ pub struct Shard {
     pub(crate) catalog: Catalog,
     /// The catalog's tables, and the candidates of those that have ever had a `min_count`.
     pub(crate) tables: Tables,
+    /// See [`Self::expiring_tables`].
+    pub(crate) expiring: Vec<TableId>,
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
     pub(crate) timeline: Timeline,
@@ -58,6 +62,7 @@ impl Shard {
             consistent_at: LogIndex(0),
             catalog: Catalog::default(),
             tables: Tables::default(),
+            expiring: Vec::new(),
             writers: Writers::default(),
             overlaps: Overlaps::default(),
             timeline: Timeline::default(),
@@ -100,6 +105,12 @@ impl Shard {
         self.writers.state(id)
     }
 
+    /// For how long a writer has been silent, as far as the log says.
+    pub fn logged_silence(&self, id: WriterId) -> Option<Duration> {
+        let &(logged_ms, lasted) = self.writers.silences.get(&id)?;
+        Some(lasted.saturating_add(Duration::from_millis(self.timeline.now_ms().saturating_sub(logged_ms))))
+    }
+
     /// The open writers.
     pub fn writers(&self) -> impl Iterator<Item = WriterId> {
         self.writers_from(WriterId(0))
@@ -120,6 +131,10 @@ impl Shard {
             candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.rows.count().into()),
             retention: table.push_stats.retention,
             overwrites: table.push_stats.overwrites,
+            moment: table.push_stats.moment(),
+            announced: table.push_stats.generations.announced,
+            enforced: table.push_stats.generations.enforced,
+            steps: table.push_stats.history.rounds.saturating_add(table.push_stats.plain_steps),
         })
     }
 
@@ -131,18 +146,6 @@ impl Shard {
     /// The time against which the ages of a table's rows are measured.
     pub fn time_ms(&self, table: TableId) -> u64 {
         self.ages(table).now_ms()
-    }
-
-    /// The time that a checkpoint saves for a table whose updates a synchronous job is holding.
-    ///
-    /// It lacks those updates, so the rows in use look idle for as long as a lease takes. Under a `ttl` they must not
-    /// expire for that once they are restored, and so the time is put back by as much.
-    pub fn time_before_holds_ms(&self, id: TableId) -> u64 {
-        let held_ms = self.tables.get(&id).and_then(|table| {
-            let ttl_ms = table.retention.time_to_live()?.as_millis().try_into().unwrap_or(u64::MAX);
-            Some(table.push_stats.holds.longest_ms(&self.timeline, ttl_ms, &Default::default()))
-        });
-        self.time_ms(id).saturating_sub(held_ms.unwrap_or(0))
     }
 
     /// What a table remembers of its rounds, if the shard has it.
@@ -189,27 +192,21 @@ impl Shard {
             LogEntry::Open => self.writers.open(index),
             LogEntry::Push(push) => self.push(at, push),
             LogEntry::Round(round) => self.take_round(at, round),
-            LogEntry::Close { writer } => {
-                self.writers.close(*writer, index, self.config.tombstones);
-                self.writers.jobs.note_close(*writer, index);
+            LogEntry::Close { writer } => self.writers.close(*writer, index, self.config.tombstones),
+            LogEntry::Silence { writer, lasted } => {
+                self.writers.note_silence(*writer, self.timeline.now_ms(), *lasted)
             }
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
-            LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
+            LogEntry::Remove { table, ids, cause, cut } => {
+                self.remove(at, *table, ids, *cause);
+                self.note_cut(*table, *cut);
+            }
             LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
             LogEntry::ShortenLeases(table) => self.shorten_leases(*table),
-            LogEntry::GiveUp(job) => self.writers.given_up.add(*job),
-            LogEntry::Fence(table) => {
-                if let Some(table) = self.tables.get_mut(table) {
-                    table.push_stats.fenced_at = index;
-                }
-            }
-            LogEntry::ShutOut(table) => {
-                if let Some(table) = self.tables.get_mut(table) {
-                    table.push_stats.shut_out_before = table.push_stats.fenced_at;
-                }
-            }
+            LogEntry::Fence(fence) => self.fence(fence),
+            LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {}
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))
@@ -280,7 +277,17 @@ impl Shard {
             tables.push(answer(wanted, place)?);
             place += wanted.rows.ids().len();
         }
-        Ok(Rows { id: read.id, position: self.applied, applied, tables, peeked, has_forgotten_forecast })
+        let generations =
+            read.tables.iter().map(|wanted| (wanted.table, self.announced(wanted.table))).collect();
+        Ok(Rows {
+            id: read.id,
+            position: self.applied,
+            applied,
+            tables,
+            peeked,
+            has_forgotten_forecast,
+            generations,
+        })
     }
 
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.
@@ -320,6 +327,7 @@ impl Shard {
         }
         if catalog.history != self.catalog.history {
             self.writers.begin_history(self.applied);
+            self.restart_generations();
         }
         self.tables.retain(|id| catalog.table(id.owner()).is_some());
         for listed in &catalog.tables {
@@ -333,6 +341,7 @@ impl Shard {
             }
         }
         self.catalog = catalog.clone();
+        self.list_expiring_tables();
     }
 
     fn change_settings(&mut self, listed: &TableInfo) {
@@ -341,10 +350,6 @@ impl Shard {
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
         if was_loading {
             table.push_stats.loaded_at = self.applied;
-        }
-        let ttl = |retention: Retention| retention.ttl.unwrap_or(f64::INFINITY);
-        if was_in_use && ttl(listed.retention) < ttl(table.retention) {
-            table.push_stats.ttl_shortened_ms = Some(self.timeline.now_ms());
         }
         if was_in_use && listed.retention.max_rows.is_some() && table.retention.max_rows.is_none() {
             table.push_stats.limited_ms = Some(self.timeline.now_ms());
@@ -391,6 +396,7 @@ impl Shard {
         if !self.writers.take(push) {
             return;
         }
+        self.note_author(push);
         for (id, blocks) in blocks_by_table(&[push]) {
             self.apply_verdicts(at, id, &blocks);
             if let Some(table) = self.tables.get_mut(&id) {
@@ -412,11 +418,14 @@ impl Shard {
         hash
     }
 
-    fn resume(&mut self, ResumedTable { table, updates, history, retention, time_ms }: &ResumedTable) {
+    fn resume(&mut self, resumed: &ResumedTable) {
+        let ResumedTable { table, updates, history, retention, time_ms, moment, steps } = resumed;
         if self.listed(*table, true).is_ok() {
             let stats = &mut self.tables.get_mut(table).expect("a listed table exists").push_stats;
             (stats.updates, stats.history, stats.retention) = (*updates, history.clone(), *retention);
             stats.time_offset_ms = time_ms.wrapping_sub(self.timeline.now_ms()).cast_signed();
+            stats.plain_steps = steps.saturating_sub(history.rounds);
+            stats.restore_moment(*moment);
         }
     }
 
@@ -425,19 +434,12 @@ impl Shard {
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
         let Some(()) = owner.begin_generation() else { return };
         if !id.is_candidates() {
-            let stats = &mut owner.push_stats;
-            stats.retention.add_removed(cause, ids.len());
-            if let (RemovalCause::Expired, Some(ttl)) = (cause, owner.retention.ttl) {
-                stats.expiries.add(at.index, stats.first_version, ttl);
-            }
+            owner.push_stats.retention.add_removed(cause, ids.len());
         }
         self.tables.note_removal(id);
         if let Some(table) = self.tables.get_mut(&id) {
             self.snapshots
                 .guard(id, |guard| table.remove(at, ids, |slot, row| guard.before_change(slot, row)));
-            if cause == RemovalCause::Expired {
-                table.removed.note_expiry(at.index);
-            }
         }
     }
 

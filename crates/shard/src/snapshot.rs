@@ -22,6 +22,7 @@ use crate::block::{RowBlock, RowBlockBuilder};
 use crate::copy_on_write::{BLOCK_BYTES, JOINT_BOUNDS, SnapshotState, TableSnapshot, new_block};
 use crate::entry::LogEntry;
 use crate::shard::Shard;
+use crate::table::current_floats;
 
 /// The most rows looked at for one block, since the shard serves nobody while a block is being taken.
 const MAX_ROWS_SCANNED: usize = 1 << 14;
@@ -99,11 +100,14 @@ impl Shard {
             let table = table.ok_or(SnapshotError::Dropped)?;
             let lost = table.removed.after(since).filter(|_| since > LogIndex(0));
             removed.extend(lost.into_iter().flatten().map(|ids| (id, ids)));
-            let cursor = table.rows.scan();
+            let (cursor, state_reset_at) = (table.rows.scan(), table.push_stats.state_reset_at);
             tables.insert(
                 id,
                 TableSnapshot {
-                    since,
+                    // A reset has changed every row.
+                    since: if since < state_reset_at { LogIndex(0) } else { since },
+                    state_reset_at,
+                    spec: table.spec,
                     until: self.applied,
                     cursor,
                     saved: VecDeque::new(),
@@ -209,7 +213,7 @@ impl Shard {
             let Some((slot, row)) = table.rows.resume(&mut part.cursor).next() else { break };
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
             if part.wants(slot, row) {
-                block.add(row.header, row.floats.as_bytes());
+                block.add(row.header, current_floats(&part.spec, part.state_reset_at, row).as_bytes());
                 if block.bytes() >= BLOCK_BYTES {
                     break;
                 }

@@ -3,17 +3,15 @@
 //! A primary walks over the table a slice at a time, and logs the ids that it has chosen as a [`LogEntry::Remove`].
 //! So the choice need not be the same on every replica, and nothing here is on the path of a push.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableId, mix};
 use embank_store::{RowCursor, RowHeader};
-use embank_wire::{JobId, LogIndex, RemovalCause, Retention, Staleness};
+use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::ages::{Ages, Timeline, changed_at};
 use crate::entry::LogEntry;
-use crate::given_up::GivenUpJob;
-use crate::holds::Undrained;
 use crate::lease::{Calendar, RowUsage};
 use crate::shard::Shard;
 use crate::table::ShardTable;
@@ -30,11 +28,8 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
 const CANDIDATES_A_ROW: u64 = 4;
 const MIN_CANDIDATES: u64 = 1 << 16;
-/// A new or shorter `ttl` comes into force after one part in this many of it, within these limits. A worker
-/// that holds updates hears from a shard within a second, and by default sends them within 30 in any case.
-const NOTICE_PART: u32 = 4;
-const MIN_NOTICE: Duration = Duration::from_secs(2);
-const MAX_NOTICE: Duration = Duration::from_secs(30);
+/// A first `max_rows` comes into force after this long. A worker that holds updates hears from a shard within a second.
+const LIMIT_NOTICE: Duration = Duration::from_secs(2);
 
 /// One walk over one table. No row of that table moves in memory until it is dropped.
 pub struct Sweep {
@@ -49,13 +44,8 @@ pub struct Sweep {
     /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
     timeline: Timeline,
     to_evict: u64,
-    /// No row expires until so long after its `ttl`.
-    grace_ms: u64,
-    /// The synchronous jobs whose hosts may still hold updates of the table.
-    undrained: BTreeSet<JobId>,
-    /// The jobs that have not drained, each with whether one of the `expired` rows would have stayed for it. That can
-    /// only be so if it is not among the `undrained`, having been taken for dead.
-    may_return: Vec<(Undrained, bool)>,
+    /// A row expires if it was older than its `ttl` at this position.
+    cut: LogIndex,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
 }
@@ -64,43 +54,6 @@ impl Sweep {
     /// The table that it walks over.
     pub fn table(&self) -> TableId {
         self.table
-    }
-
-    /// Spares the rows for which a worker may be holding an update that was made in time. The primary may know of
-    /// `undrained` jobs that the log does not show.
-    #[must_use]
-    pub fn allowing_for_held_updates(mut self, undrained: BTreeSet<JobId>) -> Self {
-        self.undrained.extend(undrained);
-        let grace = self.settings.0.longest_hold().unwrap_or_default();
-        Self { grace_ms: grace.as_millis().try_into().unwrap_or(u64::MAX), ..self }
-    }
-
-    /// Waits for the jobs that were taken for dead and have come back. Rows that were chosen at their cost are left to
-    /// the next sweep, with the rest of their batch.
-    pub fn note_returns(&mut self, is_back: impl Fn(JobId) -> bool) {
-        self.take_back(|it| is_back(it.job));
-    }
-
-    /// These ids have updates that have come and are not logged yet, so their rows have not expired.
-    pub fn spare(&mut self, ids: impl Iterator<Item = RowId>) {
-        let mut ids = ids.peekable();
-        if !self.expired.is_empty() && ids.peek().is_some() {
-            self.expired.sort_unstable();
-            let spared = BTreeSet::from_iter(ids.filter(|id| self.expired.binary_search(id).is_ok()));
-            self.expired.retain(|id| !spared.contains(id));
-        }
-    }
-
-    fn take_back(&mut self, is_back: impl Fn(&Undrained) -> bool) {
-        for (Undrained { job, .. }, is_harmed) in self.may_return.extract_if(.., |(it, _)| is_back(it)) {
-            self.undrained.insert(job);
-            if is_harmed {
-                self.expired.clear();
-            }
-        }
-        if self.expired.is_empty() {
-            self.may_return.iter_mut().for_each(|(_, is_harmed)| *is_harmed = false);
-        }
     }
 }
 
@@ -143,7 +96,7 @@ impl Shard {
     pub fn is_limit_new(&self, table: TableId) -> bool {
         let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
         let limited_ms = self.tables.get(&table).and_then(|it| it.push_stats.limited_ms);
-        limited_ms.is_some_and(|at| since(at) < MIN_NOTICE) || self.needs_short_leases(table)
+        limited_ms.is_some_and(|at| since(at) < LIMIT_NOTICE) || self.needs_short_leases(table)
     }
 
     /// Whether a table's first eviction is due, and has to wait for a [`LogEntry::ShortenLeases`].
@@ -166,7 +119,8 @@ impl Shard {
     }
 
     /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
-    pub fn begin_sweep(&self, id: TableId) -> Sweep {
+    /// An expiry goes by those at the position `cut`.
+    pub fn begin_sweep(&self, id: TableId, cut: LogIndex) -> Sweep {
         let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
         let rows = u64::from(table.rows.count());
         let exceeded = self.limit(id).filter(|&limit| rows > limit);
@@ -180,40 +134,15 @@ impl Shard {
         let threshold = exceeded
             .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
-        let holds = &table.push_stats.holds;
         let (settings, timeline) = ((table.retention, table.staleness), self.timeline.clone());
-        Sweep {
-            table: id,
-            settings,
-            cursor,
-            began,
-            threshold,
-            timeline,
-            to_evict,
-            grace_ms: 0,
-            undrained: self.undrained_jobs(id).collect(),
-            may_return: Vec::from_iter(
-                holds.undrained(&self.writers.jobs, &self.timeline).map(|it| (it, false)),
-            ),
-            expired,
-            evicted,
-        }
+        Sweep { table: id, settings, cursor, began, threshold, timeline, to_evict, cut, expired, evicted }
     }
 
     /// Looks at the next slice of the rows.
     pub fn advance_sweep(&self, sweep: &mut Sweep) -> SweepState {
         let Some(table) = self.swept_table(sweep) else { return SweepState::Done };
-        let (ages, ttl) = (self.ages(sweep.table), self.time_to_live(sweep.table));
-        let Sweep { began, threshold, grace_ms, .. } = *sweep;
-        let ttl_ms = ttl.and_then(|ttl| ttl.as_millis().try_into().ok()).unwrap_or(u64::MAX);
-        let ShardTable { spec, staleness, push_stats, .. } = table;
-        let calendar = Calendar::new(spec, staleness, &push_stats.history);
-        let held_ms = push_stats.holds.longest_ms(&self.timeline, ttl_ms, &sweep.undrained);
-        let is_idle = |row: &RowHeader| ages.idle_ms(row).0 > ttl_ms;
-        let has_expired = |row: &RowHeader| {
-            let held_ms = if calendar.may_be_held(RowUsage::of(row)) { held_ms } else { 0 };
-            ttl.is_some() && ages.idle_ms(row).0 > ttl_ms.saturating_add(held_ms.max(grace_ms))
-        };
+        let Sweep { began, threshold, .. } = *sweep;
+        let (ages, has_expired) = (self.ages(sweep.table), self.expiry_test(sweep.table, sweep.cut));
         let first_ages = Ages { timeline: &sweep.timeline, ..ages };
         let is_useless =
             |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, first_ages, began, row) >= it);
@@ -221,7 +150,7 @@ impl Shard {
         let latest = latest_entry(began, |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
             let (idle, entries, _) = uselessness(table, first_ages, began, &rarest);
-            is_idle(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
+            has_expired(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         });
         let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
         for row in table.rows.resume_headers(&mut sweep.cursor).take(SLICE_ROWS) {
@@ -229,15 +158,6 @@ impl Shard {
                 continue;
             } else if has_expired(row) {
                 sweep.expired.push(row.id);
-                for (it, is_harmed) in
-                    sweep.may_return.iter_mut().filter(|it| !sweep.undrained.contains(&it.0.job))
-                {
-                    let since = |at_ms| self.timeline.now_ms().saturating_sub(at_ms);
-                    *is_harmed = *is_harmed
-                        || (since(it.until_ms) <= ttl_ms
-                            && calendar.may_be_held(RowUsage::of(row))
-                            && ages.idle_ms(row).0 <= ttl_ms.saturating_add(since(it.from_ms)));
-                }
             } else if sweep.to_evict > 0 && is_useless(row) {
                 sweep.evicted.push(row.id);
             } else {
@@ -256,12 +176,10 @@ impl Shard {
     }
 
     /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.
+    /// A writer may have come since the sweep began, so rows must have expired by the present `cut` too.
     ///
     /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
-    pub fn take_victims(&self, sweep: &mut Sweep) -> Vec<LogEntry> {
-        sweep.take_back(|it| self.writers.jobs.step_of(it.job) != it.step);
-        let harmed = sweep.may_return.extract_if(.., |(_, is_harmed)| *is_harmed);
-        let harmed = Vec::from_iter(harmed.map(|(it, _)| it.job));
+    pub fn take_victims(&self, sweep: &mut Sweep, cut: LogIndex) -> Vec<LogEntry> {
         let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
         let (table, began) = (sweep.table, sweep.began);
         let Some(ShardTable { rows, .. }) =
@@ -269,27 +187,27 @@ impl Shard {
         else {
             return Vec::new();
         };
-        let [expired, mut evicted] = [expired, evicted].map(|ids| self.unchanged_rows(table, &ids, began));
+        let [mut expired, mut evicted] =
+            [expired, evicted].map(|ids| self.unchanged_rows(table, &ids, began));
+        if cut < sweep.cut {
+            let has_expired = self.expiry_test(table, cut);
+            expired.retain(|&id| rows.search(id).is_some_and(|slot| has_expired(rows.row(slot).header)));
+        }
+        let cut = cut.min(sweep.cut);
+        planted!(Bug::CutNotLogged, let cut = LogIndex(0));
         // Deletions may have made room since the sweep began.
         let excess = self.excess(table, u64::from(rows.count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
-        let has_expired = !expired.is_empty();
-        let batches = [(RemovalCause::Expired, expired), (RemovalCause::Evicted, evicted)].into_iter();
-        let batches = batches.filter(|(_, ids)| !ids.is_empty());
-        let given_up =
-            harmed.into_iter().filter(|_| has_expired).map(|job| LogEntry::GiveUp(GivenUpJob { job, table }));
-        given_up.chain(batches.map(|(cause, ids)| LogEntry::Remove { table, ids, cause })).collect()
+        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, LogIndex(0))];
+        let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
+        batches.map(|(cause, ids, cut)| LogEntry::Remove { table, ids, cause, cut }).collect()
     }
 
-    /// The `ttl` that a table's rows are held to now.
-    ///
-    /// Workers have to hear of a new one first, and send what they hold. Until then rows in use may look idle.
-    pub fn time_to_live(&self, id: TableId) -> Option<Duration> {
-        let ShardTable { retention, push_stats, .. } = self.tables.get(&id.owner())?;
-        let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
-        let notice = |ttl: Duration| (ttl / NOTICE_PART).clamp(MIN_NOTICE, MAX_NOTICE);
-        let is_known = |ttl| push_stats.ttl_shortened_ms.is_none_or(|at| since(at) >= notice(ttl));
-        retention.time_to_live().filter(|&ttl| is_known(ttl))
+    /// Tells whether a row of `table` was older than its `ttl` at the position `cut`.
+    fn expiry_test(&self, table: TableId, cut: LogIndex) -> impl Fn(&RowHeader) -> bool {
+        let ttl = self.time_to_live(table).unwrap_or(Duration::MAX);
+        let (ages, longest_ms) = (self.ages(table), ttl.saturating_add(self.time_since(cut)).as_millis());
+        move |row| u128::from(ages.idle_ms(row).0) > longest_ms
     }
 
     /// Those of `ids` that have a row which has not changed after some entry.

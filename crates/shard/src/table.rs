@@ -3,21 +3,23 @@
 mod reading;
 mod stored;
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, RowUpdate, TableSpec, Version, mix};
 use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{LogIndex, PushedRows, Retention, RetentionCounts, Staleness, Verdict};
+use embank_wire::{LogIndex, PushedRows, Retention, RetentionCounts, Retired, Staleness, Verdict};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 pub(crate) use self::stored::Tombstone;
 use crate::ages::changed_at;
+use crate::authors::LastWrites;
 use crate::config::ShardConfig;
-use crate::holds::Holds;
-use crate::late::Expiries;
+use crate::cuts::LoggedCut;
+use crate::generations::Generations;
 use crate::lease::RowUsage;
 use crate::removed::RemovedIds;
 use crate::round::{RoundTerms, Stepper};
@@ -44,18 +46,24 @@ pub(crate) struct PushStats {
     pub time_offset_ms: i64,
     /// See [`crate::ages::Ages::loaded_at`].
     pub loaded_at: LogIndex,
-    /// The shard's time when the table last got a `ttl`, or a shorter one, while it was in use.
-    pub ttl_shortened_ms: Option<u64>,
-    pub holds: Holds,
+    retired_ttl_shortened_ms: Retired,
+    retired_holds: Retired,
     /// How many of the `updates` have set a row's values.
     pub overwrites: u64,
     /// The shard's time when the table last went from no `max_rows` to one while it was in use, or got short leases.
     pub limited_ms: Option<u64>,
-    /// The latest [`crate::LogEntry::Fence`].
-    pub fenced_at: LogIndex,
-    /// The latest fence that a [`crate::LogEntry::ShutOut`] has followed.
-    pub shut_out_before: LogIndex,
-    pub expiries: Expiries,
+    retired_fenced_at: Retired,
+    retired_shut_out_before: Retired,
+    retired_expiries: Retired,
+    pub generations: Generations,
+    /// A row that has not changed since this entry has its optimizer's first state, whatever is stored.
+    pub state_reset_at: LogIndex,
+    pub last_writes: LastWrites,
+    /// See [`Self::moment`].
+    pub moment_offset: u64,
+    pub cut: LoggedCut,
+    /// The sum of all [`PushedRows::new_steps`].
+    pub plain_steps: u64,
 }
 
 impl PushStats {
@@ -145,6 +153,13 @@ impl ShardTable {
                     continue;
                 }
                 let mut update = reader.decode(update_at, &mut scratch);
+                row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
+                if block.has_whole_rows() {
+                    let (values, state) = row.floats.split_at_mut(spec.dim);
+                    values.copy_from_slice(update.gradient);
+                    state.copy_from_slice(update.state);
+                    continue;
+                }
                 if let Verdict::Admit(kept) = verdict {
                     update.gradient.clone_into(&mut with_kept);
                     kept.add_to(&mut with_kept);
@@ -156,8 +171,8 @@ impl ShardTable {
                     true => spec.optimizer.apply_move(row.floats, RowUpdate { gradient, ..update }),
                     false => spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update }),
                 }
-                row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
             }
+            self.push_stats.plain_steps = self.push_stats.plain_steps.saturating_add(block.new_steps.into());
             self.push_stats.clock += u64::from(most_steps);
             if block.is_overwrite() {
                 // So every copy of the table's rows is checked before its next use.
@@ -259,6 +274,8 @@ impl ShardTable {
         let row = self.rows.row_mut(slot);
         if is_new {
             self.spec.create(id, row.floats);
+        } else if changed_at(row.header) < self.push_stats.state_reset_at {
+            self.spec.optimizer.reset(&mut row.floats[self.spec.dim..]);
         }
         let from = if is_new { self.push_stats.first_version } else { row.header.version };
         let to = Version(from.0.saturating_add(steps.into()));
@@ -284,6 +301,16 @@ impl ShardTable {
             .map(|slot| slot.is_some_and(|slot| at.index <= changed_at(self.rows.row(slot).header)))
             .collect()
     }
+}
+
+/// A stored row's values and state, given its table's [`PushStats::state_reset_at`].
+#[inline]
+pub(crate) fn current_floats<'a>(spec: &TableSpec, state_reset_at: LogIndex, row: Row<'a>) -> Cow<'a, [f32]> {
+    let mut floats = Cow::Borrowed(row.floats);
+    if changed_at(row.header) < state_reset_at {
+        spec.optimizer.reset(&mut floats.to_mut()[spec.dim..]);
+    }
+    floats
 }
 
 /// Changes if any one of the floats does, or if two change places.

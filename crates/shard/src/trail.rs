@@ -1,8 +1,8 @@
 //! A running checksum of the log, which tells it from one that the same primary wrote before its memory was put back.
 //!
 //! Such a primary has the same [mark](embank_wire::Mark) in both. So a worker is also given the checksum up to the entry
-//! that it has seen, and shows it again. The trail has a bound, and only its milestones are saved. Where it knows
-//! nothing, any checksum passes.
+//! that it has seen, and shows it again. The trail has a bound, and only its milestones and its very end are saved.
+//! Where it knows nothing, any checksum passes, and the worker is told that the shard cannot vouch for it.
 
 use std::collections::VecDeque;
 
@@ -14,6 +14,8 @@ use crate::entry::LogEntry;
 
 /// The checksum is kept for so many of the latest entries, and for as many milestones. That takes 512 kB in all.
 const KEPT: usize = 1 << 16;
+/// So many of the latest are saved, so that a restarted or copied shard can vouch for the workers that were active.
+const SAVED: usize = 256;
 const UNKNOWN: u32 = 0;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub(crate) struct Trail {
     #[serde(skip)]
     entries: Window,
     milestones: Window,
+    /// The end of `entries`, in a header only.
+    saved_entries: Window,
 }
 
 impl Trail {
@@ -39,7 +43,25 @@ impl Trail {
 
     /// The part of it that goes into a shard's header.
     pub fn to_save(&self) -> Self {
-        Self { running: self.running, entries: Window::default(), milestones: self.milestones.clone() }
+        let Window { checksums, last } = &self.entries;
+        let checksums = checksums.range(checksums.len().saturating_sub(SAVED)..).copied().collect();
+        Self {
+            running: self.running,
+            entries: Window::default(),
+            milestones: self.milestones.clone(),
+            saved_entries: Window { checksums, last: *last },
+        }
+    }
+
+    /// The trail of which this is the saved part.
+    pub fn loaded(self) -> Self {
+        Self { entries: self.saved_entries, saved_entries: Window::default(), ..self }
+    }
+
+    /// Whether a log that had these `checksums` at a position is known to be this one.
+    pub fn confirms(&self, position: LogIndex, checksums: u64) -> bool {
+        let ours = self.entries.get(position.0);
+        ours != UNKNOWN && ours == checksums as u32
     }
 
     /// See [`embank_wire::Landmark::checksums`].

@@ -5,14 +5,13 @@
 //! exactly which pushes to send again. Only the oldest tombstones are forgotten.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use embank_planted::planted;
-use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, WriterId};
+use embank_wire::{Full, LogIndex, Push, Refusal, Retired, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::deletion::SettledDeletions;
-use crate::given_up::GivenUpJobs;
-use crate::jobs::Jobs;
 
 /// Far more than any job has. All of them still fit in the one frame that begins a copy.
 const MAX_OPEN_WRITERS: usize = 1 << 20;
@@ -51,10 +50,12 @@ pub(crate) struct Writers {
     history_began: LogIndex,
     /// Deletions count once too, within a history.
     pub deletions: SettledDeletions,
-    pub jobs: Jobs,
-    pub given_up: GivenUpJobs,
+    retired_jobs: Retired,
+    retired_given_up: Retired,
     /// No later writer has been forgotten. The files of an earlier release do not say.
     forgotten_through: Option<WriterId>,
+    /// The shard's time at each open writer's latest [`crate::LogEntry::Silence`], and how long that had lasted.
+    pub silences: BTreeMap<WriterId, (u64, Duration)>,
 }
 
 impl Writers {
@@ -127,9 +128,17 @@ impl Writers {
         assert!(self.tombstones.len() <= max_tombstones.max(1), "tombstones are bounded");
     }
 
+    pub fn note_silence(&mut self, id: WriterId, now_ms: u64, lasted: Duration) {
+        self.silences.remove(&id);
+        if self.open.contains_key(&id) && !lasted.is_zero() {
+            self.silences.insert(id, (now_ms, lasted));
+        }
+    }
+
     /// Closes a writer at entry `index`, if it is open.
     pub fn close(&mut self, id: WriterId, index: LogIndex, max_tombstones: usize) {
         let Some(applied) = self.open.remove(&id) else { return };
+        self.silences.remove(&id);
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));

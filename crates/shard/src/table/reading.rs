@@ -5,7 +5,8 @@ use embank_rows::{PullPrecision, mix};
 use embank_store::Row;
 use embank_wire::{FoundRows, FoundRowsBuilder, ReadKind, RowLease, Step, WantedRow, WantedRows};
 
-use super::ShardTable;
+use super::{ShardTable, current_floats};
+use crate::ages::changed_at;
 use crate::lease::{Calendar, RowUsage};
 use crate::preview::TablePreview;
 use crate::round::{RoundTerms, Stepper};
@@ -41,11 +42,21 @@ impl ShardTable {
 
         for (i, WantedRow { id, held, with_state, is_kept }) in wanted.iter().enumerate() {
             let stored = self.rows.find(&probe, i, id).map(|slot| self.rows.row(slot));
+            let is_reset = stored.is_some_and(|row| changed_at(row.header) < push_stats.state_reset_at);
+            let with_first_state;
+            let stored = match stored {
+                Some(row) if is_reset && (with_state || open.is_some()) => {
+                    with_first_state = current_floats(spec, push_stats.state_reset_at, row);
+                    Some(Row { floats: &with_first_state, ..row })
+                }
+                other => other,
+            };
             let (version, mut usage, mut floats) = match stored {
                 Some(Row { header, floats }) => (header.version, RowUsage::of(header), Some(floats)),
                 None => (first_version, RowUsage::default(), None),
             };
-            let mut is_unchanged = held == Some(version);
+            // A reset raises no version, so a copy that has the state may be from before it.
+            let mut is_unchanged = held == Some(version) && !(is_reset && with_state);
             // Whether such a row takes its step is decided only when that is logged.
             let awaits_admission = stored.is_none() && self.retention.has_admission();
             if let Some((stepper, preview)) = open.as_mut().filter(|_| !awaits_admission)

@@ -1,0 +1,62 @@
+//! Cuts: the positions in the log up to which the ages of a table's rows count. The primary chooses them from its
+//! writers' [watermarks](embank_wire::Progress), and each expiry logs its own.
+//!
+//! An update was in time if it was made within `ttl` of its row's last change. If that row expires all the same, the
+//! update was made before the cut was logged, so its date is below the cut. That is how its host can tell.
+
+use std::time::Duration;
+
+use embank_rows::TableId;
+use embank_wire::LogIndex;
+use serde::{Deserialize, Serialize};
+
+use crate::shard::Shard;
+
+/// The highest cut under which a table has lost rows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LoggedCut {
+    /// 0 if no row has expired.
+    pub position: LogIndex,
+    /// The table's at that time.
+    pub ttl: Duration,
+}
+
+impl Shard {
+    /// The `ttl` of a table, or of its candidates.
+    pub fn time_to_live(&self, table: TableId) -> Option<Duration> {
+        self.tables.get(&table)?.retention.time_to_live()
+    }
+
+    /// The tables that have a `ttl`, or have lost rows to one.
+    pub fn expiring_tables(&self) -> &[TableId] {
+        &self.expiring
+    }
+
+    /// See [`LoggedCut`].
+    pub fn logged_cut(&self, table: TableId) -> LoggedCut {
+        self.tables.get(&table).map(|table| table.push_stats.cut).unwrap_or_default()
+    }
+
+    /// A table's cut if no writer holds it back. See [`embank_wire::Retention::longest_hold`].
+    pub fn latest_cut(&self, table: TableId) -> LogIndex {
+        let hold = self.tables.get(&table).and_then(|table| table.retention.longest_hold());
+        hold.map_or(LogIndex(0), |hold| self.timeline.entry_before(hold))
+    }
+
+    /// The most time in service that has passed since the log ended at `position`.
+    pub fn time_since(&self, position: LogIndex) -> Duration {
+        Duration::from_millis(self.timeline.now_ms().saturating_sub(self.timeline.time_ms(position)))
+    }
+
+    pub(crate) fn list_expiring_tables(&mut self) {
+        let expires = |&id: &TableId| self.time_to_live(id).is_some() || self.logged_cut(id).position.0 > 0;
+        self.expiring = self.catalog.tables.iter().map(|listed| listed.id).filter(expires).collect();
+    }
+
+    pub(crate) fn note_cut(&mut self, table: TableId, position: LogIndex) {
+        let ttl = self.time_to_live(table).unwrap_or_default();
+        if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cut.position) {
+            table.push_stats.cut = LoggedCut { position, ttl };
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! A table's generations on one shard. [`embank_wire::Fence`] has the stages by which a load raises them.
+//!
+//! A reset of the optimizer's state touches no row, or a large shard would stand still for minutes. A row that has not
+//! changed since the reset gets its first state whenever it is next stepped, read or put in a snapshot.
+
+use embank_planted::planted;
+use embank_rows::TableId;
+use embank_wire::{Claim, Fence, FenceStage, Generation, PerTable, Push, Refusal};
+use serde::{Deserialize, Serialize};
+
+use crate::shard::Shard;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Generations {
+    pub announced: Generation,
+    pub enforced: Generation,
+    /// The latest under which the optimizer's state was reset.
+    reset: Generation,
+}
+
+impl Shard {
+    /// The generation that a new trainer of a table takes.
+    pub fn announced(&self, table: TableId) -> Generation {
+        self.generations(table).announced
+    }
+
+    /// Refuses a push that has rows or a rate for a table whose enforced generation is above the host's claim.
+    pub fn check_claims(&self, push: &Push, claims: &PerTable<Claim>) -> Result<(), Refusal> {
+        let claimed = |table| claims.get(table).generation().unwrap_or_default();
+        push.table_ids().try_for_each(|table| self.check_generation(table, claimed(table)))
+    }
+
+    /// Refuses a write to `table` under a lower `generation` than the enforced one.
+    pub fn check_generation(&self, table: TableId, generation: Generation) -> Result<(), Refusal> {
+        planted!(Bug::GenerationNotEnforced, return Ok(()));
+        let enforced = self.generations(table).enforced;
+        if generation < enforced { Err(Refusal::ShutOut { table, enforced }) } else { Ok(()) }
+    }
+
+    /// No other fence may be logged and not yet applied.
+    pub(crate) fn check_fence(&self, fence: &Fence) -> Result<(), Refusal> {
+        self.check_history(fence.history)?;
+        for &table in &fence.tables {
+            self.listed(table, false)?;
+            match fence.stage {
+                FenceStage::Draw if fence.generation <= self.announced(table) => return Err(Refusal::Busy),
+                FenceStage::Draw | FenceStage::Announce => {}
+                FenceStage::Enforce | FenceStage::ResetState => {
+                    self.check_generation(table, fence.generation)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn fence(&mut self, Fence { tables, generation, stage, .. }: &Fence) {
+        let entry_name = self.entry_name();
+        for id in tables {
+            let Some(table) = self.tables.get_mut(id) else { continue };
+            let stats = &mut table.push_stats;
+            let Generations { announced, enforced, reset } = &mut stats.generations;
+            *announced = *generation.max(announced);
+            if *stage >= FenceStage::Enforce {
+                *enforced = *generation.max(enforced);
+            }
+            if *stage == FenceStage::ResetState && *reset < *generation {
+                *reset = *generation;
+                stats.state_reset_at = self.applied;
+                stats.move_moment(entry_name);
+                // So every copy of the table's rows is checked before its next use.
+                stats.clock += u64::from(table.staleness.read_bound) + 1;
+            }
+        }
+    }
+
+    /// After an accepted loss the shards may disagree on the numbers, and no writer of the old history is left to fence.
+    pub(crate) fn restart_generations(&mut self) {
+        for listed in &self.catalog.tables {
+            let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+            table.push_stats.generations = Generations::default();
+        }
+    }
+
+    fn generations(&self, table: TableId) -> Generations {
+        self.tables.get(&table).map(|table| table.push_stats.generations).unwrap_or_default()
+    }
+}
