@@ -6,11 +6,9 @@ from pathlib import Path
 
 import embank
 from harness import NO_CACHE, Cluster, wait_until
-from harness.process import PATIENCE_S
-from known_issues import IDS, counting_table, expect, known_issue, ones, within
+from known_issues import IDS, counting_table, ones
 
 
-@known_issue("A snapshot of a running cluster can start with its shards `lost` if it reaches that cluster")
 def test_a_clone_whose_coordinator_is_late_serves(tmp_path: Path) -> None:
     flags = ["--failure-timeout", 20]
     clone = Cluster(tmp_path / "clone", servers=3, shards=1, coordinator_flags=flags)
@@ -36,7 +34,10 @@ def test_a_clone_whose_coordinator_is_late_serves(tmp_path: Path) -> None:
         marks.unlink(missing_ok=True)
         for server in clone.servers:
             server.spawn()
-        within(PATIENCE_S, marks.exists)
+        wait_until(
+            lambda: marks.exists() or "gave no marks" in holders[0].log.read_text(),
+            "the clone's witness has asked the real primary",
+        )
         clone.coordinators[0].start()
 
         def outcome() -> str:
@@ -45,4 +46,4 @@ def test_a_clone_whose_coordinator_is_late_serves(tmp_path: Path) -> None:
             state = status["shards"][0]["state"]
             return state if has_all and state in ("lost", "healthy") else ""
 
-        expect(wait_until(outcome, "it has started") == "healthy", "it took the real cluster's marks")
+        assert wait_until(outcome, "it has started") == "healthy", "it took the real cluster's marks"

@@ -72,19 +72,34 @@ pub(crate) enum CoordinatorMessage {
     Map(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
 }
 
+/// The first message on a link that another node has opened to a server.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PeerHello {
-    pub from: ServerId,
     /// Another process may have taken over the address that was dialled.
     pub to: Identity,
-    pub shard: ShardId,
-    /// If there is one, the link is only for passing this on: a coordinator may have failed before it had told both.
-    #[serde(deserialize_with = "embank_wire::strict")]
-    pub map: Option<Arc<ClusterMap>>,
-    /// If there are any, the link is only for handing these to a witness.
-    pub marks: Vec<Mark>,
-    /// The link is only for asking which synchronous jobs have live hosts. The answer is a list of their ids.
-    pub asks_for_jobs: bool,
-    /// The link is only for a witness to ask for its marks, since the map may not have its address. They are the answer.
-    pub asks_for_marks: bool,
+    pub purpose: Purpose,
+}
+
+/// What such a link is for.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// The messages of one replica follow.
+    Replicate { from: ServerId, shard: ShardId },
+    /// Passes a map on: a coordinator may have failed before it had told both servers.
+    RelayMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
+    /// Hands marks to a witness.
+    StoreMarks { marks: Vec<Mark> },
+    /// Asks for a witness's marks, since the map may not have its address. They are the answer.
+    FetchMarks(Witness),
+    /// Asks which synchronous jobs have live hosts. The answer is a list of their ids.
+    ListLiveJobs,
+}
+
+/// A server that asks for its marks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub server: ServerId,
+    /// Its `--coordinator`. Only this tells it from a server that runs on a snapshot of its folder, in a copy of the
+    /// cluster.
+    pub coordinators: Vec<String>,
 }

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::Server;
 use super::hosted::HostedReplica;
 use super::peers::dial;
-use crate::messages::{Identity, PeerHello};
+use crate::messages::{Identity, PeerHello, Purpose};
 
 /// Many of these pass before a job is taken for dead.
 const INTERVAL: Duration = Duration::from_secs(10);
@@ -49,16 +49,7 @@ pub(super) async fn keep_asking(server: Weak<Server>, coordinators: Vec<String>)
 }
 
 async fn ask(server: Arc<Server>, to: ServerId, address: String) -> Result<(), Error> {
-    let (from, to) = (server.identity.server, Identity { server: to, ..server.identity });
-    let hello = PeerHello {
-        from,
-        to,
-        shard: ShardId(0),
-        map: None,
-        marks: Vec::new(),
-        asks_for_jobs: true,
-        asks_for_marks: false,
-    };
+    let hello = PeerHello { to: Identity { server: to, ..server.identity }, purpose: Purpose::ListLiveJobs };
     let mut link = dial(&address, &server.security).await?;
     link.sender.send(&hello).await?;
     let jobs: Vec<JobId> = link.receiver.receive().await?;

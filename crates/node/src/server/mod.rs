@@ -58,7 +58,7 @@ use self::hosted::HostedReplica;
 use self::metrics::ServerMetrics;
 use self::replies::ReplyQueues;
 use crate::listeners::{Addresses, Listeners};
-use crate::messages::{CoordinatorMessage, Identity, Join, Joined};
+use crate::messages::{CoordinatorMessage, Identity, Join, Joined, Witness};
 use crate::open_files::OpenFiles;
 use crate::pings::Pinger;
 use crate::seats::{Seats, Use};
@@ -106,6 +106,8 @@ pub struct ServerConfig {
 struct Server {
     identity: Identity,
     member: Member,
+    /// Every coordinator's `host:port`.
+    coordinators: Vec<String>,
     shards: u32,
     config: ReplicaConfig,
     data_dir: DataDir,
@@ -188,7 +190,8 @@ pub async fn run(
         marks: Vec::new(),
     };
     let (from_primaries, mut marks) = mpsc::channel(16);
-    let asking = join.identity.zip(saved_map.clone()).map(|(me, saved)| {
+    let asking = join.identity.zip(saved_map.clone()).map(|(identity, saved)| {
+        let me = Witness { server: identity.server, coordinators: settings.coordinators.clone() };
         runtime.spawn(witness::keep_asking(me, saved, settings.security.clone(), from_primaries.clone()))
     });
     let (links, listen) = (&mut listeners.links, &settings.addresses.listen);
@@ -225,6 +228,7 @@ pub async fn run(
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
+        coordinators: settings.coordinators,
         capacity: Capacity::new(data_dir.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
         shards,
         config: ReplicaConfig {
@@ -271,7 +275,7 @@ pub async fn run(
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, pinger, told, marks, &run_state).await
+        reports::run(&server, &mut reporter, pinger, told, marks, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_link::{Error, Link};
-use embank_placement::{ClusterMap, Incarnation, Mark};
+use embank_placement::{ClusterMap, Incarnation};
 use embank_replica::{PeerExpander, PeerMessage, PeerShortener};
 use embank_rows::ShardId;
 use embank_wire::{Epoch, Malformed, Role, ServerId};
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::mailbox::Mailbox;
-use crate::messages::{CoordinatorMessage, Identity, PeerHello};
+use crate::messages::{CoordinatorMessage, Identity, PeerHello, Purpose};
 
 /// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -62,17 +62,8 @@ impl Peer {
     fn start(server: &Arc<Server>, to: ServerId, shard: ShardId) -> Option<Peer> {
         let entry = server.map()?.servers.get(&to)?.clone();
         let to = Identity { server: to, ..server.identity };
-        let hello = PeerHello {
-            from: server.identity.server,
-            to,
-            shard,
-            map: None,
-            marks: Vec::new(),
-            asks_for_jobs: false,
-            asks_for_marks: false,
-        };
         let messages = Arc::new(Mailbox::new());
-        let send_loop = send_loop(server.clone(), entry.contact.address, hello, messages.clone());
+        let send_loop = send_loop(server.clone(), entry.contact.address, to, shard, messages.clone());
         Some(Peer {
             incarnation: entry.incarnation,
             messages,
@@ -90,15 +81,17 @@ impl Drop for Peer {
 async fn send_loop(
     server: Arc<Server>,
     address: String,
-    hello: PeerHello,
+    to: Identity,
+    shard: ShardId,
     messages: Arc<Mailbox<PeerMessage>>,
 ) {
+    let hello = PeerHello { to, purpose: Purpose::Replicate { from: server.identity.server, shard } };
     let mut has_warned = false;
     loop {
         messages.filled().await;
         let Err(error) = send_until_broken(&server, &address, &hello, &messages).await else { continue };
         if !std::mem::replace(&mut has_warned, true) {
-            tracing::warn!(shard = hello.shard.0, address, %error, "lost the link to a peer");
+            tracing::warn!(shard = shard.0, address, %error, "lost the link to a peer");
         }
         while messages.take_frame().is_some() {}
         sleep(REDIAL_DELAY).await;
@@ -136,27 +129,12 @@ async fn send_until_broken(
     }
 }
 
-/// Tries once to pass a `map`, or else `marks`, on to another server.
-pub(super) async fn pass_on(
-    server: Arc<Server>,
-    to: ServerId,
-    map: Option<Arc<ClusterMap>>,
-    marks: Vec<Mark>,
-) {
-    let address_in = |map: Arc<ClusterMap>| Some(map.servers.get(&to)?.contact.address.clone());
-    let Some(address) = map.clone().or_else(|| server.map()).and_then(address_in) else { return };
-    let to = Identity { server: to, ..server.identity };
-    let hello = PeerHello {
-        from: server.identity.server,
-        to,
-        shard: ShardId(0),
-        map,
-        marks,
-        asks_for_jobs: false,
-        asks_for_marks: false,
-    };
+/// Tries once to pass a map or marks on to another server, at the address that it has in `map`.
+pub(super) async fn pass_on(server: Arc<Server>, map: Arc<ClusterMap>, to: ServerId, purpose: Purpose) {
+    let Some(entry) = map.servers.get(&to) else { return };
+    let hello = PeerHello { to: Identity { server: to, ..server.identity }, purpose };
     let pass = async {
-        let mut link = dial(&address, &server.security).await?;
+        let mut link = dial(&entry.contact.address, &server.security).await?;
         link.sender.send(&hello).await?;
         // It hangs up once it has read that.
         link.receiver.receive::<()>().await
@@ -171,25 +149,25 @@ pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Res
         .map_err(std::io::Error::from)?
 }
 
-/// Takes the messages of one peer's replica.
+/// Serves a link that another node has opened.
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
-    let PeerHello { from, to, shard, map, marks, asks_for_jobs, asks_for_marks } =
-        link.receiver.receive().await?;
+    let PeerHello { to, purpose } = link.receiver.receive().await?;
     if to != server.identity {
         return Err(Error::Denied("the peer meant another server".into()));
     }
-    if let Some(map) = map {
-        return server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed);
+    match purpose {
+        Purpose::Replicate { from, shard } => take_messages(server, link, from, shard).await,
+        Purpose::RelayMap(map) => {
+            server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed)
+        }
+        Purpose::StoreMarks { marks } => server.from_primaries.try_send(marks).map_err(|_| Error::Closed),
+        Purpose::FetchMarks(witness) => super::witness::answer(server, witness, link).await,
+        Purpose::ListLiveJobs => super::absent_jobs::answer(server, link).await,
     }
-    if !marks.is_empty() {
-        return server.from_primaries.try_send(marks).map_err(|_| Error::Closed);
-    }
-    if asks_for_jobs {
-        return super::absent_jobs::answer(server, link).await;
-    }
-    if asks_for_marks {
-        return super::witness::answer(server, from, link).await;
-    }
+}
+
+/// Takes the messages of one peer's replica.
+async fn take_messages(server: &Server, mut link: Link, from: ServerId, shard: ShardId) -> Result<(), Error> {
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
     let mut expander = PeerExpander::default();
     loop {

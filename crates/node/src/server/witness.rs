@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use embank_link::{Error, Link, Listener, Security};
 use embank_placement::{ClusterMap, Mark, Marks};
-use embank_rows::ShardId;
 use embank_wire::{Role, ServerId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -15,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::Server;
 use super::data_dir::DataDir;
 use super::peers::dial;
-use crate::messages::{Identity, Join, PeerHello};
+use crate::messages::{Identity, Join, PeerHello, Purpose, Witness};
 
 /// An ordinary start is over by then, and its callers have waited to be served.
 const GRACE: Duration = Duration::from_secs(2);
@@ -52,7 +51,7 @@ pub(super) async fn take_marks(
         let marks = tokio::select! {
             mut link = caller => match link.role {
                 Role::Node => match timeout(HELLO_TIMEOUT, link.receiver.receive()).await {
-                    Ok(Ok(PeerHello { to, marks, .. })) if to == identity => marks,
+                    Ok(Ok(PeerHello { to, purpose: Purpose::StoreMarks { marks } })) if to == identity => marks,
                     _ => continue,
                 },
                 _ => continue,
@@ -71,7 +70,7 @@ pub(super) async fn take_marks(
 
 /// Asks for the marks that the servers of the `saved` map would send to its former address, as often as they would.
 pub(super) async fn keep_asking(
-    me: Identity,
+    me: Witness,
     saved: Arc<ClusterMap>,
     security: Security,
     answers: mpsc::Sender<Vec<Mark>>,
@@ -80,29 +79,21 @@ pub(super) async fn keep_asking(
     loop {
         sleep(interval).await;
         for server in Mark::senders(me.server, &saved) {
-            let asking = ask(me, server, saved.clone(), security.clone(), answers.clone());
+            let asking = ask(me.clone(), server, saved.clone(), security.clone(), answers.clone());
             tokio::spawn(timeout(interval, asking));
         }
     }
 }
 
 async fn ask(
-    me: Identity,
+    me: Witness,
     server: ServerId,
     saved: Arc<ClusterMap>,
     security: Security,
     answers: mpsc::Sender<Vec<Mark>>,
 ) -> Result<(), Error> {
-    let (from, to, marks) = (me.server, Identity { server, ..me }, Vec::new());
-    let hello = PeerHello {
-        from,
-        to,
-        shard: ShardId(0),
-        map: None,
-        marks,
-        asks_for_jobs: false,
-        asks_for_marks: true,
-    };
+    let hello =
+        PeerHello { to: Identity { cluster: saved.cluster, server }, purpose: Purpose::FetchMarks(me) };
     let mut link = dial(&saved.servers[&server].contact.address, &security).await?;
     link.sender.send(&hello).await?;
     let mut marks: Vec<Mark> = link.receiver.receive().await?;
@@ -114,9 +105,14 @@ async fn ask(
     answers.send(marks).await.map_err(|_| Error::Closed)
 }
 
-pub(super) async fn answer(server: &Server, witness: ServerId, mut link: Link) -> Result<(), Error> {
+/// Gives a witness its marks. A copy of the cluster gets none, since they would prove that its disks are old.
+pub(super) async fn answer(server: &Server, witness: Witness, mut link: Link) -> Result<(), Error> {
+    if !witness.coordinators.iter().any(|address| server.coordinators.contains(address)) {
+        tracing::warn!(peer = %link.peer, ?witness, "gave no marks to a server that has other coordinators");
+        return Ok(());
+    }
     let replicas = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary().report));
-    let marks = server.map().map(|map| Mark::for_witness(witness, &map, server.member, &replicas));
+    let marks = server.map().map(|map| Mark::for_witness(witness.server, &map, server.member, &replicas));
     link.sender.send(&marks.unwrap_or_default()).await
 }
 
