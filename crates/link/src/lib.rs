@@ -84,18 +84,6 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the other end has fallen silent. If it had closed the connection, or its process had died, it would have said so.
-    pub fn is_silence(&self) -> bool {
-        use std::io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut};
-        let Self::Io(error) = self else { return false };
-        match error.kind() {
-            TimedOut => true,
-            ConnectionReset | BrokenPipe => false,
-            // In place of a timeout the kernel gives whatever a router or firewall last said, even "connection refused".
-            _ => error.raw_os_error().is_some(),
-        }
-    }
-
     /// Whether the node passed this side's checks, and then refused its token.
     pub fn is_token_refused(&self) -> bool {
         matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.ends_with(it)))

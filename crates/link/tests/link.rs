@@ -175,17 +175,3 @@ async fn idle_strangers_are_dropped_to_let_an_honest_caller_in() {
     let dropped = tokio::time::timeout(Duration::from_secs(5), idle[0].read_to_end(&mut Vec::new())).await;
     assert!(dropped.is_ok());
 }
-
-/// Linux ends a connection that has timed out with the last error that a router or firewall reported for it.
-#[test]
-#[cfg(target_os = "linux")]
-fn a_cut_is_silence_whatever_a_firewall_has_said_of_it() {
-    let is_silence = |code| embank_link::Error::from(std::io::Error::from_raw_os_error(code)).is_silence();
-    let (timed_out, no_route, port_unreachable, prohibited, no_protocol, host_down) =
-        (110, 113, 111, 13, 92, 112);
-    for code in [timed_out, no_route, port_unreachable, prohibited, no_protocol, host_down] {
-        assert!(is_silence(code), "{code}");
-    }
-    let (reset, broken_pipe) = (104, 32);
-    assert!(!is_silence(reset) && !is_silence(broken_pipe) && !embank_link::Error::Closed.is_silence());
-}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use embank_placement::{ClusterMap, HeartbeatAck, Incarnation, Mark, Report};
 use embank_rows::ShardId;
-use embank_wire::status::Usage;
+use embank_wire::status::{ExpiryLag, Usage};
 use embank_wire::{ClusterId, RoundTimes, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,7 @@ pub(crate) struct Joined {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
-    Heartbeat(Box<Report>, Usage, Option<RoundTimes>),
+    Heartbeat(Box<Report>, Usage, Option<RoundTimes>, Vec<(ShardId, ExpiryLag)>),
     /// Answers a map that is older than the server's own, or conflicts with it.
     OwnMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
 }
@@ -91,8 +91,6 @@ pub(crate) enum Purpose {
     StoreMarks { marks: Vec<Mark> },
     /// Asks for a witness's marks, since the map may not have its address. They are the answer.
     FetchMarks(Witness),
-    /// Asks which synchronous jobs have live hosts. The answer is a list of their ids.
-    ListLiveJobs,
 }
 
 /// A server that asks for its marks.

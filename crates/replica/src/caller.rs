@@ -1,8 +1,9 @@
 //! Who waits for an answer, and how it reaches them.
 
-use embank_wire::{History, Landmark, Refusal, Reply, ReplyBody, Subject};
+use embank_wire::{Author, History, Landmark, Read, Refusal, Reply, ReplyBody, Rows, Subject};
 
 use crate::interface::{ConnectionId, Outbox, Output};
+use crate::news::Recipient;
 
 /// How many failure timeouts a request is held for.
 pub(crate) const HOLD_TIMEOUTS: u32 = 2;
@@ -10,7 +11,7 @@ pub(crate) const HOLD_TIMEOUTS: u32 = 2;
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Caller {
-    Worker { connection: ConnectionId, history: History, seen: Landmark, subject: Subject },
+    Worker { connection: ConnectionId, history: History, seen: Landmark, subject: Subject, author: Author },
     Operator { ticket: u64 },
 }
 
@@ -24,8 +25,29 @@ impl Caller {
     }
 
     pub fn answer(self, answer: ReplyBody, out: &mut Outbox) {
-        if let Self::Worker { connection, .. } = self {
-            out.push(Output::Reply(connection, Reply::new(out.shard, answer)));
+        let writer = match answer {
+            ReplyBody::Opened { writer, .. }
+            | ReplyBody::Acknowledged { writer, .. }
+            | ReplyBody::Closed { writer, .. }
+            | ReplyBody::Waiting { writer, .. } => Some(writer),
+            _ => None,
+        };
+        self.reply(answer, Recipient { writer, ..Recipient::default() }, out);
+    }
+
+    pub fn answer_read(self, read: &Read, rows: Rows, out: &mut Outbox) {
+        let tables_read = read.tables.iter().map(|wanted| wanted.table).collect();
+        self.reply(
+            ReplyBody::Rows(rows),
+            Recipient { writer: read.writer, tables_read, ..Recipient::default() },
+            out,
+        );
+    }
+
+    fn reply(self, body: ReplyBody, recipient: Recipient, out: &mut Outbox) {
+        if let Self::Worker { connection, seen, author, .. } = self {
+            let output = Output::Reply(connection, Reply::new(out.shard, body));
+            out.outputs.push_back((output, Some(Recipient { seen, author, ..recipient })));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The hosts of synchronous jobs that may still hold gradients, which they deliver even after their job has died.
 //!
-//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones. So does a sweep.
+//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones.
 //! This is only the primary's memory of its connections: a host that it has not heard from on one is unknown.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,24 +51,14 @@ impl Holders {
     }
 
     /// Whether a host of any job but `own` has had gradients for `table`, and has neither drained nor gone.
-    pub fn hold(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
-        self.jobs(table, rounds).any(|job| Some(job) != own)
-    }
-
-    /// The same, but for hosts whose first round is still open. It may be waiting for the loader, which has yet to declare
-    /// that job. If not, the load's fence stops them.
+    ///
+    /// A host whose first round is still open does not count. It may be waiting for the loader, which has yet to declare
+    /// that job. If not, the load's generation stops it.
     pub fn hold_up_load(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
-        let has_begun = |it: &Holder| it.step > it.first_step || rounds.staged(it.writer).is_none();
-        self.hosts(table, rounds).any(|it| Some(it.job) != own && has_begun(it))
-    }
-
-    /// The job of each host that holds any.
-    pub fn jobs(&self, table: TableId, rounds: &Rounds) -> impl Iterator<Item = JobId> {
-        self.hosts(table, rounds).map(|it| it.job)
-    }
-
-    fn hosts(&self, table: TableId, rounds: &Rounds) -> impl Iterator<Item = &Holder> {
-        let hosts = self.0.values().filter(move |it| it.tables.contains(&table));
-        hosts.filter(|it| it.step < it.drained_at || rounds.staged(it.writer).is_some())
+        let mut others = self.0.values().filter(|it| Some(it.job) != own && it.tables.contains(&table));
+        others.any(|it| match rounds.staged(it.writer) {
+            Some(_) => it.step > it.first_step,
+            None => it.step < it.drained_at,
+        })
     }
 }

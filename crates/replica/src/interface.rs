@@ -10,6 +10,7 @@ use embank_store::Command;
 use embank_wire::{Refusal, Reply, RetentionCounts, ServerId};
 
 use crate::message::{Message, PeerMessage};
+use crate::news::Recipient;
 
 /// A replica's bounds and paces. They may differ between servers.
 #[derive(Clone, Debug)]
@@ -36,7 +37,7 @@ pub struct ReplicaConfig {
     pub copy_bytes_per_s: u64,
     /// The files are read back, to find damage, at a pace that covers the rows' size in this time.
     pub scrub_period: Duration,
-    /// A writer that is silent for this long is closed. Its worker loses nothing by that.
+    /// A writer that is silent for this long is closed, unless expiry waits for it. Its worker loses nothing by that.
     pub writer_expiry: Duration,
     /// The [marks](embank_wire::Mark) of its epochs follow from this, so each process must draw its own at random.
     pub mark_seed: u64,
@@ -162,13 +163,14 @@ pub struct ReplicaStats {
 #[derive(Debug)]
 pub(crate) struct Outbox {
     pub shard: ShardId,
-    pub outputs: VecDeque<Output>,
+    /// A reply gets its news as it leaves.
+    pub outputs: VecDeque<(Output, Option<Recipient>)>,
     pub stats: ReplicaStats,
 }
 
 impl Outbox {
     pub fn push(&mut self, output: Output) {
-        self.outputs.push_back(output);
+        self.outputs.push_back((output, None));
     }
 
     pub fn disk(&mut self, command: Command) {

@@ -21,6 +21,7 @@ mod interface;
 mod lag;
 mod log;
 mod message;
+mod news;
 mod notices;
 mod open_round;
 mod outline;
@@ -39,6 +40,8 @@ mod short_ids;
 mod state;
 mod sweeper;
 mod timing;
+mod watermarks;
+mod whole_rows;
 mod writes;
 
 use std::time::Duration;
@@ -48,6 +51,7 @@ use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
+use embank_wire::status::ExpiryLag;
 use embank_wire::{Epoch, JobId, Refusal, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
@@ -205,7 +209,7 @@ impl Replica {
             }
             let service = service
                 .take()
-                .unwrap_or_else(|| Box::new(WorkerService::new(map, placement.from_scratch, core.now)));
+                .unwrap_or_else(|| Box::new(WorkerService::new(map, placement.from_scratch, core)));
             self.role = Role::Primary(
                 Box::new(Primary::new(pair, placement.active, map.is_spread(pair), core)),
                 service,
@@ -252,34 +256,6 @@ impl Replica {
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if let Role::Primary(_, service) = &mut self.role {
             service.disconnect(connection);
-            service.note_hang_up(connection);
-        }
-    }
-
-    /// As [`Self::handle_disconnect`], if the other end has only stopped answering. Its host may be cut off and still alive.
-    pub fn handle_timeout(&mut self, connection: ConnectionId) {
-        if let Role::Primary(_, service) = &mut self.role {
-            service.disconnect(connection);
-        }
-    }
-
-    /// The synchronous jobs that this primary will take for dead, at the cost of rows whose updates they may hold,
-    /// unless it hears that they are among another's [`Self::present_jobs`].
-    pub fn absent_jobs(&self) -> Vec<JobId> {
-        let Role::Primary(_, service) = &self.role else { return Vec::new() };
-        service.absent_jobs(&self.core)
-    }
-
-    /// The synchronous jobs that have a live host, by this primary's own knowledge.
-    pub fn present_jobs(&self, now: Time) -> Vec<JobId> {
-        let Role::Primary(_, service) = &self.role else { return Vec::new() };
-        service.present_jobs(now, &self.core)
-    }
-
-    /// Takes another primary's word that these jobs have live hosts.
-    pub fn handle_jobs_alive(&mut self, now: Time, jobs: &[JobId]) {
-        if let Role::Primary(_, service) = &mut self.role {
-            service.note_jobs_alive(jobs, now, &self.core);
         }
     }
 
@@ -414,11 +390,14 @@ impl Replica {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        let mut output = self.core.out.outputs.pop_front()?;
-        if let (Output::Reply(_, reply), Role::Primary(..)) = (&mut output, &self.role)
-            && self.core.state.held() == RowsHeld::Ready
+        let (mut output, recipient) = self.core.out.outputs.pop_front()?;
+        if let (Output::Reply(_, reply), Some(recipient), Some(shard)) =
+            (&mut output, recipient, self.shard())
         {
-            reply.at = self.shard().map(Shard::landmark).unwrap_or_default();
+            reply.news = recipient.news(shard, self.service().map(WorkerService::watermarks));
+            if self.service().is_some() && self.core.state.held() == RowsHeld::Ready {
+                reply.at = shard.landmark();
+            }
         }
         Some(output)
     }
@@ -492,16 +471,21 @@ impl Replica {
         matches!(&self.role, Role::Primary(primary, _) if primary.is_open(&self.core) && primary.has_lease(&self.core))
     }
 
-    /// Whether a host of a synchronous job other than `own` may still push gradients that it holds for `table`.
-    /// Only a primary knows.
-    pub fn is_held(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
-        if let Role::Primary(_, service) = &self.role { Some(service.is_held(table, own)) } else { None }
+    /// By how much a checkpoint puts back a table's time, because it lacks the updates that hosts still hold.
+    pub fn undelivered_time(&self, table: TableId) -> Duration {
+        let known = self.service().zip(self.shard());
+        known.map_or(Duration::ZERO, |(service, shard)| service.watermarks().undelivered_time(shard, table))
     }
 
-    /// The same, leaving out a job whose first round is still open: the loader may be a late host of it.
+    /// The table whose expiry a host holds back the most. Only a primary knows.
+    pub fn expiry_lag(&self) -> Option<ExpiryLag> {
+        self.service()?.expiry_lag.clone()
+    }
+
+    /// Whether a host of a synchronous job other than `own` may still push gradients that it holds for `table`.
+    /// Only a primary knows.
     pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
-        let Role::Primary(_, service) = &self.role else { return None };
-        Some(service.holds_up_load(table, own))
+        Some(self.service()?.holds_up_load(table, own))
     }
 
     /// The applied state, if the rows are in memory.
@@ -548,6 +532,10 @@ impl Replica {
     /// About how much more its rows will take once it has loaded them and replayed the log, which it cannot refuse to do.
     pub fn owed_bytes(&self) -> u64 {
         self.core.owed_bytes()
+    }
+
+    fn service(&self) -> Option<&WorkerService> {
+        if let Role::Primary(_, service) = &self.role { Some(service) } else { None }
     }
 }
 

@@ -1,14 +1,14 @@
 //! One job's round while its parts arrive: which may join it, and when it is complete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableId};
+use embank_rows::TableId;
 use embank_shard::{Admission, Growth, LogEntry, Preview, Round, Shard};
 use embank_wire::{
-    History, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, UnsentIds,
-    WriterId,
+    Author, Claim, History, Landmark, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Refusal,
+    RoundTag, Sequence, Step, Subject, Time, WriterId,
 };
 
 use crate::caller::Caller;
@@ -37,11 +37,10 @@ pub(crate) struct OpenRound {
     /// How many of those only continue a free-running step that was too large for one.
     continuations: usize,
     members: BTreeMap<u32, Member>,
-    /// The ids that hosts have named for their last parts.
-    unsent: BTreeMap<u32, Vec<UnsentIds>>,
     /// In a synchronous job: each table's rate, and the host that named it first.
     rates: BTreeMap<TableId, (f32, u32)>,
     pub bytes: usize,
+    claims_bytes: usize,
     /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
     pub max_growth_bytes: u64,
     counted_growth: Option<CountedGrowth>,
@@ -76,6 +75,8 @@ pub(crate) struct Budget<'a> {
 /// A part that has passed its checks.
 pub(crate) struct StagedPart {
     pub push: Push,
+    pub claims: PerTable<Claim>,
+    pub seen: Landmark,
     pub connection: ConnectionId,
     pub growth_bytes: u64,
     /// How long its host usually takes for a step, if that runs freely.
@@ -92,6 +93,8 @@ pub(crate) struct Member {
     /// The newest on which any of its parts has come.
     pub connection: ConnectionId,
     pub has_last_part: bool,
+    author: Author,
+    seen: Landmark,
 }
 
 impl OpenRound {
@@ -101,7 +104,7 @@ impl OpenRound {
     }
 
     fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
-        let (parts, members, unsent, rates) = Default::default();
+        let (parts, members, rates) = Default::default();
         Self {
             step,
             hosts,
@@ -111,9 +114,9 @@ impl OpenRound {
             parts,
             continuations: 0,
             members,
-            unsent,
             rates,
             bytes: 0,
+            claims_bytes: 0,
             max_growth_bytes: 0,
             counted_growth: None,
             step_time: Duration::ZERO,
@@ -178,27 +181,34 @@ impl OpenRound {
         self.members.get(&tag_of(push).host).is_some_and(|member| member.writer != push.writer)
     }
 
-    /// Whether a fence that came after one of its parts would have stopped that part.
-    pub fn is_fenced(&self, shard: &Shard) -> bool {
-        self.parts.iter().any(|part| shard.fences_off(&part.push))
+    /// Why a round that is due may not be logged, for each of its parts. They must then come again.
+    pub fn refusals(&self, shard: &Shard) -> Option<Vec<Refusal>> {
+        let unagreed = self.unagreed_claims(shard);
+        if !unagreed.is_empty() {
+            return Some(vec![Refusal::Disagreed(unagreed); self.parts.len()]);
+        }
+        let checks = || self.parts.iter().map(|part| shard.check_claims(&part.push, &part.claims));
+        checks()
+            .any(|check| check.is_err())
+            .then(|| checks().map(|check| check.err().unwrap_or(Refusal::Busy)).collect())
     }
 
-    /// What the hosts of a complete round have yet to be told in a [`embank_wire::Refusal::Met`], if any has.
+    /// The job's generation of each table that is being trained, where a host that has not settled on one has yet to take it.
     ///
-    /// They are told before the round is logged, since a repeated acknowledgement could not say it.
-    pub fn untold_dates(&self) -> Option<Vec<(TableId, LogIndex)>> {
-        let tags = || self.parts.iter().map(|part| tag_of(&part.push));
-        if self.step.is_none() || tags().all(|tag| tag.has_met || tag.arrivals.is_empty()) {
-            return None;
-        }
-        let mut named = BTreeMap::<TableId, (u32, LogIndex)>::new();
-        for &(table, at) in tags().filter(|tag| tag.part == Part::First).flat_map(|tag| &tag.arrivals) {
-            let (hosts, latest) = named.entry(table).or_default();
-            (*hosts, *latest) = (*hosts + 1, at.max(*latest));
-        }
-        // A host that names none may have come last, and loaded the table. One with no rate is not being trained yet.
-        named.retain(|table, (hosts, _)| *hosts == self.hosts && self.rates.contains_key(table));
-        Some(named.into_iter().map(|(table, (_, latest))| (table, latest)).collect())
+    /// So a synchronous job begins to train a table when its last host comes, which may have loaded the table first.
+    fn unagreed_claims(&self, shard: &Shard) -> Vec<(TableId, Claim)> {
+        planted!(Bug::RoundMixesGenerations, return Vec::new());
+        let parts = || self.parts.iter().filter(|_| self.step.is_some());
+        let unagreed = |table| {
+            let claims = || parts().map(move |part| part.claims.get(table));
+            let announced = shard.announced(table);
+            let highest = claims().map(|claim| claim.generation().unwrap_or(announced)).max()?;
+            let agreed = Claim::Proposed(highest);
+            claims().any(|claim| claim.merge(agreed) != claim).then_some((table, agreed))
+        };
+        let mut trained = BTreeSet::from_iter(self.rates.keys().copied());
+        trained.extend(parts().flat_map(|part| &part.push.tables).map(|block| block.table));
+        trained.into_iter().filter_map(unagreed).collect()
     }
 
     pub fn has_room_for(&self, push: &Push) -> bool {
@@ -208,29 +218,31 @@ impl OpenRound {
     pub fn add(&mut self, mut part: StagedPart) {
         if self.is_set_aside {
             let tag = part.push.tag.as_mut().expect("a part has a tag");
-            (part.push.tables, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
+            (part.push.tables, part.claims, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
         }
-        let (StagedPart { push, connection, growth_bytes, step_time }, tag) = (&part, tag_of(&part.push));
+        let (StagedPart { push, connection, growth_bytes, step_time, seen, .. }, tag) =
+            (&part, tag_of(&part.push));
         let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
         let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
-        let member = Member { writer, staged, step: tag.step, connection, has_last_part };
+        let member = Member {
+            writer,
+            staged,
+            step: tag.step,
+            connection,
+            has_last_part,
+            author: push.author,
+            seen: *seen,
+        };
         let earlier = self.members.insert(tag.host, member);
         self.continuations += usize::from(earlier.is_some_and(|it| continues(tag, it.step)));
         for &(table, rate) in tag.rates.iter().filter(|_| self.step.is_some()) {
             self.rates.entry(table).or_insert((rate, tag.host));
         }
         self.bytes += push.max_bytes();
+        self.claims_bytes += part.claims.max_bytes();
         self.max_growth_bytes += growth_bytes;
         self.step_time += *step_time;
         self.parts.push(part);
-    }
-
-    /// Notes the ids that a member has yet to send, if it names any and they are within its share.
-    pub fn note_unsent(&mut self, host: u32, unsent: Vec<UnsentIds>) {
-        let bytes = unsent.iter().map(UnsentIds::max_bytes).sum();
-        if !self.is_set_aside && (1..=UnsentIds::share_of_round(self.hosts)).contains(&bytes) {
-            self.unsent.insert(host, unsent);
-        }
     }
 
     /// The most memory that it can come to, counted no further than is needed to exceed the spare memory.
@@ -257,8 +269,9 @@ impl OpenRound {
 
     /// The memory that its parts take, and the rows that were stepped for readers.
     pub fn held_bytes(&self) -> u64 {
-        let unsent: usize = self.unsent.values().flatten().map(UnsentIds::max_bytes).sum();
-        (self.bytes + unsent + self.preview.as_ref().map_or(0, |(preview, _)| preview.stepped_bytes())) as u64
+        (self.bytes
+            + self.claims_bytes
+            + self.preview.as_ref().map_or(0, |(preview, _)| preview.stepped_bytes())) as u64
     }
 
     pub fn is_set_aside(&self) -> bool {
@@ -284,17 +297,6 @@ impl OpenRound {
         for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
             self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
         }
-        for (host, unsent) in old.unsent.into_iter().filter(|it| keeps_host(it.0)) {
-            self.note_unsent(host, unsent);
-        }
-    }
-
-    /// The ids of a table that its parts update, or will.
-    pub fn ids(&self, table: TableId) -> impl Iterator<Item = RowId> {
-        let blocks = self.parts.iter().flat_map(|part| &part.push.tables);
-        let unsent =
-            self.unsent.values().flatten().filter(move |it| it.table == table).flat_map(UnsentIds::ids);
-        blocks.filter(move |it| it.table == table).flat_map(|it| it.rows.ids()).chain(unsent)
     }
 
     pub fn members(&self) -> &BTreeMap<u32, Member> {
@@ -312,7 +314,8 @@ impl OpenRound {
         Caller::Worker {
             connection: member.connection,
             history: self.history,
-            seen: Default::default(),
+            seen: member.seen,
+            author: member.author,
             subject,
         }
     }

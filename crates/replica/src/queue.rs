@@ -9,7 +9,7 @@ use std::ops::Bound;
 
 use embank_shard::LogEntry;
 use embank_wire::zero_copy::MIN_SHARED_BYTES;
-use embank_wire::{Refusal, WriterId};
+use embank_wire::{Attempt, Refusal, WriterId};
 
 use crate::caller::Caller;
 
@@ -23,6 +23,8 @@ const CLOSE: u64 = u64::MAX;
 pub(crate) struct Write {
     pub caller: Caller,
     pub entry: LogEntry,
+    /// That of a push.
+    pub attempt: Attempt,
     pub bytes: usize,
 }
 
@@ -114,10 +116,18 @@ mod tests {
     use super::*;
 
     fn offer(queue: &mut WriteQueue, writer: u64, sequence: u64) -> Result<(), Refusal> {
-        let push =
-            Push { writer: WriterId(writer), sequence: Sequence(sequence), tag: None, tables: Vec::new() };
+        let push = Push {
+            writer: WriterId(writer),
+            sequence: Sequence(sequence),
+            tag: None,
+            tables: Vec::new(),
+            author: Default::default(),
+        };
         let entry = LogEntry::Push(push);
-        queue.push(Write { caller: Caller::Operator { ticket: 0 }, entry, bytes: 100 }, 250)
+        queue.push(
+            Write { caller: Caller::Operator { ticket: 0 }, entry, attempt: Attempt::default(), bytes: 100 },
+            250,
+        )
     }
 
     fn drain(queue: &mut WriteQueue) -> Vec<(u64, u64)> {

@@ -210,7 +210,13 @@ impl Reads {
                         self.notices.note_answer(read, &mut rows, lacks_change, core.now);
                         core.out.stats.reads += 1;
                         core.out.stats.rows_read += read.row_count() as u64;
-                        caller.answer(ReplyBody::Rows(rows), &mut core.out);
+                        caller.answer_read(read, rows, &mut core.out);
+                        // Expiry waits for the host again only once it has opened another.
+                        if let Some(writer) = read.writer.filter(|_| read.progress.serial > 0)
+                            && let WriterState::Closed { applied } = shard.writer(writer)
+                        {
+                            caller.answer(ReplyBody::Closed { writer, applied }, &mut core.out);
+                        }
                     }
                 }
                 self.held_bytes[*awaited as usize] -= *bytes;

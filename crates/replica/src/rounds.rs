@@ -10,10 +10,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embank_rows::{RowId, TableId};
 use embank_shard::Shard;
 use embank_wire::{
-    JobId, LogIndex, Part, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time, WriterId,
+    Claim, JobId, LogIndex, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time,
+    WriterId,
 };
 
 use crate::Core;
@@ -37,8 +37,6 @@ pub(crate) struct Rounds {
     staged: BTreeMap<WriterId, (JobId, u32)>,
     /// When each open round's hosts were last told that it waits, if they have been.
     noticed_at: BTreeMap<JobId, Time>,
-    /// How much of the log was applied when notices were last considered.
-    noticed_through: LogIndex,
     /// The open writers that have sent free-running parts.
     free_hosts: BTreeMap<WriterId, FreeHost>,
     /// How often each writer has been asked again for the parts of its present step.
@@ -63,29 +61,25 @@ struct FreeHost {
 }
 
 impl Rounds {
-    /// Since when a job has had its open round, if it has one.
-    pub fn opened_at(&self, job: JobId) -> Option<Time> {
-        self.open.get(&job).map(|round| round.opened_at)
-    }
-
-    /// The ids of a table whose updates wait in any round.
-    pub fn ids(&self, table: TableId) -> impl Iterator<Item = RowId> {
-        self.open.values().flat_map(move |round| round.ids(table))
+    /// When the oldest open round was opened.
+    pub fn oldest(&self) -> Option<Time> {
+        self.open.values().map(|round| round.opened_at).min()
     }
 
     /// Stages a part that follows the writer's last `logged` push, or repeats one that is staged.
     pub fn stage(
         &mut self,
         caller: Caller,
-        mut push: Push,
+        push: Push,
+        claims: PerTable<Claim>,
         logged: Sequence,
         primary: &Primary,
         core: &mut Core,
     ) -> Result<(), Refusal> {
-        let (Caller::Worker { connection, history, .. }, Some(shard)) = (caller, core.state.shard()) else {
+        let (Caller::Worker { connection, history, seen, .. }, Some(shard)) = (caller, core.state.shard())
+        else {
             return Err(Refusal::Busy);
         };
-        let unsent = push.tag.as_mut().map(|tag| std::mem::take(&mut tag.unsent)).unwrap_or_default();
         let (writer, tag) = (push.writer, tag_of(&push));
         let (job, host, part) = (tag.job, tag.host, tag.part);
         let place = self.staged.get(&writer).copied();
@@ -94,7 +88,6 @@ impl Rounds {
         if let Some((job, host)) = place.filter(|_| push.sequence <= last) {
             let round = self.open.get_mut(&job).expect("a staged part has a round");
             round.reconnect(host, connection);
-            round.note_unsent(host, unsent);
             core.out.stats.duplicates += 1;
             notify(round, &round.members()[&host], round.missing_hosts(), &mut core.out);
             return Ok(());
@@ -108,6 +101,13 @@ impl Rounds {
             return Err(Refusal::Busy);
         }
         shard.check_push(&push)?;
+        for table in push.table_ids() {
+            match claims.get(table) {
+                // A later host of its job may yet bring a higher generation.
+                Claim::None | Claim::Proposed(_) if part != Part::Free => {}
+                claim => shard.check_generation(table, claim.generation().unwrap_or_default())?,
+            }
+        }
         match self.open.get(&job) {
             Some(round) => match round.disagreement(&push, shard) {
                 Some(why) if primary.has_lease(core) => return Err(Refusal::Invalid(why)),
@@ -127,10 +127,11 @@ impl Rounds {
         round.add(StagedPart {
             growth_bytes: shard.max_push_growth_bytes(&push),
             push,
+            claims,
+            seen,
             connection,
             step_time,
         });
-        round.note_unsent(host, unsent);
         self.staged.insert(writer, (job, host));
         let ends_first_parts = part == Part::First && round.has_all_first_parts();
         self.progress += u64::from(part == Part::Free || ends_first_parts);
@@ -225,10 +226,9 @@ impl Rounds {
         round.is_complete() || deadline.is_some_and(|deadline| core.now >= deadline)
     }
 
-    /// Why the parts of a job's round must come again before it is logged, if they must. They are then checked anew.
-    pub fn reason_to_repeat(&self, job: JobId, shard: &Shard) -> Option<Refusal> {
-        let round = &self.open[&job];
-        round.untold_dates().map(Refusal::Met).or_else(|| round.is_fenced(shard).then_some(Refusal::Busy))
+    /// See [`OpenRound::refusals`].
+    pub fn refusals(&self, job: JobId, shard: &Shard) -> Option<Vec<Refusal>> {
+        self.open[&job].refusals(shard)
     }
 
     /// Takes a job's open round away.
@@ -277,14 +277,11 @@ impl Rounds {
         gone.into_iter().for_each(|writer| self.unstage(writer));
     }
 
-    /// Tells the hosts of each round that has been open for a while whom it waits for. They also hear at once of
-    /// each entry up to the `last_sweep`, since a new primary may not know that it has spared their rows.
-    pub fn send_notices(&mut self, last_sweep: LogIndex, core: &mut Core) {
-        let applied = core.state.shard().map_or(LogIndex(0), Shard::applied);
-        let has_swept = std::mem::replace(&mut self.noticed_through, applied) < last_sweep.min(applied);
+    /// Tells the hosts of each round that has been open for a while whom it waits for.
+    pub fn send_notices(&mut self, core: &mut Core) {
         for (&job, round) in &mut self.open {
             let due = self.noticed_at.get(&job).copied().unwrap_or(round.opened_at) + NOTICE_INTERVAL;
-            if core.now < due && !(has_swept && self.noticed_at.contains_key(&job)) {
+            if core.now < due {
                 core.wake_by(due);
                 continue;
             }
@@ -381,6 +378,6 @@ impl Rounds {
 
 fn notify(round: &OpenRound, member: &Member, hosts: Vec<u32>, out: &mut Outbox) {
     let Member { writer, staged, .. } = *member;
-    let notice = ReplyBody::Waiting { writer, staged, hosts, is_set_aside: round.is_set_aside() };
+    let notice = ReplyBody::Waiting { writer, staged, hosts };
     round.caller(member, staged).answer(notice, out);
 }

@@ -3,11 +3,15 @@
 //! A request that cannot be handled yet is held rather than refused, so a change of epoch that takes
 //! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
 
+use std::time::Duration;
+
 use embank_placement::{ClusterMap, SomeTables};
-use embank_rows::TableId;
+use embank_rows::{TableId, mix};
 use embank_shard::LogEntry;
+use embank_wire::status::ExpiryLag;
 use embank_wire::{
-    Catalog, ClusterId, Fingerprint, JobId, Read, ReadKind, Refusal, Request, RequestBody, Time,
+    Attempt, Author, Catalog, ClusterId, Fingerprint, JobId, Read, ReadKind, Refusal, Request, RequestBody,
+    Time,
 };
 
 use crate::Core;
@@ -16,10 +20,13 @@ use crate::interface::{ConnectionId, Outbox, ReserveReply};
 use crate::primary::Primary;
 use crate::queue::Write;
 use crate::reads::Reads;
+use crate::watermarks::Watermarks;
 use crate::writes::Writes;
 
 /// Counted for each held request on top of its rows.
 const REQUEST_OVERHEAD: usize = 256;
+/// Finding the lag of expiry takes a look at every writer for every table, so it is done no more often than this.
+const LAG_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct WorkerService {
     cluster: ClusterId,
@@ -34,13 +41,15 @@ pub(crate) struct WorkerService {
     may_have_rival: bool,
     writes: Writes,
     reads: Reads,
+    pub expiry_lag: Option<ExpiryLag>,
+    next_lag_check: Time,
 }
 
 impl WorkerService {
-    pub fn new(map: &ClusterMap, is_first: bool, now: Time) -> Self {
-        let (writes, mut reads) = (Writes::default(), Reads::default());
+    pub fn new(map: &ClusterMap, is_first: bool, core: &Core) -> Self {
+        let (writes, mut reads) = (Writes::new(&core.config), Reads::default());
         if !is_first {
-            reads.notices.inherit(now);
+            reads.notices.inherit(core.now);
         }
         let (catalog, retention_changed) = (map.catalog.clone(), map.retention_change.catalog);
         Self {
@@ -52,6 +61,8 @@ impl WorkerService {
             may_have_rival: !is_first,
             writes,
             reads,
+            expiry_lag: None,
+            next_lag_check: core.now,
         }
     }
 
@@ -104,35 +115,25 @@ impl WorkerService {
         self.reads.disconnect(connection);
     }
 
-    pub fn note_hang_up(&mut self, connection: ConnectionId) {
-        self.writes.note_hang_up(connection);
-    }
-
-    pub fn absent_jobs(&self, core: &Core) -> Vec<JobId> {
-        core.state.shard().map(|shard| self.writes.absent_jobs(shard)).unwrap_or_default()
-    }
-
-    pub fn present_jobs(&self, now: Time, core: &Core) -> Vec<JobId> {
-        let is_recent = |at| now - at < core.config.writer_expiry;
-        core.state.shard().map(|shard| self.writes.present_jobs(shard, is_recent)).unwrap_or_default()
-    }
-
-    pub fn note_jobs_alive(&mut self, jobs: &[JobId], now: Time, core: &Core) {
-        core.state.shard().inspect(|shard| self.writes.note_jobs_alive(jobs, shard, now));
-    }
-
     pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
         self.writes.note_slow_frame(connection, now);
     }
 
     pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
         let Request { cluster, history, body: ask, seen, fingerprint, .. } = request;
-        let caller = Caller::Worker { connection, history, seen, subject: ask.subject() };
+        let author = match &ask {
+            // Only the logs of earlier formats have pushes without one.
+            RequestBody::Push(push, _) if push.author == Author(0) => Author(mix(push.writer.0) | 1),
+            RequestBody::Push(push, _) => push.author,
+            RequestBody::Read(read) => read.author,
+            RequestBody::Open(_) | RequestBody::Close(_) => Author(0),
+        };
+        let caller = Caller::Worker { connection, history, seen, subject: ask.subject(), author };
         if cluster != self.cluster || history < self.catalog.history {
             return caller.refuse(Refusal::HistoryChanged, &mut core.out);
         }
         // A read waits for a table that we have yet to hear of, and so is checked when it is answered.
-        if matches!(ask, RequestBody::Push(_)) && fingerprint != Fingerprint(0) {
+        if matches!(ask, RequestBody::Push(..)) && fingerprint != Fingerprint(0) {
             if ask.table_ids().any(|id| id > self.catalog.last_table) {
                 return caller.refuse(Refusal::Busy, &mut core.out);
             } else if self.catalog.contradicts(fingerprint, ask.table_ids()) {
@@ -141,14 +142,23 @@ impl WorkerService {
         }
         match ask {
             RequestBody::Open(_) => self.take_write(caller, LogEntry::Open, core),
-            RequestBody::Push(push) if push.tag.is_some() => self.writes.hold_part(caller, push, core),
-            RequestBody::Push(push) => self.take_write(caller, LogEntry::Push(push), core),
+            RequestBody::Push(mut push, mut attempt) => {
+                push.author = author;
+                self.writes.hear(push.writer, connection, std::mem::take(&mut attempt.progress), core);
+                match push.tag {
+                    Some(_) => self.writes.hold_part(caller, push, attempt.claims, core),
+                    None => self.hold_write(caller, LogEntry::Push(push), attempt, core),
+                }
+            }
             RequestBody::Close(writer) => self.take_write(caller, LogEntry::Close { writer }, core),
             RequestBody::Read(read) => {
                 if let Some(writer) = read.writer {
-                    self.writes.note_alive(writer, connection, core.now);
+                    self.writes.hear(writer, connection, read.progress.clone(), core);
                 }
-                let bytes = read.row_bytes() + size_of_val(&read.tables[..]) + REQUEST_OVERHEAD;
+                let bytes = read.row_bytes()
+                    + size_of_val(&read.tables[..])
+                    + read.progress.max_bytes()
+                    + REQUEST_OVERHEAD;
                 self.reads.hold(caller, bytes, read, fingerprint, &self.writes.rounds, core);
             }
         }
@@ -156,22 +166,34 @@ impl WorkerService {
 
     /// Answers `caller` once the rows are known to hold all that was acknowledged before now.
     pub fn take_confirmation(&mut self, caller: Caller, core: &mut Core) {
-        let (id, after, tables) = Default::default();
-        let read = Read { id, writer: None, after, confirm: true, kind: ReadKind::Plain, tables };
+        let (id, after, tables, author, progress) = Default::default();
+        let read =
+            Read { id, writer: None, after, confirm: true, kind: ReadKind::Plain, tables, author, progress };
         self.reads.hold(caller, REQUEST_OVERHEAD, read, Fingerprint(0), &self.writes.rounds, core);
     }
 
     pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {
-        self.writes.hold(Write { caller, bytes: entry.bytes() + REQUEST_OVERHEAD, entry }, core);
+        self.hold_write(caller, entry, Attempt::default(), core);
+    }
+
+    fn hold_write(&mut self, caller: Caller, entry: LogEntry, attempt: Attempt, core: &mut Core) {
+        let bytes = entry.bytes() + attempt.max_bytes() + REQUEST_OVERHEAD;
+        self.writes.hold(Write { caller, entry, attempt, bytes }, core);
     }
 
     /// Answers what has been applied, and takes up what was held.
     pub fn advance(&mut self, primary: &mut Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
         self.writes.time.observe(primary, core);
+        self.writes.watermarks.set_time(self.writes.time.served());
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if std::mem::take(&mut self.may_have_rival) {
                 self.reads.notices.inherit(core.now);
+                self.writes.watermarks.inherit(shard);
+            }
+            if core.now >= self.next_lag_check {
+                self.expiry_lag = self.watermarks().longest_lag(shard);
+                self.next_lag_check = core.now + LAG_INTERVAL;
             }
             if shard.catalog().revision >= self.oldest_catalog() {
                 self.writes.sweep(primary, core);
@@ -208,8 +230,8 @@ impl WorkerService {
         self.reads.check_invariants();
     }
 
-    pub fn is_held(&self, table: TableId, own: Option<JobId>) -> bool {
-        self.writes.holders.hold(table, own, &self.writes.rounds)
+    pub fn watermarks(&self) -> &Watermarks {
+        &self.writes.watermarks
     }
 
     pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> bool {

@@ -3,20 +3,21 @@
 //! One table is swept at a time: at once if it is over its limit, and otherwise several times in each `ttl`.
 //! A new primary simply starts again, since all that a sweep has done is in the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard, Sweep, SweepState};
-use embank_wire::{JobId, LogIndex, Time};
+use embank_wire::{LogIndex, Time};
 
 use crate::Core;
 use crate::overflow::Overflow;
 use crate::primary::Primary;
 use crate::rounds::Rounds;
 use crate::service_time::ServiceTime;
+use crate::watermarks::Watermarks;
 
-/// A row outlives its table's `ttl` by up to one part in this many, and by as much again for updates that are being held.
+/// A row outlives its table's `ttl` by up to one part in this many, besides the lag of the cut.
 const SWEEPS_A_TTL: u32 = 16;
 /// The pause between two slices of a sweep, in which the shard serves its hosts.
 const SLICE_PAUSE: Duration = Duration::from_millis(2);
@@ -72,9 +73,8 @@ impl Sweeper {
         for table in fixed.filter(|it| shard.is_limit_new(it.id)) {
             self.postponed.entry(table.id).or_default().new_at = core.now;
         }
-        self.postponed.retain(|&table, it| {
-            let mut opened = shard.undrained_jobs(table).filter_map(|job| rounds.opened_at(job));
-            if opened.any(|at| at <= it.new_at) {
+        self.postponed.retain(|_, it| {
+            if rounds.oldest().is_some_and(|opened_at| opened_at <= it.new_at) {
                 it.until = core.now + SENDING_TIME;
             }
             core.now < it.until
@@ -97,15 +97,11 @@ impl Sweeper {
     pub fn advance(
         &mut self,
         time: &mut ServiceTime,
-        rounds: &Rounds,
-        undrained_jobs: impl FnOnce(TableId) -> BTreeSet<JobId>,
+        watermarks: &Watermarks,
         primary: &mut Primary,
         core: &mut Core,
     ) -> Vec<LogEntry> {
         let Some(shard) = core.state.shard() else { return Vec::new() };
-        if let Stage::Walking(sweep) | Stage::Removing(sweep) = &mut self.stage {
-            sweep.note_returns(|job| rounds.opened_at(job).is_some());
-        }
         let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
         let urgent = self.overflow.table().filter(|&table| shard.is_over_limit(table));
@@ -122,9 +118,7 @@ impl Sweeper {
             }
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) && !shard.is_limit_new(table) {
-                    true => Stage::Walking(
-                        shard.begin_sweep(table).allowing_for_held_updates(undrained_jobs(table)),
-                    ),
+                    true => Stage::Walking(shard.begin_sweep(table, watermarks.cut(shard, table))),
                     false => Stage::Idle,
                 }
             }
@@ -138,8 +132,8 @@ impl Sweeper {
                 }
             }
             Stage::Removing(mut sweep) if is_quiet => {
-                sweep.spare(rounds.ids(sweep.table().owner()));
-                removals = shard.take_victims(&mut sweep);
+                let cut = watermarks.cut(shard, sweep.table());
+                removals = shard.take_victims(&mut sweep, cut);
                 self.next_step = core.now + SLICE_PAUSE;
                 Stage::Walking(sweep)
             }

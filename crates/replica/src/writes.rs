@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
-use embank_wire::{Full, JobId, LogIndex, Push, Refusal, Sequence, Subject, Time, WriterId};
+use embank_wire::{
+    Claim, Full, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
+};
 
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::growth::PendingGrowth;
 use crate::holders::Holders;
-use crate::interface::{ConnectionId, Outbox, Output};
+use crate::interface::{ConnectionId, Outbox, Output, ReplicaConfig};
 use crate::open_round::Budget;
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
@@ -24,33 +26,34 @@ use crate::rounds::Rounds;
 use crate::service_time::ServiceTime;
 use crate::sweeper::Sweeper;
 use crate::timing::CommitTimer;
+use crate::watermarks::Watermarks;
+use crate::whole_rows::RecentWrites;
 use crate::{Core, MIN_QUEUE_BYTES};
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile.
 const EXPIRY_SLICE: usize = 512;
 const EXPIRY_PAUSE: Duration = Duration::from_millis(2);
-/// A synchronous job's host that holds updates has one part in this many of their `ttl` to connect again, if that is
-/// longer than other writers have. So a job that has crashed keeps its rows from expiring for no longer.
-const RECONNECTION_PART: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Writes {
     pub held: WriteQueue,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
-    /// Parts of rounds that have not been looked at, and when they came. They stay only while the shard is not open.
-    arrived: VecDeque<(Caller, Push, Time)>,
+    /// Parts of rounds that have not been looked at. They stay only while the shard is not open.
+    arrived: VecDeque<ArrivedPart>,
     arrived_bytes: usize,
     pub rounds: Rounds,
     pub holders: Holders,
+    pub watermarks: Watermarks,
+    recent_writes: RecentWrites,
     admission: Admission,
     pub time: ServiceTime,
     sweeper: Sweeper,
     /// The last entry in which a sweep removed rows.
     pub last_sweep: LogIndex,
-    /// The last [`LogEntry::GiveUp`].
-    last_give_up: LogIndex,
+    /// The last [`LogEntry::Fence`].
+    last_fence: LogIndex,
     /// Whether the latest write in the log is a deletion.
     has_just_deleted: bool,
     commit_timer: CommitTimer,
@@ -66,6 +69,14 @@ pub(crate) struct Writes {
     last_expiry: LogIndex,
 }
 
+struct ArrivedPart {
+    caller: Caller,
+    part: Push,
+    claims: PerTable<Claim>,
+    bytes: usize,
+    came_at: Time,
+}
+
 struct Waiter {
     index: LogIndex,
     caller: Caller,
@@ -77,22 +88,8 @@ struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
     last_seen: Time,
-    /// The last one that it was heard on, and whether it has hung up on that.
+    /// The last one that it was heard on.
     connection: Option<ConnectionId>,
-    is_disconnected: bool,
-}
-
-impl WriterProgress {
-    fn note_connection(&mut self, connection: Option<ConnectionId>) {
-        if connection > self.connection {
-            (self.connection, self.is_disconnected) = (connection, false);
-        }
-    }
-
-    /// Whether its host is only taken to be pausing, while it holds updates of a table with this `ttl`.
-    fn is_awaited(&self, ttl: Duration, now: Time) -> bool {
-        !self.is_disconnected || now - self.last_seen < ttl / RECONNECTION_PART
-    }
 }
 
 enum Decision {
@@ -104,6 +101,10 @@ enum Decision {
 }
 
 impl Writes {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        Self { watermarks: Watermarks::new(config.writer_expiry), ..Self::default() }
+    }
+
     pub fn hold(&mut self, write: Write, core: &mut Core) {
         let caller = write.caller;
         if let Err(refusal) = self.held.push(write, core.queue_limit(core.config.held_bytes)) {
@@ -111,60 +112,29 @@ impl Writes {
         }
     }
 
-    pub fn hold_part(&mut self, caller: Caller, part: Push, core: &mut Core) {
+    pub fn hold_part(&mut self, caller: Caller, part: Push, claims: PerTable<Claim>, core: &mut Core) {
         if self.arrived_bytes > 2 * core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
-        self.arrived_bytes += part.max_bytes();
-        self.arrived.push_back((caller, part, core.now));
+        let bytes = part.max_bytes() + claims.max_bytes();
+        self.arrived_bytes += bytes;
+        self.arrived.push_back(ArrivedPart { caller, part, claims, bytes, came_at: core.now });
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.arrived.retain(|(caller, ..)| !caller.is_on(connection));
-        self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| part.max_bytes()).sum();
+        self.arrived.retain(|it| !it.caller.is_on(connection));
+        self.arrived_bytes = self.arrived.iter().map(|it| it.bytes).sum();
         self.rounds.disconnect(connection);
         self.holders.disconnect(connection);
-    }
-
-    /// Notes that a connection was closed or reset, as it is when its process dies.
-    pub fn note_hang_up(&mut self, connection: ConnectionId) {
-        let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
-        writers.for_each(|writer| writer.is_disconnected = true);
-    }
-
-    /// The jobs that may hold updates under a `ttl`, and whose hosts have all hung up.
-    pub fn absent_jobs(&self, shard: &Shard) -> Vec<JobId> {
-        let held_ttl = shard.ttl_of_held_updates();
-        let is_absent = |id: &WriterId| {
-            self.writers.get(id).is_some_and(|it| it.is_disconnected) && held_ttl(*id).is_some()
-        };
-        let absent = shard.writers_of_jobs().filter(|(_, ids)| !ids.is_empty() && ids.iter().all(is_absent));
-        absent.map(|(job, _)| job).collect()
-    }
-
-    /// The jobs with a host that is connected, and was last heard from at a time that `is_recent`. Hearsay does not count.
-    pub fn present_jobs(&self, shard: &Shard, is_recent: impl Fn(Time) -> bool) -> Vec<JobId> {
-        let is_present =
-            |it: &WriterProgress| it.connection.is_some() && !it.is_disconnected && is_recent(it.last_seen);
-        let has_host = |ids: &[WriterId]| ids.iter().filter_map(|id| self.writers.get(id)).any(is_present);
-        shard.writers_of_jobs().filter(|(_, ids)| has_host(ids)).map(|(job, _)| job).collect()
-    }
-
-    /// The hosts of these `jobs` that have hung up get their whole time to come back again.
-    pub fn note_jobs_alive(&mut self, jobs: &[JobId], shard: &Shard, now: Time) {
-        for id in shard.writers_of_jobs().filter(|(job, _)| jobs.contains(job)).flat_map(|(_, ids)| ids) {
-            if let Some(writer) = self.writers.get_mut(id).filter(|it| it.is_disconnected) {
-                writer.last_seen = now;
-            }
-        }
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.
     pub fn end_history(&mut self, out: &mut Outbox) {
         // After an accepted loss, the log that these knew may be gone.
-        (self.admission, self.sweeper, self.holders) = Default::default();
+        (self.admission, self.sweeper, self.holders, self.recent_writes) = Default::default();
         self.time.end_history();
-        self.last_give_up = LogIndex(0);
+        self.watermarks.end_history();
+        self.last_fence = LogIndex(0);
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -179,18 +149,26 @@ impl Writes {
         self.held.bytes + self.arrived_bytes + self.rounds.bytes()
     }
 
-    /// Notes that a writer's worker is alive.
-    pub fn note_alive(&mut self, writer: WriterId, connection: ConnectionId, now: Time) {
-        if let Some(writer) = self.writers.get_mut(&writer) {
-            writer.last_seen = now;
-            writer.note_connection(Some(connection));
+    /// Notes that a writer's host is alive, and how far it has come.
+    pub fn hear(&mut self, id: WriterId, connection: ConnectionId, progress: Progress, core: &Core) {
+        if let Some(writer) = self.writers.get_mut(&id) {
+            writer.last_seen = core.now;
+            writer.connection = writer.connection.max(Some(connection));
+            if writer.is_closing {
+                return;
+            }
+        }
+        if let Some(WriterState::Open { .. }) = core.state.shard().map(|shard| shard.writer(id)) {
+            self.watermarks.hear(id, progress);
         }
     }
 
     /// The frame may hold a push of any writer on its `connection`, which must not expire meanwhile.
     pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
-        let writers = self.writers.values_mut().filter(|it| it.connection == Some(connection));
-        writers.for_each(|writer| writer.last_seen = now);
+        for (&id, writer) in self.writers.iter_mut().filter(|(_, it)| it.connection == Some(connection)) {
+            writer.last_seen = now;
+            self.watermarks.note_alive(id);
+        }
     }
 
     /// Goes on with the search for rows that have expired, or are too many.
@@ -205,12 +183,7 @@ impl Writes {
         }
         self.sweeper.shorten_leases(&mut self.time, primary, core);
         self.sweeper.await_open_rounds(&self.rounds, core);
-        let undrained = |table| self.holders.jobs(table, &self.rounds).collect();
-        let removals = self.sweeper.advance(&mut self.time, &self.rounds, undrained, primary, core);
-        for entry in removals {
-            if let LogEntry::GiveUp(_) = entry {
-                self.last_give_up = core.log.tip().next();
-            }
+        for entry in self.sweeper.advance(&mut self.time, &self.watermarks, primary, core) {
             self.log(entry, primary, core);
             self.last_sweep = core.log.tip();
         }
@@ -219,18 +192,15 @@ impl Writes {
     /// Stages the parts that have come, and logs the rounds that are due.
     pub fn advance_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
         self.log_rounds(primary, core);
-        while let Some((caller, part, _)) = self.arrived.pop_front() {
-            let bytes = part.max_bytes();
+        while let Some(ArrivedPart { caller, part, claims, bytes, .. }) = self.arrived.pop_front() {
             self.arrived_bytes -= bytes;
             if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
                 self.holders.note(connection, &part, shard);
             }
-            let is_early = self.is_early(&part, core);
             match self.decide_push(caller, &part, core) {
-                Ok(Decision::Log) if is_early => caller.refuse(Refusal::Busy, &mut core.out),
                 Ok(Decision::Log) => {
                     let logged = self.writers[&part.writer].logged;
-                    match self.rounds.stage(caller, part, logged, primary, core) {
+                    match self.rounds.stage(caller, part, claims, logged, primary, core) {
                         Ok(()) => self.log_rounds(primary, core),
                         Err(refusal) => caller.refuse(refusal, &mut core.out),
                     }
@@ -242,19 +212,8 @@ impl Writes {
         }
         // A primary that may have been deposed must not ask hosts to go on waiting for it.
         if primary.has_lease(core) {
-            self.rounds.send_notices(self.last_sweep, core);
+            self.rounds.send_notices(core);
         }
-    }
-
-    /// Whether a host that was cut off has to ask again, since an entry that is not yet applied may give its job up
-    /// or remove its rows.
-    fn is_early(&self, push: &Push, core: &Core) -> bool {
-        let was_cut_off = push.tag.as_ref().is_some_and(|tag| tag.was_cut_off)
-            || push.tables.iter().any(|it| it.rows.held_by.is_some());
-        let is_late =
-            || core.state.shard().is_some_and(|shard| push.tables.iter().any(|it| shard.is_late(it)));
-        let is_pending = |entry: LogIndex| core.state.applied() < Some(entry.min(core.log.tip()));
-        (was_cut_off && is_pending(self.last_give_up)) || (is_pending(self.last_sweep) && is_late())
     }
 
     fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
@@ -279,9 +238,9 @@ impl Writes {
             let Some(shard) = core.state.shard().filter(|shard| !shard.is_throttled()) else { continue };
             let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
             let growth = self.rounds.growth_bytes(job, budget);
-            if let Some(refusal) = self.rounds.reason_to_repeat(job, shard) {
+            if let Some(refusals) = self.rounds.refusals(job, shard) {
                 let round = self.rounds.take(job, core.now);
-                round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
+                round.callers().zip(refusals).for_each(|(it, refusal)| it.refuse(refusal, &mut core.out));
             } else if growth > spare_bytes {
                 self.rounds
                     .take(job, core.now)
@@ -317,7 +276,10 @@ impl Writes {
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
         // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
         let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
+        // Generations are checked against the applied state too.
+        let is_fencing = core.state.applied() < Some(self.last_fence.min(core.log.tip()));
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
+            && !is_fencing
             && !primary.is_throttled(core)
             && !self.sweeper.needs_quiet_log()
             && (is_quiet || !self.is_deleting())
@@ -382,10 +344,12 @@ impl Writes {
         }
         let shard = shard_for(write.caller, core)?;
         match &write.entry {
-            LogEntry::Push(push) if self.is_early(push, core) => return Err(Refusal::Busy),
             LogEntry::Push(push) => {
                 is_repeated_push(push.sequence, self.writers[&push.writer].logged)?;
-                shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
+                shard.check(&write.entry)?;
+                shard.check_claims(push, &write.attempt.claims)?;
+                self.recent_writes.check(push, &write.attempt.alone_since, shard)?;
+                primary.check_headroom(core)?;
             }
             LogEntry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
                 None => return Ok(Decision::Reply),
@@ -407,7 +371,7 @@ impl Writes {
         else {
             return Ok(Decision::Reply);
         };
-        writer.note_connection(caller.connection());
+        writer.connection = writer.connection.max(caller.connection());
         if writer.is_closing {
             return Ok(Decision::Wait);
         } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
@@ -430,7 +394,6 @@ impl Writes {
             is_closing: false,
             last_seen: now,
             connection: None,
-            is_disconnected: false,
         });
         writer.last_seen = now;
         Some((applied, writer))
@@ -445,7 +408,11 @@ impl Writes {
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
         self.sweeper.overflow.note(core.log.tip().next(), &entry, shard);
-        primary.log(&entry, core);
+        self.recent_writes.note(core.log.tip().next(), &entry, shard);
+        let index = primary.log(&entry, core);
+        if let LogEntry::Fence(_) = entry {
+            self.last_fence = index;
+        }
         for push in entry.pushes() {
             core.out.stats.pushes += 1;
             core.out.stats.rows_pushed += push.row_count() as u64;
@@ -461,6 +428,7 @@ impl Writes {
         if let LogEntry::Close { writer } = entry {
             self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
             self.rounds.forget(writer);
+            self.watermarks.forget(writer);
         }
     }
 
@@ -485,26 +453,35 @@ impl Writes {
         self.expiry_cursor = slice.get(EXPIRY_SLICE).copied();
         slice.truncate(EXPIRY_SLICE);
 
-        let (mut silent, held_ttl) = (Vec::new(), shard.ttl_of_held_updates());
-        for id in slice {
-            if !matches!(shard.writer(id), WriterState::Open { .. }) {
-                self.writers.remove(&id);
-                continue;
-            }
-            // A writer that waits for its turn, or for other hosts, is not silent.
-            match self.writers.get(&id).filter(|_| !self.held.holds(id) && self.rounds.staged(id).is_none()) {
-                None => drop(self.open_writer(shard, id, core.now)),
-                Some(writer) if writer.is_closing => {}
-                Some(writer) if core.now < writer.last_seen + core.config.writer_expiry => {}
-                Some(writer) if held_ttl(id).is_some_and(|ttl| writer.is_awaited(ttl, core.now)) => {}
-                Some(_) => silent.push(id),
-            }
-        }
-        drop(held_ttl);
-        for writer in silent {
-            core.out.stats.writers_expired += 1;
-            self.log(LogEntry::Close { writer }, primary, core);
+        let entries = Vec::from_iter(slice.into_iter().filter_map(|id| self.judge_silence(id, shard, core)));
+        for entry in entries {
+            core.out.stats.writers_expired += u64::from(matches!(entry, LogEntry::Close { .. }));
+            self.log(entry, primary, core);
             self.last_expiry = core.log.tip();
+        }
+    }
+
+    /// What has to be logged about a writer's silence, if anything.
+    fn judge_silence(&mut self, id: WriterId, shard: &Shard, core: &Core) -> Option<LogEntry> {
+        if !matches!(shard.writer(id), WriterState::Open { .. }) {
+            self.writers.remove(&id);
+            self.watermarks.forget(id);
+            return None;
+        }
+        // A writer that waits for its turn, or for other hosts, is not silent.
+        if !self.writers.contains_key(&id) || self.held.holds(id) || self.rounds.staged(id).is_some() {
+            self.open_writer(shard, id, core.now);
+        }
+        let writer = self.writers.get(&id).filter(|writer| !writer.is_closing)?;
+        let is_logged = shard.logged_silence(id).is_some();
+        if core.now < writer.last_seen + core.config.writer_expiry {
+            let is_back = is_logged && writer.connection.is_some();
+            return is_back.then_some(LogEntry::Silence { writer: id, lasted: Duration::ZERO });
+        }
+        match self.watermarks.silence_if_awaited(shard, id) {
+            None => Some(LogEntry::Close { writer: id }),
+            Some(lasted) if !is_logged && !lasted.is_zero() => Some(LogEntry::Silence { writer: id, lasted }),
+            Some(_) => None,
         }
     }
 
@@ -527,10 +504,10 @@ impl Writes {
     /// Refuses what is held if the shard is stuck. If it is merely slow, a retry would only add to its work.
     pub fn give_up_if_stuck(&mut self, core: &mut Core) {
         let longest_hold = core.settings.failure_timeout * HOLD_TIMEOUTS;
-        while let Some((caller, part, _)) =
-            self.arrived.pop_front_if(|(.., came)| core.now >= *came + longest_hold)
+        while let Some(ArrivedPart { caller, bytes, .. }) =
+            self.arrived.pop_front_if(|it| core.now >= it.came_at + longest_hold)
         {
-            self.arrived_bytes -= part.max_bytes();
+            self.arrived_bytes -= bytes;
             caller.refuse(Refusal::Busy, &mut core.out);
         }
         self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
@@ -551,7 +528,7 @@ impl Writes {
 
     pub fn into_callers(mut self) -> Vec<Caller> {
         let held = std::iter::from_fn(|| self.held.pop()).map(|write| write.caller);
-        let parts = self.rounds.callers().chain(self.arrived.iter().map(|&(caller, ..)| caller));
+        let parts = self.rounds.callers().chain(self.arrived.iter().map(|it| it.caller));
         self.waiting.iter().map(|waiter| waiter.caller).chain(held).chain(parts).collect()
     }
 }

@@ -28,6 +28,8 @@ impl LastWrites {
 
     /// The position of the latest write that was not this author's, or 0.
     pub fn outside(&self, author: Author) -> LogIndex {
+        planted!(Bug::BlamesOwnWrite, return self.latest);
+        planted!(Bug::ForgetsForeignWrite if author == self.author, return LogIndex(0));
         if author == self.author { self.latest_by_another } else { self.latest }
     }
 }
@@ -40,7 +42,6 @@ impl Shard {
 
     /// Whether nothing but this author's pushes has changed `table` after a position, and no retention may.
     pub fn is_alone(&self, table: TableId, author: Author, since: LogIndex) -> bool {
-        planted!(Bug::WholeRowsOverOthers, return true);
         self.tables.get(&table).is_some_and(|ShardTable { push_stats: stats, retention, .. }| {
             let changed_at =
                 stats.last_writes.outside(author).max(stats.removed_at).max(stats.state_reset_at);
@@ -72,6 +73,7 @@ impl Shard {
 
 impl PushStats {
     pub fn moment(&self) -> Moment {
+        planted!(Bug::MomentOutlivesWrite, return Moment(0));
         Moment(self.moment_offset.wrapping_add(self.moment_of_counts()))
     }
 

@@ -69,6 +69,7 @@ impl Shard {
             | LogEntry::Mark(_)
             | LogEntry::Catalog(_)
             | LogEntry::Close { .. }
+            | LogEntry::Silence { .. }
             | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),

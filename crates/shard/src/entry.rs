@@ -1,6 +1,7 @@
 //! The entries that a shard's log holds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
@@ -58,6 +59,9 @@ pub enum LogEntry {
     RetiredShutOut(Retired),
     /// A stage of a load. No write is logged behind it until it is applied.
     Fence(Fence),
+    /// A writer that expiry waits for has been silent for so long, or with 0 has been heard again. Without this, every
+    /// failover would give a dead host its whole time again.
+    Silence { writer: WriterId, lasted: Duration },
 }
 
 impl LogEntry {
@@ -73,7 +77,7 @@ impl LogEntry {
     /// The rows or candidates that it removes, by table.
     pub fn removals(&self) -> impl Iterator<Item = (TableId, &[RowId], RemovalCause)> {
         let (swept, deletion) = match self {
-            Self::Remove { table, ids, cause } => (Some((*table, &ids[..], *cause)), None),
+            Self::Remove { table, ids, cause, .. } => (Some((*table, &ids[..], *cause)), None),
             Self::Delete(deletion) => (None, Some(deletion)),
             _ => (None, None),
         };

@@ -32,7 +32,7 @@ impl Shard {
 
     /// Refuses a write to `table` under a lower `generation` than the enforced one.
     pub fn check_generation(&self, table: TableId, generation: Generation) -> Result<(), Refusal> {
-        planted!(Bug::GenerationNotEnforced, return Ok(()));
+        planted!(Bug::AdmitsOldGeneration, return Ok(()));
         let enforced = self.generations(table).enforced;
         if generation < enforced { Err(Refusal::ShutOut { table, enforced }) } else { Ok(()) }
     }
@@ -65,10 +65,11 @@ impl Shard {
             }
             if *stage == FenceStage::ResetState && *reset < *generation {
                 *reset = *generation;
-                stats.state_reset_at = self.applied;
                 stats.move_moment(entry_name);
                 // So every copy of the table's rows is checked before its next use.
                 stats.clock += u64::from(table.staleness.read_bound) + 1;
+                planted!(Bug::ResetKeepsState, continue);
+                stats.state_reset_at = self.applied;
             }
         }
     }

@@ -12,7 +12,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::ages::{Ages, Timeline, changed_at};
 use crate::entry::LogEntry;
-use crate::lease::{Calendar, RowUsage};
+use crate::lease::RowUsage;
 use crate::shard::Shard;
 use crate::table::ShardTable;
 

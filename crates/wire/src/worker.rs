@@ -204,7 +204,7 @@ pub struct Rows {
     pub peeked: Marks,
     /// The shard had no room to keep the job's forecasts, so other rows are peeked at than in another run.
     pub has_forgotten_forecast: bool,
-    /// The announced generation of each table that was found. It says nothing about other tables.
+    /// The announced generation of each table that was read. It says nothing about other tables.
     pub generations: PerTable<Generation>,
 }
 

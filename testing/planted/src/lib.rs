@@ -166,10 +166,14 @@ bugs! {
     TrustsStoredMap = "trusts-stored-map",
     /// A cache serves an older version of a row than it has served before.
     VersionFalls = "version-falls",
+    /// A shard vouches for a position whose checksum it has forgotten.
+    VouchesBlindly = "vouches-blindly",
     /// A host's joint steps go on waiting for a trainer that has died.
     WaitsForDeadTrainer = "waits-for-dead-trainer",
     /// Expiry waits for ever for a host that asks on but takes no step.
     WaitsForHungHost = "waits-for-hung-host",
+    /// Expiry waits for ever for a host that has died.
+    WaitsForSilentHost = "waits-for-silent-host",
     /// A server makes all workers wait for one that has fallen silent.
     WaitsForSlowWorker = "waits-for-slow-worker",
     /// A host's watermark passes updates that it still holds.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use embank_link::Link;
 use embank_placement::{ClusterMap, Incarnation, Member, Relation};
-use embank_wire::status::Usage;
+use embank_rows::ShardId;
+use embank_wire::status::{ExpiryLag, Usage};
 use embank_wire::{Cause, Error, RoundTimes};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -31,6 +32,7 @@ pub(super) struct Registration {
     connections: Weak<()>,
     pub usage: Usage,
     pub round_times: Option<RoundTimes>,
+    pub expiry_lags: Vec<(ShardId, ExpiryLag)>,
 }
 
 /// Why servers were lately turned away. Their data is out of use, which an operator must hear of.
@@ -131,34 +133,35 @@ async fn exchange_messages(
     let (mut heard, mut asked_for_map) = (Instant::now(), None);
     loop {
         let message = tokio::select! {
-            biased;
-            _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
-            received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
-                let (report, usage, round_times) = match received?? {
-                    ServerMessage::Heartbeat(report, usage, round_times) => (*report, usage, round_times),
-                    ServerMessage::OwnMap(map) => {
-                        compare_maps(coordinator, &coordinator.map(), &map)?;
-                        continue;
-                    }
-                };
-                ensure!(report.member == member, "a server reported under another's name");
-                heard = Instant::now();
-                if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
-                    (registration.usage, registration.round_times) = (usage, round_times);
-                }
-                let mut placement = coordinator.placement.lock();
-                ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
-                let theirs = report.newest_map;
-                placement.handle_report(host::now(), report);
-                let ack = placement.heartbeat_ack(host::now());
-                // Without the store we can catch up only through the servers, which answer an old map with their own.
-                let is_behind = !ack.reaches_store && theirs > placement.map().version();
-                if is_behind && asked_for_map.replace(theirs) != Some(theirs) {
-                    maps.mark_changed();
-                }
-                CoordinatorMessage::HeartbeatAck(ack)
-            }
-        };
+                   biased;
+                   _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
+                   received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
+                       let (report, usage, round_times, expiry_lags) = match received?? {
+                           ServerMessage::Heartbeat(report, usage, round_times, lags) => (*report, usage, round_times, lags),
+                           ServerMessage::OwnMap(map) => {
+                               compare_maps(coordinator, &coordinator.map(), &map)?;
+                               continue;
+                           }
+                       };
+                       ensure!(report.member == member, "a server reported under another's name");
+                       heard = Instant::now();
+                       if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
+                           (registration.usage, registration.round_times) = (usage, round_times);
+        registration.expiry_lags = expiry_lags;
+                       }
+                       let mut placement = coordinator.placement.lock();
+                       ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
+                       let theirs = report.newest_map;
+                       placement.handle_report(host::now(), report);
+                       let ack = placement.heartbeat_ack(host::now());
+                       // Without the store we can catch up only through the servers, which answer an old map with their own.
+                       let is_behind = !ack.reaches_store && theirs > placement.map().version();
+                       if is_behind && asked_for_map.replace(theirs) != Some(theirs) {
+                           maps.mark_changed();
+                       }
+                       CoordinatorMessage::HeartbeatAck(ack)
+                   }
+               };
         timeout(silence_timeout, link.sender.send(&message)).await??;
     }
 }
@@ -257,6 +260,7 @@ fn register_server(
         connections: Arc::downgrade(&connection),
         usage: Usage::default(),
         round_times: None,
+        expiry_lags: Vec::new(),
     };
     registrations.insert(identity.server, registration);
     Some(connection)

@@ -5,7 +5,7 @@ use std::fmt;
 use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
-use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
+use embank_wire::status::{ExpiryLag, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 use prometheus_client::metrics::MetricType::Gauge;
 
 use super::{Coordinator, map_store};
@@ -150,6 +150,12 @@ impl Coordinator {
             round_times: round_times.flatten(),
         }
     }
+
+    fn expiry_lag(&self, map: &ClusterMap, shard: ShardId) -> Option<ExpiryLag> {
+        let registrations = self.registrations.lock();
+        let lags = &registrations.get(&map.primary(shard)?)?.expiry_lags;
+        lags.iter().find(|(its, _)| *its == shard).map(|(_, lag)| lag.clone())
+    }
 }
 
 fn loss_warnings(map: &ClusterMap) -> impl Iterator<Item = String> {
@@ -166,6 +172,7 @@ fn shard_status(
     coordinator: &embank_placement::Coordinator,
     id: ShardId,
     missed: &[ServerId],
+    expiry_lag: Option<ExpiryLag>,
 ) -> ShardStatus {
     let map = coordinator.map();
     let placement = map.placement(id);
@@ -204,6 +211,7 @@ fn shard_status(
         committed: committed.unwrap_or_default(),
         lag: lag.unwrap_or(0),
         rebuild,
+        expiry_lag,
     }
 }
 

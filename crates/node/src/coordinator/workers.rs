@@ -1,10 +1,9 @@
 //! The sum of the workers' reports, and the metrics made of it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fmt;
 use std::net::SocketAddr;
 
-use embank_wire::JobId;
 use embank_wire::activity::{Activity, Holdings, WorkerReport};
 use parking_lot::Mutex;
 
@@ -15,8 +14,6 @@ use crate::metrics::MetricsPage;
 pub(super) struct Workers {
     done: Mutex<Activity>,
     held: Mutex<HashMap<SocketAddr, Holdings>>,
-    /// The job of each that holds updates of one. A worker that is frozen or cut off stays while its connection does.
-    jobs: Mutex<HashMap<SocketAddr, JobId>>,
 }
 
 /// One worker's place in the sum. What it holds stops counting when this is dropped.
@@ -32,12 +29,11 @@ impl Workers {
 
     pub fn sum(&self) -> WorkerReport {
         let held = self.held.lock().values().copied().fold(Holdings::default(), Holdings::plus);
-        let jobs = Vec::from_iter(BTreeSet::from_iter(self.jobs.lock().values().copied()));
-        WorkerReport { done: self.done.lock().clone(), held, jobs }
+        WorkerReport { done: self.done.lock().clone(), held }
     }
 
     pub fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
-        let WorkerReport { done, held, .. } = self.sum();
+        let WorkerReport { done, held } = self.sum();
         page.gauge("embank_workers", "Workers that report to this coordinator.", held.workers)?;
         page.gauge("embank_worker_caches", "Their caches: one for each host that shares.", held.caches)?;
         page.gauge("embank_worker_updates_unacknowledged", "Updates not yet saved.", held.unacknowledged)?;
@@ -58,10 +54,6 @@ impl Reporting<'_> {
     pub fn add(&self, mut report: WorkerReport, shards: u32) {
         report.done.rows_moved.truncate(shards as usize);
         self.workers.held.lock().insert(self.peer, report.held);
-        match report.jobs.first() {
-            Some(&job) => self.workers.jobs.lock().insert(self.peer, job),
-            None => self.workers.jobs.lock().remove(&self.peer),
-        };
         let mut done = self.workers.done.lock();
         *done = done.plus(&report.done);
     }
@@ -70,6 +62,5 @@ impl Reporting<'_> {
 impl Drop for Reporting<'_> {
     fn drop(&mut self) {
         self.workers.held.lock().remove(&self.peer);
-        self.workers.jobs.lock().remove(&self.peer);
     }
 }

@@ -12,7 +12,6 @@
 //! that took it off the socket. The control thread takes none of those locks and never waits for a
 //! disk: a server that is merely busy is not taken for dead.
 
-mod absent_jobs;
 mod ballast;
 mod buffers;
 mod capacity;

@@ -1,6 +1,5 @@
 //! An operator's connection to a server, and that of a worker who only counts a table's rows or fences it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use embank_shard::{Deletion, LogEntry, Shard};
 use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
-use embank_wire::{ClusterId, Refusal, Role};
+use embank_wire::{ClusterId, Fence, FenceStage, History, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -24,8 +23,8 @@ use super::hosted::HostedReplica;
 static TRANSFER_THREADS: Semaphore = Semaphore::const_new(128);
 /// A call that gets no thread for this long is refused as busy.
 const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
-/// Ample for [`ServerCall::TableStats`].
-const MAX_COUNTER_FRAME_BYTES: usize = 1 << 10;
+/// Ample for a call that names all tables.
+const MAX_COUNTER_FRAME_BYTES: usize = 64 << 10;
 
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     let limit = if link.role == Role::Operator { MAX_BODY_BYTES } else { MAX_COUNTER_FRAME_BYTES };
@@ -38,14 +37,14 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             _ if link.role != Role::Operator && call.role() != link.role => {
                 Err(Refusal::Invalid("this call needs the operator's token".into()))
             }
-            ServerCall::TableStats { cluster, shard, table } => {
-                table_stats(server, cluster, shard, table).await
+            ServerCall::TableStats { cluster, shard, tables } => {
+                table_stats(server, cluster, shard, &tables).await
             }
             ServerCall::Transfer { cluster, shard, transfer: call } => {
                 transfer(server, cluster, shard, call).await
             }
             ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned, fingerprint } => {
-                let deletion = Deletion { table, ids, candidates: Vec::new(), ticket, abandoned };
+                let deletion = Deletion { table, ids, ticket, abandoned, ..Deletion::default() };
                 match server.map().filter(|map| map.cluster == cluster) {
                     Some(map) if table > map.catalog.last_table => Err(Refusal::Busy),
                     Some(map) if map.catalog.contradicts(fingerprint, [table].into_iter()) => {
@@ -64,13 +63,8 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::IsTrained { cluster, shard, table } => {
                 is_trained(server, cluster, shard, table).await
             }
-            ServerCall::Fence { cluster, shard, table } => {
-                fence(server, cluster, shard, LogEntry::Fence(table)).await
-            }
-            ServerCall::ShutOut { cluster, shard, table } => {
-                fence(server, cluster, shard, LogEntry::ShutOut(table)).await
-            }
-            ServerCall::LastLoad { cluster, shard, table } => last_load(server, cluster, shard, table).await,
+            ServerCall::Draw { cluster, history, tables } => draw(server, cluster, history, tables).await,
+            ServerCall::Fence { cluster, shard, fence } => log_fence(server, cluster, shard, fence).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -83,18 +77,16 @@ async fn table_stats(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    table: TableId,
+    tables: &[TableId],
 ) -> Result<ServerAnswer, Refusal> {
     // Workers may call this, so it must put nothing in the log.
     let hosted = replica(server, cluster, shard)?;
     hosted.confirm().await?;
     let counted = hosted.drive(|replica, _| {
         let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
-        shard.table_stats(table).ok_or(if table > shard.catalog().last_table {
-            Refusal::Busy
-        } else {
-            Refusal::Dropped(table)
-        })
+        let missing =
+            |table| if table > shard.catalog().last_table { Refusal::Busy } else { Refusal::Dropped(table) };
+        tables.iter().map(|&table| shard.table_stats(table).ok_or(missing(table))).collect::<Result<_, _>>()
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
 }
@@ -110,30 +102,29 @@ async fn is_trained(
     found.flatten().map(ServerAnswer::Trained).ok_or(Refusal::Busy)
 }
 
-async fn fence(
+async fn log_fence(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    entry: LogEntry,
+    fence: Fence,
 ) -> Result<ServerAnswer, Refusal> {
-    replica(server, cluster, shard)?.submit(entry).await?;
-    // Pushes were let in until the fence was applied, and the caller must find them in the rows that it reads next.
-    proven_primary(server, cluster, shard).await.map(|_| ServerAnswer::Fenced)
+    replica(server, cluster, shard)?.submit(LogEntry::Fence(fence)).await.map(|()| ServerAnswer::Fenced)
 }
 
-async fn last_load(
+/// Of two loads that find the same generation free, one is refused as busy and asks again.
+async fn draw(
     server: &Server,
     cluster: ClusterId,
-    shard: ShardId,
-    table: TableId,
+    history: History,
+    tables: Vec<TableId>,
 ) -> Result<ServerAnswer, Refusal> {
-    let hosted = replica(server, cluster, shard)?;
-    hosted.confirm().await?;
-    let found = hosted.drive(|replica, _| {
-        let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
-        Ok(ServerAnswer::LastLoad(shard.shut_out_before(table)?, shard.applied(), shard.fenced_at(table)?))
-    });
-    found.ok_or(Refusal::NotPrimary)?
+    let hosted = replica(server, cluster, ShardId(0))?;
+    let highest =
+        |shard: &Shard| tables.iter().map(|&table| shard.announced(table)).max().unwrap_or_default();
+    let highest = hosted.drive(|replica, _| replica.shard().map(highest)).flatten();
+    let generation = highest.ok_or(Refusal::NotPrimary)?.next();
+    hosted.submit(LogEntry::Fence(Fence { history, tables, generation, stage: FenceStage::Draw })).await?;
+    Ok(ServerAnswer::Drawn(generation))
 }
 
 async fn has_catalog(
@@ -194,12 +185,9 @@ impl PrimaryReplica for BlockingReplica {
         self.1.block_on(self.0.submit(entry))
     }
 
-    fn held_tables(&self, tables: &[TableId]) -> BTreeSet<TableId> {
+    fn undelivered_times(&self, tables: &[TableId]) -> Option<Vec<Duration>> {
         let _runtime = self.1.enter();
-        let held = self.0.drive(|replica, _| {
-            tables.iter().copied().filter(|&table| replica.is_held(table, None) == Some(true)).collect()
-        });
-        held.unwrap_or_default()
+        self.0.drive(|replica, _| tables.iter().map(|&table| replica.undelivered_time(table)).collect())
     }
 }
 

@@ -162,7 +162,6 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
         }
         Purpose::StoreMarks { marks } => server.from_primaries.try_send(marks).map_err(|_| Error::Closed),
         Purpose::FetchMarks(witness) => super::witness::answer(server, witness, link).await,
-        Purpose::ListLiveJobs => super::absent_jobs::answer(server, link).await,
     }
 }
 

@@ -135,8 +135,6 @@ pub(super) async fn run(
         ));
     }
 
-    server.data_threads.spawn(super::absent_jobs::keep_asking(Arc::downgrade(server), coordinators.to_vec()));
-
     let mut is_leaving = false;
     loop {
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
@@ -156,6 +154,7 @@ pub(super) async fn run(
                 report.into(),
                 usage,
                 Some(server.metrics.round_times()),
+                summaries.into_iter().filter_map(|it| Some((it.report.shard, it.expiry_lag?))).collect(),
             ))));
             tell_peers(server, reporter);
         }

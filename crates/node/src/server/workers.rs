@@ -33,10 +33,8 @@ pub(super) async fn serve_connection(
         Connection { server, id, sender, replies, sending_bytes: 0, expander: None, told_revision: 0 };
     let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
-    let is_silent = ended.as_ref().is_err_and(Error::is_silence);
-    let handle = if is_silent { Replica::handle_timeout } else { Replica::handle_disconnect };
     for hosted in server.all_replicas() {
-        hosted.drive(|replica, _| handle(replica, id));
+        hosted.drive(|replica, _| replica.handle_disconnect(id));
     }
     ended
 }
