@@ -401,7 +401,7 @@ class Client:
         name: str,
         source: Url | ArrayLike,
         *,
-        ids: ArrayLike | None = None,
+        ids: ArrayLike | str | Literal[False] | None = None,
         tensor: str | None = None,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
@@ -415,7 +415,9 @@ class Client:
             name: The new table's name.
             source: The URL of an export or of a `.safetensors` file, or a matrix such as the `weight`
                 of an `nn.Embedding`.
-            ids: One for each row of a matrix. By default 0, 1, 2 and so on.
+            ids: One for each row of a matrix, or the name of a file's tensor of ids, or `False` for 0, 1, 2
+                and so on. That is the default too, unless a file has a tensor `ids`. If another of its
+                tensors could hold the ids, you have to say which you mean.
             tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix
                 if no other tensor is larger or of its shape.
             optimizer: How the table will be trained. Needed unless the source is an export.
@@ -424,11 +426,14 @@ class Client:
         """
         options = optimizer, init, tensor, overwrite
         if not isinstance(source, str | os.PathLike):
-            row_ids = None if ids is None else as_ids(ids).reshape(-1)
+            if isinstance(ids, str):
+                raise ValueError(f"only a file has a tensor {ids!r}; give a matrix one id for each row")
+            row_ids = None if ids is None or ids is False else as_ids(ids).reshape(-1)
             return self._transfers(progress).import_rows(name, row_ids, as_weights(source), options)
-        if ids is not None:
-            raise ValueError("ids go with a matrix; a file has its own")
-        return self._transfers(progress).import_file(name, os.fspath(source), options)
+        if not (ids is None or ids is False or isinstance(ids, str)):
+            raise ValueError("ids go with a matrix; a file has its own, so give the name of their tensor")
+        ids_tensor = ids if isinstance(ids, str) else None
+        return self._transfers(progress).import_file(name, os.fspath(source), ids_tensor, ids is False, options)
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(

@@ -426,3 +426,18 @@ def test_tiny_weights_are_served_by_a_process_that_flushes_subnormal_numbers(tmp
     subprocess.run([sys.executable, "-c", script, tmp_path / "export", tmp_path / "served.npy"], check=True)
     errors = abs(np.load(tmp_path / "served.npy").astype(float) - rows)
     assert (errors <= 0.004 * abs(rows.astype(float)).max(1, keepdims=True)).all()
+
+
+@pytest.mark.parametrize("flushes_subnormals", [False, True])
+def test_int8_errs_by_a_share_of_the_rows_largest_weight_or_the_smallest_normal_float(
+    cluster: Cluster, name: str, tmp_path: Path, flushes_subnormals: bool
+) -> None:
+    sizes = np.logspace(-45, -30, 3000)[:, None]
+    rows = (sizes * np.random.default_rng(0).uniform(-1, 1, (len(sizes), 16))).astype(np.float32)
+    with embank.connect(cluster.address) as client:
+        client.import_table(name, rows, optimizer=embank.Sgd(1.0))
+    script = "import torch; assert torch.set_flush_denormal(True); " if flushes_subnormals else ""
+    script += "import sys, embank; embank.connect(sys.argv[1]).export(*sys.argv[2:], dtype='int8')"
+    subprocess.run([sys.executable, "-c", script, cluster.address, name, tmp_path], check=True)
+    errors = abs(embank.serving.Reader(tmp_path).lookup(range(len(rows))).astype(float) - rows)
+    assert (errors <= np.maximum(0.004 * abs(rows.astype(float)).max(1, keepdims=True), 1.2e-38)).all()

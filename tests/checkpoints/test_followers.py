@@ -13,7 +13,6 @@ import embank
 import embank.serving
 from harness import NO_CACHE, Cluster, embank_command, wait_until
 from harness.process import PATIENCE_S, pause
-from known_issues import expect, known_issue
 
 
 @contextmanager
@@ -121,6 +120,7 @@ def test_a_follower_that_began_at_a_cursor_starts_again_with_the_same_command(
         with follower(cluster.address, name, served, since=full / "index.json") as process:
             wait_until(lambda it=awaited: it.exists() or process.poll() is not None, "it goes on")
             assert process.poll() is None, served.with_suffix(".log").read_text()
+        assert "lacks a delta" not in served.with_suffix(".log").read_text()
         reader.refresh()
         assert (reader.lookup(IDS[:100]) == expected).all()
 
@@ -146,15 +146,29 @@ def test_a_follower_does_not_add_to_deltas_that_began_after_its_cursor(
     assert "already has" in served.with_suffix(".log").read_text()
 
 
-@known_issue("`export --follow --since` does not write a lost delta again")
-def test_nor_to_deltas_of_which_the_one_after_its_cursor_is_lost(
-    cluster: Cluster, name: str, tmp_path: Path
+@pytest.mark.parametrize("lost", ["delta-000001.json", "delta-000002.json"])
+def test_a_follower_says_how_readers_at_its_cursor_get_past_a_lost_delta(
+    cluster: Cluster, name: str, tmp_path: Path, lost: str
 ) -> None:
-    served = tmp_path / "served"
-    for since in (), ("--since", served), ("--since", served):
+    served, cursor = tmp_path / "served", tmp_path / "served/index.json"
+    fill(cluster.address, name)
+    cluster.run("export", name, served)
+    reader = embank.serving.Reader(served)
+    for _ in range(3):
         fill(cluster.address, name)
-        cluster.run("export", name, served, *since)
-    (served / "delta-000001.json").unlink()
-    with follower(cluster.address, name, served, since=served / "index.json") as process:
-        wait_until(lambda: process.poll() or (served / "delta-000003.json").exists(), "it ends or goes on")
-        expect(process.poll() == 1, "it adds to deltas that its readers cannot reach")
+        cluster.run("export", name, served, "--since", served)
+    (served / lost).unlink()
+    with follower(cluster.address, name, served, since=cursor) as process:
+        wait_until(lambda: process.poll() or (served / "delta-000004.json").exists(), "it ends or goes on")
+        assert process.poll() is None
+    assert f"embank export ADDRESS {name} NEW_FOLDER --since {cursor}" in served.with_suffix(".log").read_text()
+
+    with pytest.raises(embank.DeltaMismatch):
+        reader.refresh()
+    cluster.run("export", name, tmp_path / "bridge", "--since", cursor)
+    reader.apply(tmp_path / "bridge/delta-000001.json")
+    fill(cluster.address, name)
+    cluster.run("export", name, served, "--since", served)
+    assert reader.refresh() == 1
+    with embank.connect(cluster.address) as client:
+        assert (reader.lookup(IDS[:100]) == client.table(name).read(IDS[:100])[0]).all()

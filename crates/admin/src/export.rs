@@ -31,7 +31,7 @@ pub struct ExportOptions {
     // `f16` and `int8` are off by default. Gain: a row of 64 floats with its id takes 136 or 76 bytes in
     // place of 264 (docs/guide/serving.md).
     // Why off: they round. `f16` errs by up to 0.05% of a weight or 3e-8, and `int8` by 0.4% of the row's
-    // largest. What that costs a model is not measured.
+    // largest or 1.2e-38. What that costs a model is not measured.
     // Turn on: if the files' size or a reader's memory is the limit.
     // Journal: no entry covers the types. journal/design/deltas.md covers serving.
     /// The type of the weights. A delta has that of the export which it follows, and the default is `f32`.
@@ -206,7 +206,8 @@ impl ExportOptions {
 
     /// What a follower's first delta in `location` follows. One that is started again has moved on from `since`.
     fn first_followed(&self, location: &Location, interrupted: fn() -> bool) -> Result<Option<ExportIndex>> {
-        let (named, has_deltas) = (self.previous(interrupted), !delta_numbers(location)?.is_empty());
+        let (named, deltas) = (self.previous(interrupted), delta_numbers(location)?);
+        let has_deltas = !deltas.is_empty();
         match named {
             Ok(None) if has_deltas || location.exists(INDEX)? => ExportIndex::latest(location).map(Some),
             Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) if has_deltas => {
@@ -215,13 +216,27 @@ impl ExportOptions {
             Ok(Some(named)) if has_deltas => {
                 let is_alike =
                     |it: &ExportIndex| it.dtype == named.dtype && it.cursor.mismatch(&named.cursor).is_none();
-                // The delta after it may have been deleted. If it is there, a reader of `named` must be able to apply it.
-                let next = ExportIndex::read(location, &delta_index(next_number(&named))).ok();
-                let has_gap = next.and_then(|it| it.since).is_some_and(|since| {
-                    since.positions.iter().zip(&named.cursor.positions).any(|(from, known)| from > known)
-                });
-                let latest = ExportIndex::latest(location).ok().filter(|it| is_alike(it) && !has_gap);
-                Ok(Some(latest.unwrap_or(named)))
+                let is_out_of_reach = |number| {
+                    let since = ExportIndex::read(location, &delta_index(number)).ok().and_then(|it| it.since);
+                    since.is_some_and(|since| {
+                        since.positions.iter().zip(&named.cursor.positions).any(|(from, known)| from > known)
+                    })
+                };
+                let latest = ExportIndex::latest(location).ok().filter(is_alike);
+                // These deltas never followed `named`, so the export that does is refused.
+                if latest.is_none() || is_out_of_reach(next_number(&named)) {
+                    return Ok(Some(named));
+                }
+                // A lost delta and a pruned one leave the same folder, and mean the same for a reader of `named`.
+                let unbroken = deltas.chunk_by(|earlier, later| earlier + 1 == *later).next_back();
+                if unbroken.is_some_and(|numbers| is_out_of_reach(numbers[0])) {
+                    let (table, cursor) = (&named.table, self.since.as_deref().unwrap_or_default());
+                    tracing::warn!(
+                        "{location} lacks a delta, so no reader at {cursor} can catch up there. If you still have \
+                         such a reader, apply to it the delta from `embank export ADDRESS {table} NEW_FOLDER --since {cursor}`"
+                    );
+                }
+                Ok(latest)
             }
             named => named,
         }

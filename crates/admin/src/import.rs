@@ -5,9 +5,8 @@
 use std::ops::Range;
 
 use embank_checkpoint::Location;
-use embank_checkpoint::export::{Dtype, ExportIndex, IDS, INDEX, SCALES, StoredRow, WEIGHTS, row_checksum};
+use embank_checkpoint::export::{ExportIndex, INDEX, delta_numbers, row_checksum};
 use embank_checkpoint::row_file::LOAD_BYTES;
-use embank_checkpoint::safetensors::{Tensor, Tensors};
 use embank_rows::{
     Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec, Version, largest_magnitude,
 };
@@ -18,6 +17,7 @@ use zerocopy::IntoBytes;
 
 use crate::staging::{NewHistory, NewTable, SwapOptions};
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
+use crate::weights_file::{IdSource, WeightsFile};
 use crate::{Error, Result};
 
 /// How many bytes of weights one thread reads and sends to the shards at a time.
@@ -32,6 +32,8 @@ pub struct ImportOptions {
     pub init: Option<Init>,
     /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
     pub tensor: Option<String>,
+    /// Where a file's rows get their ids.
+    pub ids: IdSource,
     // Off by default, since it discards a live table's rows. Turn it on to replace a table without dropping
     // it first. Gain not measured. No journal entry.
     /// Replace a live table of the same name.
@@ -63,12 +65,10 @@ pub struct ImportSummary {
 
 impl Transfers {
     /// Makes the table `name` from the export at `url`, or from one file if `url` ends in `.safetensors`.
-    ///
-    /// A file without a tensor `ids` gives rows 0, 1, 2 and so on, as in an `nn.Embedding`.
     pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
         let (location, exported, names) = find_files(self, url)?;
         let files: Vec<_> =
-            names.into_iter().map(|name| File::open(&location, name, options)).collect::<Result<_>>()?;
+            names.into_iter().map(|name| WeightsFile::open(&location, name, options)).collect::<Result<_>>()?;
         let dim = exported.as_ref().map_or_else(|| files[0].dim(), |exported| exported.spec.dim);
         if let Some(odd) = files.iter().find(|file| file.dim() != dim) {
             return Err(
@@ -221,100 +221,18 @@ impl Matrix<'_> {
     }
 }
 
-/// One file's weights, and its ids if it has any.
-struct File {
-    name: String,
-    tensors: Tensors,
-    weights: Tensor,
-    ids: Option<Tensor>,
-}
-
-impl File {
-    fn open(location: &Location, name: String, options: &ImportOptions) -> Result<Self> {
-        let tensors = Tensors::read(location, &name)?;
-        let is_matrix = |tensor: &Tensor| match (tensor.dtype.as_str(), &tensor.shape[..]) {
-            ("F32" | "F16" | "BF16", [_, _]) => true,
-            ("I8", &[rows, _]) => {
-                tensors.by_name.get(SCALES).is_some_and(|it| it.dtype == "F32" && it.shape == [rows])
-            }
-            _ => false,
-        };
-        let matrices: Vec<&str> =
-            tensors.by_name.iter().filter(|it| is_matrix(it.1)).map(|it| it.0.as_str()).collect();
-        // A matrix of weights that cannot be read still counts, or another would be taken in its place.
-        let may_be_weights = |it: &Tensor| {
-            it.shape.len() == 2 && !matches!(&*it.dtype, "I64" | "U64" | "I32" | "U32" | "BOOL")
-        };
-        let of_any_type = Vec::from_iter(tensors.by_name.iter().filter(|it| may_be_weights(it.1)));
-        // Beside a tensor that is larger or of its shape, such as packed weights, a matrix may be no more than its scales.
-        let values = |it: &Tensor| it.shape.iter().copied().fold(1, u64::saturating_mul);
-        let stands_out = |it: &Tensor| {
-            let rivals = tensors.by_name.values();
-            rivals.filter(|other| values(other) > values(it) || other.shape == it.shape).count() == 1
-        };
-        let chosen = options.tensor.as_deref().unwrap_or(match of_any_type[..] {
-            [(only, it)] if !tensors.by_name.contains_key(WEIGHTS) && stands_out(it) => only,
-            _ => WEIGHTS,
-        });
-        if !matrices.contains(&chosen) {
-            return Err(Error::Invalid(format!(
-                "{name} has no float32, float16 or bfloat16 matrix {chosen:?}; it has {matrices:?}"
-            )));
-        }
-        let (weights, ids) = (tensors.by_name[chosen].clone(), tensors.by_name.get(IDS).cloned());
-        if ids.as_ref().is_some_and(|ids| ids.item_bytes() != Some(8) || ids.shape != weights.shape[..1]) {
-            return Err(Error::Invalid(format!("{name} must have one 64-bit id for each row of {chosen:?}")));
-        }
-        Ok(Self { name, tensors, weights, ids })
-    }
-
-    fn rows(&self) -> u64 {
-        self.weights.shape[0]
-    }
-
-    fn dim(&self) -> usize {
-        self.weights.shape[1] as usize
-    }
-
-    fn read(&self, location: &Location, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
-        let read_rows = |tensor: &Tensor| {
-            let whole = self.tensors.range(tensor);
-            let row_bytes = (whole.end - whole.start) / self.rows();
-            location
-                .read(&self.name, whole.start + rows.start * row_bytes..whole.start + rows.end * row_bytes)
-        };
-        let ids = match &self.ids {
-            Some(ids) => {
-                read_rows(ids)?.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id))).collect()
-            }
-            None => rows.clone().map(RowId).collect(),
-        };
-        let bytes = read_rows(&self.weights)?;
-        let weights = match self.weights.dtype.as_str() {
-            "F16" => bytes.as_chunks().0.iter().map(|&x| half::f16::from_le_bytes(x).to_f32()).collect(),
-            "BF16" => bytes.as_chunks().0.iter().map(|&x| half::bf16::from_le_bytes(x).to_f32()).collect(),
-            "I8" => {
-                let (scales, mut values) =
-                    (read_rows(&self.tensors.by_name[SCALES])?, vec![0.0; bytes.len()]);
-                let rows = bytes.chunks(self.dim()).zip(values.chunks_mut(self.dim()));
-                for ((weights, values), &scale) in rows.zip(scales.as_chunks().0) {
-                    Dtype::Int8.decode(StoredRow { weights, scale: f32::from_le_bytes(scale) }, values);
-                }
-                values
-            }
-            _ => bytes.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x)).collect(),
-        };
-        Ok((ids, weights))
-    }
-}
-
 fn find_files(transfers: &Transfers, url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)> {
     if url.ends_with(".safetensors") {
         let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
         return Ok((transfers.open(&format!("{folder}/"))?, None, vec![name.into()]));
     }
     let location = transfers.open(url)?;
-    let exported = ExportIndex::read(&location, INDEX)?;
+    let advice = "An import takes the folder of a full export, or a file whose name ends in .safetensors";
+    let exported = ExportIndex::read(&location, INDEX)
+        .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))?;
+    if !delta_numbers(&location)?.is_empty() {
+        tracing::warn!("the deltas in {location} are not imported, so the rows are as old as its full export");
+    }
     let names = exported.parts.iter().map(|part| part.name.clone()).collect();
     Ok((location, Some(exported), names))
 }

@@ -16,6 +16,7 @@ mod save;
 mod staging;
 mod task_pool;
 mod transfers;
+mod weights_file;
 
 pub use embank_checkpoint::export::{Dtype, ExportIndex};
 pub use embank_checkpoint::{Checkpoint, Location};
@@ -28,3 +29,4 @@ pub use restore::RestoreOptions;
 pub use save::{Needed, SaveOptions};
 pub use task_pool::{TaskPool, advances};
 pub use transfers::Transfers;
+pub use weights_file::IdSource;

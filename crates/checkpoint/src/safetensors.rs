@@ -87,7 +87,7 @@ impl Tensor {
     pub fn item_bytes(&self) -> Option<u64> {
         match self.dtype.as_str() {
             "I64" | "U64" => Some(8),
-            "F32" => Some(4),
+            "F32" | "I32" | "U32" => Some(4),
             "F16" | "BF16" => Some(2),
             "I8" => Some(1),
             _ => None,

@@ -1,7 +1,7 @@
 //! `embank import`.
 
 use anyhow::{Result, ensure};
-use embank_admin::ImportOptions;
+use embank_admin::{IdSource, ImportOptions};
 use embank_rows::Optimizer;
 use indicatif::HumanCount;
 use serde_json::json;
@@ -10,7 +10,7 @@ use crate::checkpoint::TransferArgs;
 
 /// Make a table from an export, or from a matrix in a safetensors file
 ///
-/// A file with no tensor `ids` gives rows 0, 1, 2 and so on, as in an nn.Embedding. The optimizer's state
+/// A file with no tensor that could hold ids gives rows 0, 1, 2 and so on, as in an nn.Embedding. The optimizer's state
 /// starts afresh: to carry on training exactly, restore a checkpoint instead.
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -21,6 +21,12 @@ pub(crate) struct Args {
     /// Which tensor holds the weights [default: `weights`, or the only matrix]
     #[arg(long, value_name = "NAME")]
     tensor: Option<String>,
+    /// Which tensor holds the rows' ids [default: `ids`]
+    #[arg(long, value_name = "NAME")]
+    ids: Option<String>,
+    /// Number the rows 0, 1, 2 and so on, whatever else the file holds
+    #[arg(long, conflicts_with = "ids")]
+    no_ids: bool,
     /// How the table will be trained [default: as the exported one was]
     #[arg(long, value_name = "KIND", requires = "lr")]
     optimizer: Option<OptimizerKind>,
@@ -62,7 +68,12 @@ enum OptimizerKind {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let optimizer = args.optimizer.zip(args.lr).map(|(kind, lr)| args.optimizer(kind, lr)).transpose()?;
-    let options = ImportOptions { optimizer, init: None, tensor: args.tensor, overwrite: args.overwrite };
+    let ids = match args.ids {
+        Some(name) => IdSource::Tensor(name),
+        None if args.no_ids => IdSource::Positions,
+        None => IdSource::Usual,
+    };
+    let options = ImportOptions { optimizer, init: None, tensor: args.tensor, ids, overwrite: args.overwrite };
     args.transfer.run(|transfers| {
         let imported = transfers.import(&args.table, &args.url, &options)?;
         let sentence = format!(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
+    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
     TaskPool,
 };
 use embank_client::Error;
@@ -86,9 +86,16 @@ impl Transfers {
         py: Python<'_>,
         name: &str,
         url: &str,
+        ids_tensor: Option<String>,
+        has_no_ids: bool,
         options: ImportArguments<'_>,
     ) -> PyResult<u64> {
-        let (transfers, options) = (self.0.get()?, import_options(name, options)?);
+        let ids = match ids_tensor {
+            Some(name) => IdSource::Tensor(name),
+            None if has_no_ids => IdSource::Positions,
+            None => IdSource::Usual,
+        };
+        let (transfers, options) = (self.0.get()?, ImportOptions { ids, ..import_options(name, options)? });
         with_warnings(py, || Ok(transfers.import(name, url, &options)?.rows))
     }
 
@@ -147,6 +154,7 @@ fn import_options(
         optimizer,
         init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
         tensor,
+        ids: IdSource::Usual,
         overwrite,
     })
 }

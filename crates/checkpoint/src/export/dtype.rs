@@ -23,7 +23,8 @@ pub enum Dtype {
     F32,
     /// IEEE half floats.
     F16,
-    /// Integers from -127 to 127, which are multiplied by a scale for each row.
+    /// Integers from -127 to 127, which are multiplied by a scale for each row. A weight errs by up to 0.4% of the
+    /// row's largest, or by 1.2e-38, since no scale is fine enough among subnormal numbers.
     Int8,
 }
 
@@ -160,14 +161,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(
-        expected = "known issue: An int8 export can miss its bound in a row of weights under 1.2e-41"
-    )]
-    fn int8_keeps_its_bound_where_no_scale_is_fine_enough() {
-        assert!(
-            int8_error(128) <= 0.004,
-            "known issue: An int8 export can miss its bound in a row of weights under 1.2e-41"
-        );
+    fn int8_errs_by_at_most_the_smallest_float_more_where_no_scale_is_fine_enough() {
+        for largest in 128..8_000 {
+            // The bits of a subnormal number count smallest floats.
+            let (error, bound) = (int8_error(largest) * f64::from(largest), 0.004 * f64::from(largest));
+            assert!(error <= bound + 1.0, "{:e}: {error}", f32::from_bits(largest));
+        }
     }
 
     #[test]

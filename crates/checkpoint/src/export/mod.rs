@@ -16,4 +16,4 @@ mod part;
 
 pub use dtype::{Dtype, StoredRow};
 pub use index::{Cursor, ExportIndex, ExportPart, INDEX, Since, delta_index, delta_numbers, split_index_url};
-pub use part::{IDS, Part, PartWriter, SCALES, WEIGHTS, row_checksum};
+pub use part::{IDS, Part, PartWriter, REMOVED, SCALES, WEIGHTS, row_checksum};

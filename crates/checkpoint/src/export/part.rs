@@ -22,7 +22,7 @@ pub const IDS: &str = "ids";
 pub const WEIGHTS: &str = "weights";
 /// The tensor with each row's scale.
 pub const SCALES: &str = "scales";
-const REMOVED: &str = "removed";
+pub const REMOVED: &str = "removed";
 
 /// A part that streams out keeps its ids in memory meanwhile, so its rows are bounded as well as its size.
 const MAX_STREAMED_ROWS: u64 = 1 << 22;

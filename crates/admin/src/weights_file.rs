@@ -1,0 +1,156 @@
+//! Finds the weights and their ids in a safetensors file. Where it would have to guess either, it asks instead.
+
+use std::ops::Range;
+
+use embank_checkpoint::Location;
+use embank_checkpoint::export::{Dtype, IDS, REMOVED, SCALES, StoredRow, WEIGHTS};
+use embank_checkpoint::safetensors::{Tensor, Tensors};
+use embank_rows::RowId;
+
+use crate::{Error, ImportOptions, Result};
+
+/// Where the rows of a file get their ids.
+#[derive(Clone, Debug, Default)]
+pub enum IdSource {
+    /// From the tensor `ids`, or from their positions if no tensor could hold ids.
+    #[default]
+    Usual,
+    /// From the tensor of this name.
+    Tensor(String),
+    /// From their positions: 0, 1, 2 and so on.
+    Positions,
+}
+
+/// One file's weights, and its ids if it has any.
+pub(crate) struct WeightsFile {
+    pub name: String,
+    tensors: Tensors,
+    weights: Tensor,
+    ids: Option<Tensor>,
+}
+
+impl WeightsFile {
+    pub fn open(location: &Location, name: String, options: &ImportOptions) -> Result<Self> {
+        let tensors = Tensors::read(location, &name)?;
+        let invalid = |why| Error::Invalid(format!("{name} {why}"));
+        let weights = find_weights(&tensors, options.tensor.as_deref()).map_err(invalid)?;
+        let ids = find_ids(&tensors, weights, &options.ids).map_err(invalid)?.cloned();
+        Ok(Self { weights: tensors.by_name[weights].clone(), ids, name, tensors })
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.weights.shape[0]
+    }
+
+    pub fn dim(&self) -> usize {
+        self.weights.shape[1] as usize
+    }
+
+    pub fn read(&self, location: &Location, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
+        let read_rows = |tensor: &Tensor| {
+            let whole = self.tensors.range(tensor);
+            let row_bytes = (whole.end - whole.start) / self.rows();
+            location
+                .read(&self.name, whole.start + rows.start * row_bytes..whole.start + rows.end * row_bytes)
+        };
+        let ids = match &self.ids {
+            None => rows.clone().map(RowId).collect(),
+            Some(ids) => match ids.dtype.as_str() {
+                "I32" => decode(&read_rows(ids)?, |id| RowId(i64::from(i32::from_le_bytes(id)) as u64)),
+                "U32" => decode(&read_rows(ids)?, |id| RowId(u32::from_le_bytes(id).into())),
+                _ => decode(&read_rows(ids)?, |id| RowId(u64::from_le_bytes(id))),
+            },
+        };
+        let bytes = read_rows(&self.weights)?;
+        let weights = match self.weights.dtype.as_str() {
+            "F16" => decode(&bytes, |x| half::f16::from_le_bytes(x).to_f32()),
+            "BF16" => decode(&bytes, |x| half::bf16::from_le_bytes(x).to_f32()),
+            "I8" => {
+                let (scales, mut values) =
+                    (read_rows(&self.tensors.by_name[SCALES])?, vec![0.0; bytes.len()]);
+                let rows = bytes.chunks(self.dim()).zip(values.chunks_mut(self.dim()));
+                for ((weights, values), scale) in rows.zip(decode(&scales, f32::from_le_bytes)) {
+                    Dtype::Int8.decode(StoredRow { weights, scale }, values);
+                }
+                values
+            }
+            _ => decode(&bytes, f32::from_le_bytes),
+        };
+        Ok((ids, weights))
+    }
+}
+
+/// The name of the tensor that holds the weights.
+fn find_weights<'a>(tensors: &'a Tensors, named: Option<&'a str>) -> Result<&'a str, String> {
+    let all = &tensors.by_name;
+    // Other quantised files may have zero points too, or mean something else by their scales.
+    let is_export = all.keys().all(|name| [IDS, WEIGHTS, SCALES, REMOVED].contains(&name.as_str()));
+    let is_matrix = |tensor: &Tensor| match (tensor.dtype.as_str(), &tensor.shape[..]) {
+        ("F32" | "F16" | "BF16", [_, _]) => true,
+        ("I8", &[rows, _]) => {
+            is_export && all.get(SCALES).is_some_and(|it| it.dtype == "F32" && it.shape == [rows])
+        }
+        _ => false,
+    };
+    let matrices = Vec::from_iter(all.iter().filter(|it| is_matrix(it.1)).map(|it| it.0.as_str()));
+    // A matrix of weights that cannot be read still counts, or another would be taken in its place.
+    let may_be_weights = |it: &Tensor| it.shape.len() == 2 && !has_type_of_ids(it) && it.dtype != "BOOL";
+    let of_any_type = Vec::from_iter(all.iter().filter(|it| may_be_weights(it.1)));
+    // Beside a tensor that is larger or of its shape, such as packed weights, a matrix may be no more than its scales.
+    let stands_out = |it: &Tensor| {
+        all.values().filter(|other| count(other) > count(it) || other.shape == it.shape).count() == 1
+    };
+    let chosen = named.unwrap_or(match of_any_type[..] {
+        [(only, it)] if !all.contains_key(WEIGHTS) && stands_out(it) => only,
+        _ => WEIGHTS,
+    });
+    if !matrices.contains(&chosen) {
+        return Err(format!("has no float32, float16 or bfloat16 matrix {chosen:?}; it has {matrices:?}"));
+    }
+    Ok(chosen)
+}
+
+/// The tensor that holds the ids of the tensor called `weights`, unless their positions do.
+fn find_ids<'a>(tensors: &'a Tensors, weights: &str, source: &IdSource) -> Result<Option<&'a Tensor>, String> {
+    const ADVICE: &str = "Name the tensor of ids with --ids NAME, or give --no-ids for rows 0, 1, 2 and so on. In \
+                          Python that is ids=\"NAME\" or ids=False";
+    let (all, rows) = (&tensors.by_name, tensors.by_name[weights].shape[0]);
+    let name = match source {
+        IdSource::Positions => return Ok(None),
+        IdSource::Tensor(name) => name,
+        IdSource::Usual if all.contains_key(IDS) => IDS,
+        IdSource::Usual => {
+            // Ids that cannot be read count too, such as those that pandas has turned into float64.
+            let may_be_ids = |it: &Tensor| {
+                (it.dtype.starts_with(['I', 'U']) || it.dtype == "F64")
+                    && (count(it) == rows || it.shape.first() == Some(&rows))
+            };
+            return match all.iter().find(|(name, it)| *name != weights && may_be_ids(it)) {
+                Some((name, _)) => {
+                    Err(format!("has a tensor {name:?}, which may hold the ids of {weights:?}. {ADVICE}"))
+                }
+                None => Ok(None),
+            };
+        }
+    };
+    match all.get(name) {
+        Some(ids) if has_type_of_ids(ids) && count(ids) == rows => Ok(Some(ids)),
+        Some(Tensor { dtype, shape, .. }) => Err(format!(
+            "must have one 32-bit or 64-bit id for each row of {weights:?}, which has {rows}, but {name:?} is \
+             {dtype} of shape {shape:?}. {ADVICE}"
+        )),
+        None => Err(format!("has no tensor {name:?}; it has {:?}", Vec::from_iter(all.keys()))),
+    }
+}
+
+fn has_type_of_ids(tensor: &Tensor) -> bool {
+    matches!(tensor.dtype.as_str(), "I64" | "U64" | "I32" | "U32")
+}
+
+fn count(tensor: &Tensor) -> u64 {
+    tensor.shape.iter().copied().fold(1, u64::saturating_mul)
+}
+
+fn decode<const BYTES: usize, T>(bytes: &[u8], one: impl Fn([u8; BYTES]) -> T) -> Vec<T> {
+    bytes.as_chunks().0.iter().copied().map(one).collect()
+}
