@@ -14,7 +14,7 @@ class Harms:
     """It refers to no `Client` or `Table`, so that it can outlive them until their connection is closed."""
 
     def __init__(self) -> None:
-        self._warned: set[str] = set()
+        self._warned: set[tuple[str, str]] = set()
         self._updates: Counter[str] = Counter()
         self._trained: dict[str, _native.Table] = {}
 
@@ -32,14 +32,17 @@ class Harms:
                 self.check(name, table, "may have hurt")
 
     def check(self, name: str, table: _native.Table, verb: str = "may hurt") -> None:
-        if name in self._warned:
-            return
         stats = parse_stats(table.stats(recent=True))  # A paused agent must not cost a second timeout.
+        if stats.updates_overtaken:
+            harm = (
+                f"{stats.updates_overtaken} updates reached their shards so late that their rows may have "
+                "expired first, and started anew. Flush or drain before a long pause, or use a longer ttl"
+            )
+            self.warn(name, harm, verb, guide="retention")
         if stats.foreign_writes:
             harm = (
                 "someone else is writing it too, and neither sees the other's latest steps. All workers that "
-                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`. "
-                "If they have, this may be another host's flush or close, so call `drain()` before those"
+                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
             )
         elif stats.oversized_rounds:
             harm = (
@@ -50,7 +53,8 @@ class Harms:
             return
         self.warn(name, harm, verb)
 
-    def warn(self, name: str, harm: str, verb: str = "may hurt") -> None:
-        if name not in self._warned:
-            self._warned.add(name)
-            warn(f"staleness {verb} table {name!r}: {harm}. See docs/guide/jobs.md.", StalenessWarning)
+    def warn(self, name: str, harm: str, verb: str = "may hurt", *, guide: str = "jobs") -> None:
+        """Once for each table and page of the `guide`, so that no other warning hides an expiry."""
+        if (name, guide) not in self._warned:
+            self._warned.add((name, guide))
+            warn(f"staleness {verb} table {name!r}: {harm}. See docs/guide/{guide}.md.", StalenessWarning)

@@ -40,6 +40,14 @@ impl Generations {
         Self { trainers: trainers as usize, tables, replaced, asks }
     }
 
+    /// Has the next step propose a generation of a table that was just opened. Other hosts of the job may train it, and
+    /// every shard must hear the same proposal from this one.
+    pub fn open(&mut self, table: Handle) {
+        if !self.tables.contains_key(&table) {
+            self.replaced.insert(table);
+        }
+    }
+
     pub fn claim(&self, rank: Rank, table: Handle) -> Claim {
         self.tables.get(&table).map_or(Claim::None, |standing| standing.claims[rank.0 as usize].0)
     }

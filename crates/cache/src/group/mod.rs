@@ -258,6 +258,7 @@ impl Group {
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
                 if let Some(table) = opened {
+                    self.generations.open(handle);
                     self.out.send(Order::Open(table));
                     self.has_news = true;
                 }

@@ -215,11 +215,14 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
     push.last_step = push
         .last_step
         .min((state.step + u64::from(table.info.staleness.write_bound)).saturating_sub(most_steps + 1));
-    let rows = match builder.finish() {
+    let mut rows = match builder.finish() {
         rows if !is_solo => rows.with_own_rates(),
         rows if has_moves => rows.with_moves(),
         rows => rows,
     };
+    if !entries.is_empty() {
+        rows.new_steps = std::mem::take(&mut known.untold_steps);
+    }
     if !to_amend.is_empty() {
         // The buffers have been given back, but nothing has taken them yet.
         let Copies { values, held: buffers, .. } = &mut state.copies;
@@ -257,7 +260,8 @@ fn whole_rows(block: &Block, state: &State) -> Option<WholeRows> {
         let update = RowUpdate { steps, state: optimizer_state, ..RowUpdate::plain(values, known.lr) };
         builder.add_update(row, update, Precision::FINEST, 0);
     }
-    let rows = builder.finish().into_whole_rows();
+    let mut rows = builder.finish().into_whole_rows();
+    rows.new_steps = block.push.rows.new_steps;
     // Training can take a row beyond what a push may carry.
     rows.check(spec).is_ok().then_some(WholeRows { rows, alone_since })
 }

@@ -32,7 +32,9 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{Cause, Error, Fingerprint, Landmark, LogIndex, News, ReadKind, RequestBody, Time};
+use embank_wire::{
+    Cause, Error, Fingerprint, Landmark, LogIndex, News, ReadKind, RequestBody, Retention, Time,
+};
 
 use self::asking::{Occasion, Wanted};
 use self::flush_timer::FlushTimer;
@@ -237,14 +239,11 @@ impl ShardCache {
     /// Takes the stream's requests, and has each say whose it is and how far the host has delivered its updates.
     fn poll_requests(&mut self) {
         let State { stream, watermark, tables, config, now, .. } = &mut self.state;
-        // The first update of a table with a `ttl` needs a recent date too.
-        let needs_heartbeat =
-            |it: &&TableState| it.retention.ttl.is_some() || watermark.trains(it.table.info.id);
-        let shortest_ttl = |a: &&TableState, b: &&TableState| {
-            a.retention.ttl.unwrap_or(f64::MAX).total_cmp(&b.retention.ttl.unwrap_or(f64::MAX))
-        };
-        let strictest = tables.values().min_by(shortest_ttl).map(|known| known.retention).unwrap_or_default();
-        stream.set_heartbeat(tables.values().find(needs_heartbeat).map(|_| strictest.heartbeat()));
+        // This runs often, and most tables have no `ttl`.
+        let expiring =
+            tables.values().filter(|it| it.retention.ttl.is_some() && watermark.trains(it.table.info.id));
+        let for_expiry = expiring.map(|known| known.retention.heartbeat()).min();
+        stream.set_heartbeat(for_expiry.or(watermark.trains_any().then(|| Retention::default().heartbeat())));
         let mut current = None;
         while let Some((mut request, is_retry)) = stream.poll(*now) {
             let signature = match &mut request {
@@ -255,7 +254,7 @@ impl ShardCache {
             if let Some((author, progress)) = signature {
                 *author = config.author();
                 progress.clone_from(current.get_or_insert_with(|| watermark.progress(stream)));
-                if strictest.ttl.is_some() {
+                if for_expiry.is_some() {
                     progress.name = config.name();
                 }
             }
@@ -284,6 +283,7 @@ impl ShardCache {
             }
         }
         claims::begin_step(&step, state);
+        state.count_step(&step);
         std::mem::take(&mut self.expected).settle(state);
         if state.mode == Mode::FreeRunning {
             plan::make_due(
@@ -404,6 +404,7 @@ impl ShardCache {
             }
             Order::Step(step) => {
                 claims::begin_step(step, state);
+                state.count_step(step);
                 state.watermark.finish_calls_before(step.calls.end);
                 self.reader.batches.release(&step.finished, state)
             }

@@ -16,6 +16,7 @@ impl ShardCache {
         let news = if at.history == state.stream.seen.history { news } else { News::default() };
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         state.stream.handle_reply(now, body, at, host, state.config.full_timeout);
+        state.hear_of_expiry(&news);
         if let Some(position) = news.unvouched {
             self.distrust_copies(position);
         }

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_rows::{RowId, ShardId, TypicalGradient, Version};
-use embank_wire::{Claim, FoundRows, Generation, LogIndex, PerTable, Retention, Time};
+use embank_wire::{Claim, FoundRows, Generation, LogIndex, News, PerTable, Retention, Time};
 
 use super::copies::{Copies, Flags};
 use super::reports::Reports;
 use super::solitude::Solitude;
-use super::watermark::Watermark;
-use crate::command::Report;
+use super::watermark::{Cut, Watermark};
+use crate::command::{JointStep, Report};
 use crate::config::{Handle, HostConfig, Mode, Table};
 use crate::stream::{ReadNumber, Stream};
 
@@ -77,6 +78,9 @@ pub(super) struct TableState {
     /// Whether the open round is known to train it.
     pub is_in_round: bool,
     pub solitude: Solitude,
+    pub cut: Cut,
+    /// How many of a solo host's steps have had gradients for it since its last push.
+    pub untold_steps: u32,
 }
 
 impl State {
@@ -154,6 +158,29 @@ impl State {
         Some(clock)
     }
 
+    /// Counts a solo host's `step`, even if it has none of this shard's rows. A shard counts rounds by itself.
+    pub fn count_step(&mut self, step: &JointStep) {
+        for gradients in step.tables.iter().filter(|_| self.config.mode() == Mode::Solo) {
+            if let Some(known) = self.tables.get_mut(&gradients.table.handle) {
+                known.untold_steps = known.untold_steps.saturating_add(1);
+            }
+        }
+    }
+
+    /// Takes the cut and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
+    pub fn hear_of_expiry(&mut self, news: &News) {
+        if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0) {
+            return;
+        }
+        for known in self.tables.values_mut() {
+            let ttl = Duration::from_millis(news.ttls_ms.get(known.table.info.id));
+            if !ttl.is_zero() {
+                known.cut = known.cut.renewed(news.cuts.get(known.table.info.id), ttl, self.now);
+                known.retention.ttl = Some(ttl.as_secs_f64());
+            }
+        }
+    }
+
     /// Takes the position of each table's `latest` write by somebody outside this host's job.
     pub fn hear_of_outside_writes(&mut self, latest: &PerTable<LogIndex>) {
         if latest.values().all(|position| position == LogIndex(0)) {
@@ -200,6 +227,8 @@ impl TableState {
             claim: Claim::None,
             is_in_round: false,
             solitude: Solitude::default(),
+            cut: Cut::default(),
+            untold_steps: 0,
             table,
         }
     }

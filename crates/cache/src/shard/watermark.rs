@@ -2,7 +2,7 @@
 //!
 //! A shard ages rows only up to the lowest watermark of the hosts that it waits for, so no row expires under an update
 //! that was made in time. An update counts from the trainer's call on: while that call is blocked, while a row holds
-//! it, and while its push is on the way. A host that was silent for too long learns that it was [overtaken](judge).
+//! it, and while its push is on the way. A host that was silent for too long learns that it was [overtaken](Cut).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +32,15 @@ pub(super) struct Watermark {
     reported: Option<LogIndex>,
 }
 
+/// The highest position up to which a table's rows have been aged by an expiry.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cut {
+    position: LogIndex,
+    /// When the host first heard of it.
+    heard_at: Time,
+    ttl: Duration,
+}
+
 /// What an expiry may have done to an update that the shard has now applied.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Verdict {
@@ -45,6 +54,10 @@ pub(super) enum Verdict {
 impl Watermark {
     pub fn trains(&self, table: TableId) -> bool {
         self.tables.contains(&table)
+    }
+
+    pub fn trains_any(&self) -> bool {
+        !self.tables.is_empty()
     }
 
     pub fn set_trained(&mut self, table: TableId, is_trained: bool) {
@@ -110,16 +123,23 @@ impl Watermark {
     }
 }
 
-/// Judges an update of this `date` by its table's highest `cut`, which was made under this `ttl`.
-pub(super) fn judge(date: Date, cut: LogIndex, ttl: Duration, now: Time) -> Verdict {
-    planted!(Bug::OvertakenUntold, return Verdict::InTime);
-    let age = now - date.time;
-    // A cut is at least a sixteenth of `ttl` behind the shard's clock, and the host's may run slow.
-    if cut <= date.position || age < ttl / 18 {
-        Verdict::InTime
-    } else if (HITCH..=ttl).contains(&age) {
-        Verdict::Lost
-    } else {
-        Verdict::Overtaken
+impl Cut {
+    /// What is known once the shard has named this `position` and `ttl`.
+    pub fn renewed(self, position: LogIndex, ttl: Duration, now: Time) -> Self {
+        Self { position, ttl, heard_at: if position == self.position { self.heard_at } else { now } }
+    }
+
+    /// Judges an update of this `date` that is acknowledged `now`.
+    pub fn judge(self, date: Date, now: Time) -> Verdict {
+        planted!(Bug::OvertakenUntold, return Verdict::InTime);
+        // A cut is at least a sixteenth of `ttl` old, so one that was heard of so soon is from before the update,
+        // however early that is dated. The rest allows for a slow clock.
+        if self.position <= date.position || self.heard_at - date.time < self.ttl / 18 {
+            Verdict::InTime
+        } else if (HITCH..=self.ttl).contains(&(now - date.time)) {
+            Verdict::Lost
+        } else {
+            Verdict::Overtaken
+        }
     }
 }

@@ -13,7 +13,7 @@ use super::joint::Row;
 use super::plan::Plan;
 use super::room::Room;
 use super::state::State;
-use super::watermark::{Verdict, judge};
+use super::watermark::Verdict;
 use crate::ahead::{AHEAD, ahead};
 use crate::batch::SplitBatch;
 use crate::command::Report;
@@ -186,9 +186,13 @@ pub(super) fn settle(block: Block, fate: Fate, news: &News, state: &mut State) -
     let lost = match fate {
         Fate::Acknowledged => {
             let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
-            state.tables.entry(handle).and_modify(|known| known.own_clock += rise);
-            let verdict =
-                date.map_or(Verdict::InTime, |date| judge(date, news.cuts.get(push.table), state.now));
+            let mut verdict = Verdict::InTime;
+            if let Some(known) = state.tables.get_mut(&handle) {
+                known.own_clock += rise;
+                let ttl = known.retention.time_to_live().unwrap_or_default();
+                let cut = known.cut.renewed(news.cuts.get(push.table), ttl, state.now);
+                verdict = date.map_or(verdict, |date| cut.judge(date, state.now));
+            }
             let counts = state.reports.counts(handle);
             if verdict != Verdict::InTime {
                 counts.updates_overtaken += updates;
