@@ -1,6 +1,5 @@
 //! The rates that restores bring must not keep a shard from being copied, even if no job trains afterwards.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,8 +24,8 @@ impl PrimaryReplica for Alone {
         shard.check(&entry).map(|()| _ = shard.apply(index, &entry))
     }
 
-    fn held_tables(&self, _: &[TableId]) -> BTreeSet<TableId> {
-        BTreeSet::new()
+    fn undelivered_times(&self, tables: &[TableId]) -> Option<Vec<Duration>> {
+        Some(vec![Duration::ZERO; tables.len()])
     }
 }
 

@@ -1,6 +1,5 @@
 //! A call may follow old routes to a former primary, although its job was begun on the successor.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +20,8 @@ impl PrimaryReplica for Answering {
         self.0.clone()
     }
 
-    fn held_tables(&self, _: &[TableId]) -> BTreeSet<TableId> {
-        BTreeSet::new()
+    fn undelivered_times(&self, tables: &[TableId]) -> Option<Vec<Duration>> {
+        Some(vec![Duration::ZERO; tables.len()])
     }
 }
 

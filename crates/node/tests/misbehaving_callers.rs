@@ -10,7 +10,7 @@ use embank_rows::{ShardId, TableId};
 use embank_wire::activity::WorkerReport;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::transfer::TransferRequest;
-use embank_wire::{ClusterId, JobId, Role, ServerId};
+use embank_wire::{ClusterId, Role, ServerId};
 use tempfile::TempDir;
 use tokio::sync::{oneshot, watch};
 
@@ -117,36 +117,10 @@ async fn a_counter_makes_no_operators_call() {
         (ServerCall::Transfer { cluster, shard, transfer }, true),
         (ServerCall::BeginDelete { cluster, shard }, true),
         (ServerCall::AwaitCatalog { cluster, shard, revision: 0 }, true),
-        (ServerCall::TableStats { cluster, shard, table }, false),
+        (ServerCall::TableStats { cluster, shard, tables: vec![table] }, false),
     ] {
         link.sender.send(&call).await.unwrap();
         let answer = format!("{:?}", link.receiver.receive::<ServerAnswer>().await.unwrap());
         assert_eq!(answer.contains("needs the operator's token"), is_denied, "{call:?}: {answer}");
     }
-}
-
-#[tokio::test]
-async fn a_coordinator_names_one_job_for_each_worker_until_that_holds_nothing_or_hangs_up() {
-    let folder = tempfile::tempdir().unwrap();
-    let address = start_coordinator(&folder).await;
-    let (mut worker, mut asker) = (connect_as_worker(&address).await, connect_as_worker(&address).await);
-    let mut await_jobs = async |jobs: &[JobId]| {
-        let named = async {
-            loop {
-                asker.sender.send(&Call::Workers).await.unwrap();
-                match asker.receiver.receive().await.unwrap() {
-                    Answer::Workers(sum) if sum.jobs == jobs => return,
-                    _ => tokio::time::sleep(Duration::from_millis(5)).await,
-                }
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(60), named).await.unwrap();
-    };
-    worker.sender.send(&Call::Watch).await.unwrap();
-    for (said, named) in [(vec![JobId(1), JobId(2)], 1), (vec![], 0), (vec![JobId(1)], 1)] {
-        worker.sender.send(&WorkerReport { jobs: said, ..WorkerReport::default() }).await.unwrap();
-        await_jobs(&[JobId(1)][..named]).await;
-    }
-    drop(worker);
-    await_jobs(&[]).await;
 }

@@ -44,6 +44,7 @@ mod watermarks;
 mod whole_rows;
 mod writes;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, ClusterSettings, GivenUp, Member, Position, ReplicaReport, RowsHeld};
@@ -478,7 +479,7 @@ impl Replica {
     }
 
     /// The table whose expiry a host holds back the most. Only a primary knows.
-    pub fn expiry_lag(&self) -> Option<ExpiryLag> {
+    pub fn expiry_lag(&self) -> Option<Arc<ExpiryLag>> {
         self.service()?.expiry_lag.clone()
     }
 

@@ -3,6 +3,7 @@
 //! A request that cannot be handled yet is held rather than refused, so a change of epoch that takes
 //! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, SomeTables};
@@ -41,7 +42,7 @@ pub(crate) struct WorkerService {
     may_have_rival: bool,
     writes: Writes,
     reads: Reads,
-    pub expiry_lag: Option<ExpiryLag>,
+    pub expiry_lag: Option<Arc<ExpiryLag>>,
     next_lag_check: Time,
 }
 
@@ -192,7 +193,7 @@ impl WorkerService {
                 self.writes.watermarks.inherit(shard);
             }
             if core.now >= self.next_lag_check {
-                self.expiry_lag = self.watermarks().longest_lag(shard);
+                self.expiry_lag = self.watermarks().longest_lag(shard).map(Arc::new);
                 self.next_lag_check = core.now + LAG_INTERVAL;
             }
             if shard.catalog().revision >= self.oldest_catalog() {

@@ -203,13 +203,6 @@ impl Calendar {
         usage.pace * steps / self.hosts
     }
 
-    /// Whether a host may be holding a row's gradients. Its present period does not tell: that shrinks when one host
-    /// pushes early, while the others keep the leases that they have.
-    #[inline]
-    pub fn may_be_held(&self, usage: RowUsage) -> bool {
-        !self.is_adaptive || self.period(usage) > 1 || self.batch(usage.past) > self.hosts
-    }
-
     #[inline]
     fn period(&self, usage: RowUsage) -> u32 {
         let earned = match (self.is_adaptive, self.is_limited) {

@@ -223,7 +223,6 @@ impl SnapshotReader {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
 
     use embank_rows::{ShardId, TableId};
     use embank_shard::{LogEntry, Round, ShardConfig};
@@ -242,8 +241,8 @@ mod tests {
             Ok(())
         }
 
-        fn held_tables(&self, _: &[TableId]) -> BTreeSet<TableId> {
-            BTreeSet::new()
+        fn undelivered_times(&self, tables: &[TableId]) -> Option<Vec<Duration>> {
+            Some(vec![Duration::ZERO; tables.len()])
         }
     }
 

@@ -5,7 +5,7 @@
 
 mod job;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -35,8 +35,8 @@ pub trait PrimaryReplica: Send + Sync + 'static {
     /// Logs `entry`, and blocks until it is committed and applied, or it has waited too long for that.
     fn submit(&self, entry: LogEntry) -> Result<(), Refusal>;
 
-    /// Those of `tables` for which a synchronous job may still be holding updates.
-    fn held_tables(&self, tables: &[TableId]) -> BTreeSet<TableId>;
+    /// For each of `tables`, how far back the updates may go that hosts still hold. `None` if the replica has stopped.
+    fn undelivered_times(&self, tables: &[TableId]) -> Option<Vec<Duration>>;
 }
 
 /// Answers [`TransferRequest`] calls for all of a server's shards.
@@ -210,7 +210,8 @@ fn begin(
 ) -> Result<(Snapshot, SnapshotInfo)> {
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
     primary.submit(LogEntry::Epoch).map_err(refused)?;
-    let held = primary.held_tables(&Vec::from_iter(tables.iter().map(|&(id, _)| id)));
+    let undelivered = primary.undelivered_times(&Vec::from_iter(tables.iter().map(|&(id, _)| id)));
+    let undelivered = undelivered.ok_or_else(|| refused(Refusal::NotPrimary))?;
     visit(primary, |shard| {
         shard.check_history(history).map_err(refused)?;
         let is_yet_to_come = |&(id, _): &(TableId, _)| match shard.catalog().table(id.owner()) {
@@ -230,14 +231,13 @@ fn begin(
         }
         let snapshot = shard.snapshot(&wanted).map_err(snapshot_error)?;
         let ids = || tables.iter().map(|&(id, _)| id);
-        let time_ms =
-            |id| if held.contains(&id) { shard.time_before_holds_ms(id) } else { shard.time_ms(id) };
+        let time_ms = |(id, back): (_, &Duration)| shard.time_ms(id).saturating_sub(back.as_millis() as u64);
         let info = SnapshotInfo {
             position: shard.applied(),
             tables: ids().map(|id| shard.table_stats(id).unwrap_or_default()).collect(),
             is_whole: snapshot.is_whole(),
             histories: ids().map(|id| shard.round_history(id).cloned().unwrap_or_default()).collect(),
-            times_ms: ids().map(time_ms).collect(),
+            times_ms: ids().zip(&undelivered).map(time_ms).collect(),
             lineage: shard.lineage().since(positions().min().unwrap_or(shard.applied())),
             dropped: dropped.into_iter().map(|(id, _)| id).collect(),
         };

@@ -18,7 +18,7 @@ pub(super) const STORE_IS_SILENT: &str = "the store that holds the map does not 
 
 impl Coordinator {
     pub(super) fn status(&self) -> Status {
-        let (map, shards, missed) = {
+        let (map, mut shards, missed) = {
             let placement = self.placement.lock();
             let map = placement.map().clone();
             let missed = placement.missed_servers(MISSED_TIMEOUTS);
@@ -26,6 +26,9 @@ impl Coordinator {
             let shards: Vec<_> = shards.collect();
             (map, shards, missed)
         };
+        for shard in &mut shards {
+            shard.expiry_lag = self.expiry_lag(&map, shard.id);
+        }
         let missed = missed.iter().map(|server| {
             format!("This coordinator does not hear server {server}, which has not been declared dead yet.")
         });
@@ -172,7 +175,6 @@ fn shard_status(
     coordinator: &embank_placement::Coordinator,
     id: ShardId,
     missed: &[ServerId],
-    expiry_lag: Option<ExpiryLag>,
 ) -> ShardStatus {
     let map = coordinator.map();
     let placement = map.placement(id);
@@ -211,7 +213,7 @@ fn shard_status(
         committed: committed.unwrap_or_default(),
         lag: lag.unwrap_or(0),
         rebuild,
-        expiry_lag,
+        expiry_lag: None,
     }
 }
 

@@ -9,6 +9,7 @@ use embank_replica::{MemoryShare, Output, Replica, ReplicaConfig, ReplicaStats};
 use embank_rows::ShardId;
 use embank_shard::LogEntry;
 use embank_store::Recovered;
+use embank_wire::status::ExpiryLag;
 use embank_wire::{Full, Refusal, ReplyBody, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -32,11 +33,12 @@ pub(super) struct HostedReplica {
 }
 
 /// A replica as it was when it last ran, for those who must not wait for its lock.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Summary {
     pub report: ReplicaReport,
     pub stats: ReplicaStats,
     pub is_serving: bool,
+    pub expiry_lag: Option<Arc<ExpiryLag>>,
     pub memory_bytes: u64,
     owed_bytes: u64,
     unsaved_bytes: u64,
@@ -133,7 +135,7 @@ impl HostedReplica {
     }
 
     pub fn summary(&self) -> Summary {
-        *self.summary.lock()
+        self.summary.lock().clone()
     }
 
     /// Takes no more input, and has the disk sync all that it was given.
@@ -224,7 +226,7 @@ impl HostedReplica {
     }
 
     fn publish(&self, summary: Summary) {
-        let before = std::mem::replace(&mut *self.summary.lock(), summary);
+        let before = std::mem::replace(&mut *self.summary.lock(), summary.clone());
         // Before the room that a drop frees shows.
         self.server.capacity.count_compaction(before.compaction_bytes, summary.compaction_bytes);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
@@ -294,6 +296,7 @@ impl Summary {
             report: replica.report(),
             stats: replica.stats(),
             is_serving,
+            expiry_lag: replica.expiry_lag(),
             memory_bytes,
             owed_bytes: replica.owed_bytes(),
             unsaved_bytes: replica.unsaved_bytes(),

@@ -154,7 +154,10 @@ pub(super) async fn run(
                 report.into(),
                 usage,
                 Some(server.metrics.round_times()),
-                summaries.into_iter().filter_map(|it| Some((it.report.shard, it.expiry_lag?))).collect(),
+                summaries
+                    .into_iter()
+                    .filter_map(|it| Some((it.report.shard, Arc::unwrap_or_clone(it.expiry_lag?))))
+                    .collect(),
             ))));
             tell_peers(server, reporter);
         }
