@@ -13,7 +13,7 @@ use tokio::time::timeout;
 static HAVE_PUSHED: Mutex<BTreeSet<ConnectionId>> = Mutex::new(BTreeSet::new());
 
 pub(crate) fn note_request(connection: ConnectionId, request: &Request) {
-    if let RequestBody::Push(_) = request.body {
+    if let RequestBody::Push(..) = request.body {
         HAVE_PUSHED.lock().insert(connection);
     }
 }
