@@ -32,9 +32,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{
-    Cause, Error, Fingerprint, Landmark, LogIndex, News, ReadKind, RequestBody, Retention, Time,
-};
+use embank_wire::{Cause, Error, Fingerprint, Landmark, LogIndex, ReadKind, RequestBody, Retention, Time};
 
 use self::asking::{Occasion, Wanted};
 use self::flush_timer::FlushTimer;
@@ -240,9 +238,9 @@ impl ShardCache {
     fn poll_requests(&mut self) {
         let State { stream, watermark, tables, config, now, .. } = &mut self.state;
         // This runs often, and most tables have no `ttl`.
-        let expiring =
-            tables.values().filter(|it| it.retention.ttl.is_some() && watermark.trains(it.table.info.id));
-        let for_expiry = expiring.map(|known| known.retention.heartbeat()).min();
+        let expiring = tables.values().filter(|it| it.ttl.is_some() && watermark.trains(it.table.info.id));
+        let for_expiry =
+            expiring.map(|known| Retention { ttl: known.ttl, ..known.retention }.heartbeat()).min();
         stream.set_heartbeat(for_expiry.or(watermark.trains_any().then(|| Retention::default().heartbeat())));
         let mut current = None;
         while let Some((mut request, is_retry)) = stream.poll(*now) {
@@ -446,7 +444,7 @@ impl ShardCache {
                 self.flushes.push((*ticket, None));
             }
         }
-        self.handle_events(&News::default());
+        self.handle_events();
     }
 
     fn flush(&mut self, ticket: Ticket, tables: &[Handle]) {

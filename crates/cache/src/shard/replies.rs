@@ -20,21 +20,19 @@ impl ShardCache {
         if let Some(position) = news.unvouched {
             self.distrust_copies(position);
         }
-        self.handle_events(&news);
+        self.handle_events();
         self.state.hear_of_outside_writes(&news.outside_writes);
         self.wake();
     }
 
-    /// Acts on all that the stream has to tell. `news` came with the reply that caused it, if one did.
-    pub(super) fn handle_events(&mut self, news: &News) {
+    /// Acts on all that the stream has to tell.
+    pub(super) fn handle_events(&mut self) {
         while let Some(event) = self.state.stream.poll_event() {
             let state = &mut self.state;
             let is_synchronous = state.mode == Mode::Synchronous;
             match event {
                 StreamEvent::Answer(question, answer, as_of) => self.handle_answer(question, answer, as_of),
-                StreamEvent::Settled(block, fate) => {
-                    self.spoiled.extend(writing::settle(block, fate, news, state))
-                }
+                StreamEvent::Settled(block, fate) => self.spoiled.extend(writing::settle(block, fate, state)),
                 // The other hosts may have closed that round or not, so a step that is queued must not begin another.
                 StreamEvent::PartLost(reason) if is_synchronous => {
                     self.leaves_at = Some(state.now);

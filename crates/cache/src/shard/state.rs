@@ -45,6 +45,8 @@ pub(super) struct TableState {
     first_version: Version,
     /// As the shard last told it.
     pub retention: Retention,
+    /// The same, or as an acknowledgement has told it since.
+    pub ttl: Option<f64>,
     has_short_leases: bool,
     /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
     pub holds_too_much: bool,
@@ -151,6 +153,7 @@ impl State {
                 self.copies[slot].flags -= Flags::ROWLESS;
             }
         }
+        known.ttl = known.retention.ttl;
         known.heard = Some((as_of, self.step));
         if has_lost_rows || is_eviction_due {
             self.count_unrepeatable(table);
@@ -176,7 +179,7 @@ impl State {
             let ttl = Duration::from_millis(news.ttls_ms.get(known.table.info.id));
             if !ttl.is_zero() {
                 known.cut = known.cut.renewed(news.cuts.get(known.table.info.id), ttl, self.now);
-                known.retention.ttl = Some(ttl.as_secs_f64());
+                known.ttl = Some(ttl.as_secs_f64());
             }
         }
     }
@@ -209,6 +212,7 @@ impl TableState {
             own_clock: 0,
             first_version: Version(0),
             retention: table.info.retention,
+            ttl: table.info.retention.ttl,
             has_short_leases: false,
             holds_too_much: false,
             has_rowless: false,

@@ -2,8 +2,8 @@
 
 use embank_rows::Format;
 use embank_wire::{
-    Cause, Claim, Error, Generation, Lost, News, Part, PerTable, PushedRow, PushedRowsBuilder, RoundTag,
-    Step, TablePush,
+    Cause, Claim, Error, Generation, Lost, Part, PerTable, PushedRow, PushedRowsBuilder, RoundTag, Step,
+    TablePush,
 };
 
 use super::copies::Flags;
@@ -170,9 +170,9 @@ pub(super) fn forget(table: Handle, reason: &Error, state: &mut State) {
     }
 }
 
-/// Takes in a block's fate, and the `news` that came with it. Returns its table if that one's copies may now be wrong.
-pub(super) fn settle(block: Block, fate: Fate, news: &News, state: &mut State) -> Option<Handle> {
-    let Block { handle, push, updates, date, entries, .. } = block;
+/// Takes in a block's fate. Returns its table if that one's copies may now be wrong.
+pub(super) fn settle(block: Block, fate: Fate, state: &mut State) -> Option<Handle> {
+    let Block { handle, updates, date, entries, .. } = block;
     let is_applied = matches!(fate, Fate::Acknowledged);
     for (i, &(slot, steps)) in entries.iter().enumerate() {
         ahead(&entries, i, 2 * AHEAD).for_each(|it| state.copies.prefetch_entry(it.0));
@@ -189,9 +189,7 @@ pub(super) fn settle(block: Block, fate: Fate, news: &News, state: &mut State) -
             let mut verdict = Verdict::InTime;
             if let Some(known) = state.tables.get_mut(&handle) {
                 known.own_clock += rise;
-                let ttl = known.retention.time_to_live().unwrap_or_default();
-                let cut = known.cut.renewed(news.cuts.get(push.table), ttl, state.now);
-                verdict = date.map_or(verdict, |date| cut.judge(date, state.now));
+                verdict = date.map_or(verdict, |date| known.cut.judge(date, state.now));
             }
             let counts = state.reports.counts(handle);
             if verdict != Verdict::InTime {

@@ -228,7 +228,12 @@ fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_wr
             set_retention(&mut rig, Retention::default());
         } else {
             for id in (0..20).map(RowId) {
-                let removal = LogEntry::Remove { table, ids: vec![id], cause: RemovalCause::Evicted };
+                let removal = LogEntry::Remove {
+                    cut: Default::default(),
+                    table,
+                    ids: vec![id],
+                    cause: RemovalCause::Evicted,
+                };
                 rig.commit(shard_of(id), removal).unwrap();
             }
         }

@@ -202,8 +202,12 @@ fn adams_moments_go_with_their_own_rows_removal_alone_though_no_push_is_acknowle
         let mut rig = Rig::new(adam, fixed(1000, 64), &[CacheConfig::default()]);
         let plain = &mut Plain(adam, BTreeMap::new());
         let remove = |rig: &mut Rig| {
-            let entry =
-                LogEntry::Remove { table: rig.table.id, ids: vec![removed], cause: RemovalCause::Deleted };
+            let entry = LogEntry::Remove {
+                cut: Default::default(),
+                table: rig.table.id,
+                ids: vec![removed],
+                cause: RemovalCause::Deleted,
+            };
             rig.commit(shard, entry).unwrap();
         };
         // This opens the writer.

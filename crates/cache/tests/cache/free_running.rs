@@ -23,7 +23,7 @@ fn holding() -> Rig {
 }
 
 fn pushes(rig: &Rig) -> impl Iterator<Item = &Push> {
-    rig.sent.iter().filter_map(|it| if let RequestBody::Push(push) = it { Some(push) } else { None })
+    rig.sent.iter().filter_map(|it| if let RequestBody::Push(push, _) = it { Some(push) } else { None })
 }
 
 fn has_all_arrived(rig: &Rig) -> bool {

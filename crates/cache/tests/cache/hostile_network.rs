@@ -149,7 +149,7 @@ impl World {
             _ => {}
         }
         let pushed = match &packet.message {
-            Message::Request(RequestBody::Push(push)) => {
+            Message::Request(RequestBody::Push(push, _)) => {
                 push.tables.iter().flat_map(|it| it.rows.ids()).collect()
             }
             _ => Vec::new(),

@@ -4,13 +4,10 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, CacheConfig, Call, Gradients, JobSpec, PendingCall, Rank};
+use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_shard::{GivenUpJob, LogEntry};
-use embank_wire::{
-    Catalog, Cause, Error, Full, History, Lost, Mark, Push, Refusal, RemovalCause, RequestBody, Retention,
-    ServerId, Staleness, TableInfo,
-};
+use embank_shard::LogEntry;
+use embank_wire::{Error, Full, History, Lost, Mark, Refusal, ServerId, Staleness};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
@@ -493,170 +490,32 @@ fn a_call_that_waits_for_lost_updates_fails_though_another_call_has_reported_the
 }
 
 #[test]
-fn a_synchronous_host_says_that_it_was_cut_off_with_updates_until_its_next_round_has_closed() {
-    for has_updates in [true, false] {
-        let (mut rig, rows) = (Rig::in_job(fixed(1000, 64)), batch([7]));
-        let shard = shard_of(rows.distinct()[0]);
-        let says_so = |rig: &mut Rig| {
-            rig.sent.clear();
-            rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
-            rig.wait(Duration::from_millis(100));
-            rig.sent
-                .iter()
-                .any(|it| matches!(it, RequestBody::Push(Push { tag: Some(tag), .. }) if tag.was_cut_off))
-        };
-        assert!(!says_so(&mut rig));
-        if has_updates {
-            rig.step(0, &rows);
-            rig.wait(Duration::from_millis(100));
-            assert!(rig.workers[0].stats().dirty_rows > 0);
+fn a_reader_that_the_shard_cannot_vouch_for_takes_no_equal_version_for_an_unchanged_row() {
+    let [mut rig, mut other] = [1, 2].map(|writer| {
+        let mut rig = Rig::new(SGD, fixed(0, 1), &[CacheConfig::default(), uncached(), uncached()]);
+        rig.update(writer, &batch(0..10));
+        rig.flush(writer);
+        for shard in &mut rig.shards {
+            let entry = LogEntry::Mark(Mark(1));
+            shard.apply_logged(shard.applied().next(), &entry, &entry.encode());
         }
-        rig.workers[0].partition.handle_link(shard, false);
-        rig.workers[0].partition.handle_link(shard, true);
-        assert_eq!([(); 2].map(|()| says_so(&mut rig)), [has_updates, false]);
-    }
-}
-
-/// A synchronous host that has held an update of row 7 through the loss of its connection.
-fn cut_off_with_an_update() -> Rig {
-    let (mut rig, shard) = (Rig::in_job(fixed(1000, 64)), shard_of(RowId(7)));
-    rig.step(0, &batch([7]));
-    rig.wait(Duration::from_millis(100));
-    assert!(rig.workers[0].stats().dirty_rows > 0);
-    rig.workers[0].partition.handle_link(shard, false);
-    rig.workers[0].partition.handle_link(shard, true);
-    rig
-}
-
-fn give_up_job(rig: &mut Rig) {
-    let job = GivenUpJob { job: JobSpec::id_of("job"), table: rig.table.id };
-    rig.commit(shard_of(RowId(7)), LogEntry::GiveUp(job)).unwrap();
-}
-
-fn takes_steps(rig: &mut Rig) -> bool {
-    (0..3).all(|_| {
-        rig.wait(Duration::from_secs(1));
-        matches!(rig.call(0, Call::Step(Vec::new())), Some(Ok(_)))
-    })
+        log_ticks(&mut rig, 10, writer as u32);
+        rig
+    });
+    assert_eq!(rig.lookup(0, &batch(0..10)).values, [0.0, 1.0, 0.0, 0.0].repeat(10));
+    log_ticks(&mut other, 70_000, 2);
+    rig.shards = other.shards;
+    rig.now = rig.now + Duration::from_secs(600);
+    assert_eq!(rig.lookup(0, &batch(0..10)).values, [0.0, 0.0, 1.0, 0.0].repeat(10));
 }
 
 #[test]
-fn a_job_that_was_taken_for_dead_and_only_flushes_or_closes_is_told_and_its_updates_are_applied() {
-    for call in [Call::Flush(None), Call::Leave] {
-        let mut rig = cut_off_with_an_update();
-        give_up_job(&mut rig);
-        let mut pending = PendingCall::new(rig.now, Rank(0), call);
-        assert!(rig.workers[0].group.poll(rig.now, &mut pending).is_pending());
-        rig.wait(Duration::from_secs(2));
-        let told = rig.workers[0].group.poll(rig.now, &mut pending);
-        let Poll::Ready(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1, reason }))) = told else {
-            panic!("{told:?}")
-        };
-        assert!(reason.to_string().contains("taken for dead"), "{reason}");
-        assert_eq!(rig.truth(RowId(7)).0[0].round(), 1.0);
-        assert!(!takes_steps(&mut rig));
-    }
-}
-
-#[test]
-fn a_job_that_has_flushed_since_its_cut_is_not_ended_for_rows_that_expire_later() {
-    let mut rig = cut_off_with_an_update();
+fn a_worker_whose_writer_was_forgotten_in_a_long_pause_loses_nothing() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached(); 3]);
+    (0..3).for_each(|worker| rig.update(worker, &batch([1])));
+    rig.now = rig.now + Duration::from_secs(600);
+    rig.expire_writers(shard_of(RowId(1)));
+    rig.update(0, &batch([1]));
     rig.flush(0);
-    give_up_job(&mut rig);
-    assert!(takes_steps(&mut rig));
-}
-
-#[test]
-fn a_job_that_is_cut_off_in_its_first_step_is_not_taken_for_a_dead_one_of_its_name() {
-    let (mut rig, rows) = (Rig::in_job(fixed(1000, 64)), batch([7]));
-    give_up_job(&mut rig);
-    rig.holds_pushes = true;
-    rig.step(0, &rows);
-    rig.wait(Duration::from_millis(100));
-    rig.network.clear();
-    rig.workers[0].partition.handle_link(shard_of(RowId(7)), true);
-    rig.holds_pushes = false;
-    rig.wait(Duration::from_millis(100));
-    assert!(rig.workers[0].stats().dirty_rows > 0, "the job has ended");
-}
-
-/// Under a `ttl` of 200 s a worker updates row 7, which exists, and a new row. The updates reach their shards so many
-/// `seconds` later. Just before that, the shard of row 7 loses rows. Returns what the worker's flush says.
-pub fn flush_after_cut(
-    mut rig: Rig,
-    seconds: u32,
-    removals: &[(Vec<RowId>, RemovalCause)],
-) -> Result<(), Error> {
-    let (shard, table) = (shard_of(RowId(7)), rig.table.id);
-    let retention = Retention { ttl: Some(200.0), ..Retention::default() };
-    let tables = vec![TableInfo { retention, ..rig.table.clone() }];
-    let catalog = Catalog { revision: 2, last_table: table, tables, ..Catalog::default() };
-    (0..SHARDS).for_each(|it| rig.commit(ShardId(it), LogEntry::Catalog(catalog.clone())).unwrap());
-    rig.step(0, &batch([7]));
-    rig.wait(Duration::from_millis(100));
-    rig.flush(0);
-    let rows = batch([7, (8..).find(|&id| shard_of(RowId(id)) == shard).unwrap()]);
-    rig.lookup(0, &rows);
-    rig.stalled.insert(shard);
-    rig.update(0, &rows);
-    for _ in 0..seconds {
-        rig.wait(Duration::from_secs(1));
-        rig.commit(shard, LogEntry::Tick { elapsed_ms: 1000 }).unwrap();
-    }
-    for (ids, cause) in removals.iter().cloned() {
-        rig.commit(shard, LogEntry::Remove { table, ids, cause }).unwrap();
-    }
-    let before = rig.truth(RowId(7)).0[0];
-    // What was sent long ago comes first, as from a socket's buffer.
-    rig.stalled.clear();
-    rig.wait(Duration::from_secs(60));
-    let told = rig.try_flush(0).expect("the flush blocked");
-    assert_eq!((rig.truth(RowId(7)).0[0] - before).round(), 1.0, "the update is applied once");
-    // Any loss ends a job. Others go on.
-    if let Some(Err(error)) = rig.try_update(0, &rows) {
-        assert!(told.is_err() && matches!(error, Error::Refused(Cause::JobEnded { .. })), "{error}");
-    } else {
-        rig.wait(Duration::from_millis(100));
-        rig.flush(0);
-    }
-    told
-}
-
-pub fn workers_that_go_by_the_clock() -> [Rig; 3] {
-    [
-        Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]),
-        Rig::new(SGD, fixed(1000, 64), &[uncached()]),
-        Rig::in_job_of(2, false, fixed(1000, 64), CacheConfig::default()),
-    ]
-}
-
-#[test]
-fn a_worker_is_told_that_a_row_has_expired_while_its_update_was_cut_off() {
-    let expiry = (vec![RowId(7)], RemovalCause::Expired);
-    // So many that the shard forgets which rows have gone before.
-    let flood = (Vec::from_iter((1000..70_000).map(RowId)), RemovalCause::Expired);
-    for removals in [vec![expiry.clone()], vec![expiry, flood]] {
-        for rig in workers_that_go_by_the_clock() {
-            let told = flush_after_cut(rig, 180, &removals);
-            let Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1.., reason })) = told else {
-                panic!("{told:?}")
-            };
-            assert!(reason.to_string().contains("expired meanwhile"), "{reason}");
-        }
-    }
-}
-
-#[test]
-fn a_cut_that_has_cost_no_row_its_life_raises_nothing() {
-    for (seconds, id, cause) in [
-        (180, 1000, RemovalCause::Expired),
-        (180, 7, RemovalCause::Deleted),
-        (180, 7, RemovalCause::Evicted),
-        // The shard waits that long for an update, so this row was past its `ttl` when the update was made.
-        (12, 7, RemovalCause::Expired),
-    ] {
-        for rig in workers_that_go_by_the_clock() {
-            flush_after_cut(rig, seconds, &[(vec![RowId(id)], cause)]).unwrap();
-        }
-    }
+    assert_eq!(rig.truth(RowId(1)).0[0], 2.0);
 }

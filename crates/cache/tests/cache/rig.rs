@@ -2,7 +2,7 @@
 //!
 //! The table is a tally: SGD at rate 1 from zeroes, and each worker adds one to its own column.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -14,8 +14,9 @@ use embank_cache::{
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
-    Catalog, Error, Found, History, Landmark, Read, ReadKind, Refusal, Reply, ReplyBody, RequestBody,
-    RequestId, Sequence, Staleness, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder,
+    Author, Catalog, Error, Found, History, Landmark, LogIndex, News, PerTable, Read, ReadKind, Refusal,
+    Reply, ReplyBody, RequestBody, RequestId, Sequence, Staleness, Step, TableInfo, TableRead, TableRows,
+    Time, WantedRowsBuilder,
 };
 
 pub const SHARDS: u32 = 2;
@@ -40,6 +41,8 @@ pub struct Rig {
     pub refusal: Option<Refusal>,
     /// Every request that a worker has sent.
     pub sent: Vec<RequestBody>,
+    /// The watermark that each worker has last delivered to each shard.
+    pub watermarks: BTreeMap<(usize, ShardId), LogIndex>,
 }
 
 #[derive(Clone)]
@@ -54,7 +57,7 @@ pub struct Packet {
 #[derive(Clone)]
 pub enum Message {
     Request(RequestBody),
-    Reply(ReplyBody),
+    Reply(ReplyBody, News),
 }
 
 /// What a lookup or a read returned.
@@ -151,6 +154,7 @@ impl Rig {
             holds_pushes: false,
             refusal: None,
             sent: Vec::new(),
+            watermarks: BTreeMap::new(),
         };
         (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone()))));
         for worker in 0..workers.len() {
@@ -185,7 +189,11 @@ impl Rig {
 
     /// Makes a call, delivering messages meanwhile. Returns `None` if it needs those that are held back.
     pub fn call(&mut self, worker: usize, call: Call) -> Option<Result<Outcome, Error>> {
-        let mut pending = PendingCall::new(self.now, Rank(0), call);
+        self.call_as(worker, Rank(0), call)
+    }
+
+    pub fn call_as(&mut self, worker: usize, rank: Rank, call: Call) -> Option<Result<Outcome, Error>> {
+        let mut pending = PendingCall::new(self.now, rank, call);
         loop {
             let polled = self.workers[worker].group.poll(self.now, &mut pending);
             let has_moved = self.settle() | self.workers[worker].group.take_news();
@@ -221,7 +229,7 @@ impl Rig {
     pub fn take_ids_sent(&mut self) -> usize {
         let ids = |request| match request {
             RequestBody::Read(read) => read.tables.iter().map(|it| it.rows.ids().len()).sum(),
-            RequestBody::Push(push) => push.tables.iter().map(|it| it.rows.ids().len()).sum(),
+            RequestBody::Push(push, _) => push.tables.iter().map(|it| it.rows.ids().len()).sum(),
             RequestBody::Open(_) | RequestBody::Close(_) => 0,
         };
         self.sent.drain(..).map(ids).sum()
@@ -285,6 +293,8 @@ impl Rig {
         let (table, revision) = (self.table.id, self.table.revision);
         let tables = vec![TableRead { table, revision, rows: rows.finish(Format::F32) }];
         let read = Read {
+            author: Author(0),
+            progress: Default::default(),
             id: RequestId(0),
             writer: None,
             after: Sequence(0),
@@ -352,7 +362,7 @@ impl Rig {
 
     pub fn can_deliver(&self, packet: &Packet) -> bool {
         let is_held = match &packet.message {
-            Message::Request(RequestBody::Push(_)) => self.holds_pushes,
+            Message::Request(RequestBody::Push(..)) => self.holds_pushes,
             Message::Request(RequestBody::Read(Read { writer: Some(writer), after, .. })) => {
                 let writer = self.shards[packet.shard.0 as usize].writer(*writer);
                 matches!(writer, WriterState::Open { applied } if applied < *after)
@@ -364,16 +374,30 @@ impl Rig {
 
     pub fn deliver(&mut self, Packet { worker, shard, message, landmark }: Packet) {
         match message {
-            Message::Reply(body) => {
-                self.workers[worker].partition.handle_reply(self.now, Reply { shard, body, at: landmark })
-            }
+            Message::Reply(body, news) => self.workers[worker]
+                .partition
+                .handle_reply(self.now, Reply { shard, body, at: landmark, news }),
             Message::Request(request) => {
                 let subject = request.subject();
+                let (author, progress) = match &request {
+                    RequestBody::Push(push, attempt) => (push.author, Some(&attempt.progress)),
+                    RequestBody::Read(read) => (read.author, read.writer.and(Some(&read.progress))),
+                    RequestBody::Open(_) | RequestBody::Close(_) => (Author(0), None),
+                };
+                if let Some(watermark) = progress.and_then(|it| it.watermarks.get(self.table.id)) {
+                    self.watermarks.insert((worker, shard), watermark);
+                }
                 let answer = (self.shards[shard.0 as usize].check_seen(landmark, true))
                     .and_then(|()| self.answer(shard, request))
                     .unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
+                let news = self.news(shard, author, landmark);
                 let landmark = self.shards[shard.0 as usize].landmark();
-                self.network.push_back(Packet { worker, shard, message: Message::Reply(answer), landmark });
+                self.network.push_back(Packet {
+                    worker,
+                    shard,
+                    message: Message::Reply(answer, news),
+                    landmark,
+                });
             }
         }
     }
@@ -391,14 +415,40 @@ impl Rig {
         Ok(())
     }
 
+    fn news(&self, shard: ShardId, author: Author, seen: Landmark) -> News {
+        let (shard, table) = (&self.shards[shard.0 as usize], self.table.id);
+        let cut = shard.logged_cut(table);
+        let ttl = shard
+            .time_to_live(table)
+            .into_iter()
+            .chain((cut.position > LogIndex(0)).then_some(cut.ttl))
+            .min();
+        News {
+            cuts: PerTable::all(cut.position),
+            ttls_ms: PerTable::all(ttl.unwrap_or_default().as_millis() as u64),
+            outside_writes: (author != Author(0))
+                .then(|| (table, shard.outside_write(table, author)))
+                .into_iter()
+                .collect(),
+            unvouched: (seen.position <= shard.applied() && !shard.vouches_for(seen))
+                .then_some(seen.position),
+        }
+    }
+
     /// Answers as a primary would whose entries commit at once.
     fn answer(&mut self, id: ShardId, request: RequestBody) -> Result<ReplyBody, Refusal> {
         let (subject, shard) = (request.subject(), &self.shards[id.0 as usize]);
         let entry = match request {
             RequestBody::Read(read) => return shard.read(&read, None).map(ReplyBody::Rows),
-            RequestBody::Push(_) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
-            RequestBody::Push(push) => match shard.writer(push.writer) {
+            RequestBody::Push(..) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
+            RequestBody::Push(push, attempt) => match shard.writer(push.writer) {
                 WriterState::Open { applied } if !is_repeated_push(push.sequence, applied)? => {
+                    shard.check_claims(&push, &attempt.claims)?;
+                    for block in push.tables.iter().filter(|block| block.rows.has_whole_rows()) {
+                        if !shard.is_alone(block.table, push.author, attempt.alone_since.get(block.table)) {
+                            return Err(Refusal::NotAlone(block.table));
+                        }
+                    }
                     Some(LogEntry::Push(push))
                 }
                 _ => None,

@@ -32,15 +32,10 @@ fn a_new_primary_is_asked_again_who_is_missing() {
 
     // A primary stages a part in silence, and answers a second copy with whom it waits for.
     for (i, request) in rig.sent.iter().enumerate() {
-        if let RequestBody::Push(push) = request
+        if let RequestBody::Push(push, _) = request
             && rig.sent[..i].contains(request)
         {
-            let body = ReplyBody::Waiting {
-                writer: push.writer,
-                staged: push.sequence,
-                hosts: vec![1],
-                is_set_aside: false,
-            };
+            let body = ReplyBody::Waiting { writer: push.writer, staged: push.sequence, hosts: vec![1] };
             rig.workers[0].partition.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
         }
     }

@@ -34,7 +34,7 @@ fn what_surrounds_the_rows_of_many_tables_counts_against_a_hosts_share() {
 
     let to_its_shard = rig.network.iter().filter(|packet| packet.shard == shard_of(ids.distinct()[0]));
     let parts = Vec::from_iter(to_its_shard.filter_map(|packet| match &packet.message {
-        Message::Request(RequestBody::Push(push)) => Some(push.max_bytes()),
+        Message::Request(RequestBody::Push(push, _)) => Some(push.max_bytes()),
         _ => None,
     }));
     let (bytes, share) = (parts.iter().sum::<usize>(), MAX_ROUND_ENTRY_BYTES / HOSTS as usize);
