@@ -433,7 +433,9 @@ class Client:
         if not (ids is None or ids is False or isinstance(ids, str)):
             raise ValueError("ids go with a matrix; a file has its own, so give the name of their tensor")
         ids_tensor = ids if isinstance(ids, str) else None
-        return self._transfers(progress).import_file(name, os.fspath(source), ids_tensor, ids is False, options)
+        return self._transfers(progress).import_file(
+            name, os.fspath(source), ids_tensor, ids is False, options
+        )
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(

@@ -245,3 +245,18 @@ def test_a_url_that_cannot_be_used_is_a_value_error(url: str) -> None:
     with pytest.raises(ValueError) as raised:
         embank.list_checkpoints(url)
     assert "secret" not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "place", ["gs://models/ads", Path("s3://models/ads"), Path("runs") / "s3://models/ads"]
+)
+def test_a_url_that_is_not_understood_becomes_no_local_folder(
+    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, place: str | Path
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    with embank.connect(cluster.address) as client:
+        client.table(name, dim=1)
+        for write in client.checkpoint, lambda url: client.export(name, url):
+            with pytest.raises(ValueError, match="s3://BUCKET/PREFIX"):
+                write(place)
+    assert not any(tmp_path.iterdir())

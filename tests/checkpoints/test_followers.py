@@ -161,7 +161,9 @@ def test_a_follower_says_how_readers_at_its_cursor_get_past_a_lost_delta(
     with follower(cluster.address, name, served, since=cursor) as process:
         wait_until(lambda: process.poll() or (served / "delta-000004.json").exists(), "it ends or goes on")
         assert process.poll() is None
-    assert f"embank export ADDRESS {name} NEW_FOLDER --since {cursor}" in served.with_suffix(".log").read_text()
+    assert (
+        f"embank export ADDRESS {name} NEW_FOLDER --since {cursor}" in served.with_suffix(".log").read_text()
+    )
 
     with pytest.raises(embank.DeltaMismatch):
         reader.refresh()

@@ -65,7 +65,9 @@ def test_the_command_takes_the_same_choice(
         assert (client.table(name).read(ids)[0] == VALUES).all()
 
 
-def test_a_file_that_cannot_be_read_rightly_names_the_cause(cluster: Cluster, name: str, tmp_path: Path) -> None:
+def test_a_file_that_cannot_be_read_rightly_names_the_cause(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
     path, ones = tmp_path / "ads.safetensors", np.ones(3, np.float32)
     with embank.connect(cluster.address) as client:
         for tensors, ids, cause in (

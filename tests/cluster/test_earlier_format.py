@@ -1,4 +1,7 @@
-"""A data folder of format 4 opens, and its logs replay to the bits that they gave then.
+"""Data folders, checkpoints and exports that earlier releases wrote give the bits that they gave then.
+
+Commit 5dff9c7 wrote format 4, and ab2880d4 format 5. `earlier/write.py` made their archives, and says what
+those hold.
 
 `format-4.zip` was copied from a running `embank.local` of commit 5dff9c7, with the rows that it served. It
 has a table for each optimizer and one with a retention. Solo jobs on each wire, a synchronous job and a
@@ -6,18 +9,99 @@ free-running one trained them at a falling rate, and some rows were deleted or o
 still in the logs.
 """
 
+import re
+import tarfile
 import zipfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+import pytest
+from earlier.write import COUNTS, DTYPES, IDS, NAMES, Arrays, connect, observe_export, observe_tables
 
 import embank
+from harness import Node, free_port
 
-IDS = np.arange(40)
+EARLIER = Path(__file__).with_name("earlier")
 
 
-def test_a_folder_of_format_4_has_its_rows_and_trains_on(tmp_path):
-    zipfile.ZipFile(Path(__file__).with_name("format-4.zip")).extractall(tmp_path)
+@pytest.fixture(params=["5dff9c7", "ab2880d4"])
+def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
+    with tarfile.open(EARLIER / f"{request.param}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    return tmp_path
+
+
+@pytest.fixture(scope="module")
+def newest_format(tmp_path_factory: pytest.TempPathFactory) -> int:
+    with embank.local(folder := tmp_path_factory.mktemp("new"), shards=1):
+        return format_of(folder)
+
+
+def format_of(cluster: Path) -> int:
+    return int(re.findall(r'"format":(\d+)', (cluster / "server-0/identity").read_text())[0])
+
+
+@contextmanager
+def started(folder: Path) -> Iterator[embank.Client]:
+    flags = "--data", folder, "--listen", f"127.0.0.1:{free_port()}", "--servers", 2, "--shards", 2
+    with Node(folder, ["up", *flags]) as up, connect(up.address) as client:
+        yield client
+
+
+def expected(stored: Path, part: str) -> Arrays:
+    with np.load(stored / "expected.npz") as arrays:
+        return {key.removeprefix(f"{part}/"): it for key, it in arrays.items() if key.startswith(f"{part}/")}
+
+
+def bits(arrays: Arrays) -> dict[str, bytes]:
+    return {key: it.tobytes() for key, it in arrays.items()}
+
+
+def assert_has_taken_the_step(client: embank.Client, wanted: Arrays) -> None:
+    for name in NAMES:
+        assert client.table(name).read(IDS)[0].tobytes() == wanted[f"{name}.stepped"].tobytes(), name
+
+
+def test_a_killed_folder_opens_whole_and_adds_to_its_checkpoints_and_exports(
+    stored: Path, newest_format: int
+) -> None:
+    wanted = expected(stored, "cluster")
+    totals = dict(zip(COUNTS, sum(wanted[f"{name}.counts"] for name in NAMES), strict=True))
+    assert all(totals.values()), "the folder has seen every kind of admission and removal"
+    with started(stored / "cluster") as client:
+        assert bits(observe_tables(client)) == bits(wanted)
+    assert format_of(stored / "cluster") == newest_format
+
+    with started(stored / "cluster") as client:
+        assert_has_taken_the_step(client, wanted)
+        client.export("adam", stored / "exports/f32", since=stored / "exports/f32")
+        assert (observe_export(stored / "exports/f32")["values"] == wanted["adam.stepped"]).all()
+        client.checkpoint(stored / "checkpoints")
+        client.restore(stored / "checkpoints", overwrite=True)
+        assert_has_taken_the_step(client, wanted)
+
+
+def test_checkpoints_restore_whole(stored: Path) -> None:
+    assert [embank.verify_checkpoint(stored / "checkpoints", it).id for it in (1, 2)] == [1, 2]
+    with started(stored / "new") as client:
+        client.restore(stored / "checkpoints")
+        assert bits(observe_tables(client)) == bits(expected(stored, "checkpoints"))
+
+
+def test_exports_serve_and_import_whole(stored: Path) -> None:
+    with embank.local() as client:
+        for dtype in DTYPES:
+            folder = stored / "exports" / dtype
+            assert bits(observe_export(folder)) == bits(expected(stored, dtype))
+            (folder / "delta-000001.json").unlink()
+            client.import_table(dtype, folder)
+            assert (client.table(dtype).read(IDS)[0] == observe_export(folder)["values"]).all()
+
+
+def test_a_folder_of_format_4_has_its_rows_and_trains_on(tmp_path: Path, newest_format: int) -> None:
+    zipfile.ZipFile(EARLIER / "format-4.zip").extractall(tmp_path)
     (tmp_path / "cluster/address").touch()
     rows = np.load(tmp_path / "rows.npz")
     names = {key.partition(".")[0] for key in rows}
@@ -34,6 +118,6 @@ def test_a_folder_of_format_4_has_its_rows_and_trains_on(tmp_path):
             trained[name] = table.read(IDS)[0]
             assert (trained[name] != values).any()
 
-    assert '"format":5' in (tmp_path / "cluster/server-0/identity").read_text(), "the old release refuses it"
+    assert format_of(tmp_path / "cluster") == newest_format, "the old release refuses it"
     with embank.local(tmp_path / "cluster", shards=2) as client:
         assert all((client.table(name).read(IDS)[0] == trained[name]).all() for name in names)

@@ -217,7 +217,8 @@ impl ExportOptions {
                 let is_alike =
                     |it: &ExportIndex| it.dtype == named.dtype && it.cursor.mismatch(&named.cursor).is_none();
                 let is_out_of_reach = |number| {
-                    let since = ExportIndex::read(location, &delta_index(number)).ok().and_then(|it| it.since);
+                    let since =
+                        ExportIndex::read(location, &delta_index(number)).ok().and_then(|it| it.since);
                     since.is_some_and(|since| {
                         since.positions.iter().zip(&named.cursor.positions).any(|(from, known)| from > known)
                     })

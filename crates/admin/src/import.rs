@@ -67,8 +67,10 @@ impl Transfers {
     /// Makes the table `name` from the export at `url`, or from one file if `url` ends in `.safetensors`.
     pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
         let (location, exported, names) = find_files(self, url)?;
-        let files: Vec<_> =
-            names.into_iter().map(|name| WeightsFile::open(&location, name, options)).collect::<Result<_>>()?;
+        let files: Vec<_> = names
+            .into_iter()
+            .map(|name| WeightsFile::open(&location, name, options))
+            .collect::<Result<_>>()?;
         let dim = exported.as_ref().map_or_else(|| files[0].dim(), |exported| exported.spec.dim);
         if let Some(odd) = files.iter().find(|file| file.dim() != dim) {
             return Err(
@@ -231,7 +233,9 @@ fn find_files(transfers: &Transfers, url: &str) -> Result<(Location, Option<Expo
     let exported = ExportIndex::read(&location, INDEX)
         .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))?;
     if !delta_numbers(&location)?.is_empty() {
-        tracing::warn!("the deltas in {location} are not imported, so the rows are as old as its full export");
+        tracing::warn!(
+            "the deltas in {location} are not imported, so the rows are as old as its full export"
+        );
     }
     let names = exported.parts.iter().map(|part| part.name.clone()).collect();
     Ok((location, Some(exported), names))

@@ -111,7 +111,11 @@ fn find_weights<'a>(tensors: &'a Tensors, named: Option<&'a str>) -> Result<&'a 
 }
 
 /// The tensor that holds the ids of the tensor called `weights`, unless their positions do.
-fn find_ids<'a>(tensors: &'a Tensors, weights: &str, source: &IdSource) -> Result<Option<&'a Tensor>, String> {
+fn find_ids<'a>(
+    tensors: &'a Tensors,
+    weights: &str,
+    source: &IdSource,
+) -> Result<Option<&'a Tensor>, String> {
     const ADVICE: &str = "Name the tensor of ids with --ids NAME, or give --no-ids for rows 0, 1, 2 and so on. In \
                           Python that is ids=\"NAME\" or ids=False";
     let (all, rows) = (&tensors.by_name, tensors.by_name[weights].shape[0]);

@@ -73,7 +73,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         None if args.no_ids => IdSource::Positions,
         None => IdSource::Usual,
     };
-    let options = ImportOptions { optimizer, init: None, tensor: args.tensor, ids, overwrite: args.overwrite };
+    let options =
+        ImportOptions { optimizer, init: None, tensor: args.tensor, ids, overwrite: args.overwrite };
     args.transfer.run(|transfers| {
         let imported = transfers.import(&args.table, &args.url, &options)?;
         let sentence = format!(

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
-    TaskPool,
+    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, RestoreOptions,
+    SaveOptions, TaskPool,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};

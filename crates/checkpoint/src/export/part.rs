@@ -22,6 +22,7 @@ pub const IDS: &str = "ids";
 pub const WEIGHTS: &str = "weights";
 /// The tensor with each row's scale.
 pub const SCALES: &str = "scales";
+/// The tensor with the ids that a delta removes.
 pub const REMOVED: &str = "removed";
 
 /// A part that streams out keeps its ids in memory meanwhile, so its rows are bounded as well as its size.

@@ -280,6 +280,14 @@ impl Download<'_> {
 impl Url {
     fn parse(url: &str) -> Result<Self> {
         let path = match url.split_once("://") {
+            // Python's `Path("s3://bucket")` drops a slash, and would name a local folder called `s3:`.
+            None if url.split_once(":/").is_some_and(|(before, _)| is_scheme(before)) => {
+                return Err(Error::Invalid(
+                    "this looks like a URL that has lost a slash, as in a pathlib.Path: give it as a string, such as \
+                     s3://BUCKET/PREFIX. A folder whose name ends in a colon needs file:///PATH"
+                        .into(),
+                ));
+            }
             None => url,
             Some(("file", path)) if path.starts_with('/') => path,
             Some(("s3", rest)) => {
@@ -316,6 +324,12 @@ impl fmt::Display for Url {
             Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
         }
     }
+}
+
+/// Whether the last part of `path` could be a URL's scheme. The rest may be a working folder that was put before it.
+fn is_scheme(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    name.len() > 1 && name.chars().all(|it| it.is_ascii_alphanumeric())
 }
 
 /// Refuses a name that could lead out of its location.
