@@ -1,14 +1,10 @@
 //! Files that rot while their server runs, copies and replays, and rows that are removed.
 
-mod seeds;
-#[allow(dead_code, reason = "the other scenarios use the rest")]
-mod staging;
-
 use embank_planted::Bug;
 use embank_sim::Host::{Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
-use crate::seeds::all_seeds;
+use crate::seeds::{all_seeds, assert_caught_within};
 use crate::staging::{is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
@@ -92,7 +88,7 @@ fn a_primary_that_is_asked_to_stop_serves_on_while_its_restarted_backup_replays_
 #[test]
 fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
     let time_to_heal = |returns: bool| {
-        let longest = std::cell::Cell::new(seconds(0.0));
+        let times = std::sync::Mutex::new(Vec::new());
         stage(
             3,
             |plan| plan.replica.copy_bytes_per_s = 1024,
@@ -107,10 +103,10 @@ fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
                     world.inject(Fault::Start(Server(backup)));
                 }
                 wait(world, |world| world.map().is_redundant());
-                longest.set(longest.get().max(world.now() - began));
+                times.lock().unwrap().push(world.now() - began);
             },
         );
-        longest.get()
+        times.into_inner().unwrap().into_iter().max().unwrap()
     };
     let (with_it, without_it) = (time_to_heal(true), time_to_heal(false));
     assert!(with_it < without_it + seconds(0.3), "{with_it:?} against {without_it:?}");
@@ -129,19 +125,17 @@ fn every_update_counts_once_though_its_row_is_removed_while_in_use() {
 #[test]
 fn every_promise_holds_while_rows_are_admitted_expire_and_return() {
     let events = ["updates not admitted", "rows expired", "rows evicted by shards", "checkpoints of changes"];
-    let run = |seed| Mode::Retention.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    let runs = Vec::from_iter((0..50).map(run));
+    let counters = all_seeds(Mode::Retention, 50);
     for event in events {
-        assert!(runs.iter().filter_map(|counters| counters.get(event)).sum::<u64>() > 1000, "{event}");
+        assert!(counters[event] > 1000, "{event}");
     }
 }
 
 #[test]
 fn every_promise_holds_while_a_retention_is_set_changed_and_lifted_also_in_outages() {
-    let run = |seed| Mode::LateRetention.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    let runs = Vec::from_iter((0..50).map(run));
+    let counters = all_seeds(Mode::LateRetention, 50);
     for event in ["rows expired", "rows evicted by shards"] {
-        assert!(runs.iter().filter_map(|counters| counters.get(event)).sum::<u64>() > 100, "{event}");
+        assert!(counters[event] > 100, "{event}");
     }
 }
 
@@ -166,10 +160,7 @@ fn a_short_pause_before_a_clean_stop_is_judged_like_any_other() {
 
 #[test]
 fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
-    let run = |seed| Mode::Admission.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    assert!(
-        (0..50).map(run).filter_map(|counters| counters.get("rows admitted").copied()).sum::<u64>() > 1000
-    );
+    assert!(all_seeds(Mode::Admission, 50)["rows admitted"] > 1000);
 }
 
 fn run_removals(mode: Mode) {
@@ -178,6 +169,5 @@ fn run_removals(mode: Mode) {
 
 #[test]
 fn a_removed_row_that_returns_after_a_restart_is_caught() {
-    let run = |seed| embank_planted::with(Bug::RemovedRowReturns, || Mode::Removals.run(seed));
-    assert!((0..100).any(|seed| run(seed).is_err_and(|why| why.contains("resurrected"))));
+    assert_caught_within(100, Mode::Removals, Bug::RemovedRowReturns, &["resurrected"]);
 }
