@@ -237,7 +237,7 @@ class Client:
         synchronous: bool = True,
         first_step: int = 0,
     ) -> Job:
-        """Take part in a job: a set of trainers that train the same tables together. See `docs/guide/jobs.md`.
+        """Take part in a job: trainers that train the same tables together. See `docs/guide/jobs.md`.
 
         A *host* is one cache, with the trainers on one machine that share it and step together. Every trainer
         makes this call, which does not wait for the others. Until the job is closed, all calls on its tables

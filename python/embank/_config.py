@@ -173,7 +173,8 @@ class CacheConfig:
             job of several hosts, which sends it within `write_bound` steps.
         shared: Which ranks `embank.torch.Optimizer` declares as one host, with one cache and so one `bytes`.
             With `None`, those on one machine. With `False`, each rank is a host. With a name, those on one
-            machine that give that name. `Client.job` is told its hosts, and ignores this. See `docs/guide/jobs.md`.
+            machine that give that name. `Client.job` is told its hosts, and ignores this.
+            See `docs/guide/jobs.md`.
     """
 
     bytes: int | str = DEFAULTS["bytes"]
