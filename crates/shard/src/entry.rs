@@ -1,16 +1,19 @@
 //! The entries that a shard's log holds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Catalog, Malformed, Mark, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
+use embank_wire::{
+    Catalog, Fence, LogIndex, Malformed, Mark, Push, PushedRows, RemovalCause, Retired, TablePush, WriterId,
+    frame,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::deletion::Deletion;
-use crate::given_up::GivenUpJob;
 use crate::round::Round;
 
 /// Room for what surrounds an entry.
@@ -34,8 +37,8 @@ pub enum LogEntry {
     /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
-    /// version of a later generation.
-    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause },
+    /// version of a later generation. Expired rows were older than their `ttl` at the position `cut`.
+    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
     /// One optimizer step for each row, on the sum of many hosts' gradients.
     Round(Round),
     /// What restored tables had besides their rows. It may be repeated.
@@ -46,14 +49,19 @@ pub enum LogEntry {
     Delete(Deletion),
     /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
     Mark(Mark),
-    /// A table is about to get other rows, on which no gradient of a job that has ended may land. It changes no row.
-    Fence(TableId),
+    /// Of format 5. It changes nothing.
+    RetiredFence(Retired),
     /// A table with fixed leases has exceeded its `max_rows`. See [`embank_wire::transfer::RoundHistory::has_short_leases`].
     ShortenLeases(TableId),
-    /// Rows are about to expire that would have stayed if this job had not been taken for dead. It changes no row.
-    GiveUp(GivenUpJob),
-    /// No gradient may land any more of a host that began to train the table before its latest fence. It changes no row.
-    ShutOut(TableId),
+    /// Of format 5. It changes nothing.
+    RetiredGiveUp(Retired),
+    /// Of format 5. It changes nothing.
+    RetiredShutOut(Retired),
+    /// A stage of a load. No write is logged behind it until it is applied.
+    Fence(Fence),
+    /// A writer that expiry waits for has been silent for so long, or with 0 has been heard again. Without this, every
+    /// failover would give a dead host its whole time again.
+    Silence { writer: WriterId, lasted: Duration },
 }
 
 impl LogEntry {
@@ -69,7 +77,7 @@ impl LogEntry {
     /// The rows or candidates that it removes, by table.
     pub fn removals(&self) -> impl Iterator<Item = (TableId, &[RowId], RemovalCause)> {
         let (swept, deletion) = match self {
-            Self::Remove { table, ids, cause } => (Some((*table, &ids[..], *cause)), None),
+            Self::Remove { table, ids, cause, .. } => (Some((*table, &ids[..], *cause)), None),
             Self::Delete(deletion) => (None, Some(deletion)),
             _ => (None, None),
         };
@@ -92,6 +100,7 @@ impl LogEntry {
             Self::Delete(it) => {
                 ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
             }
+            Self::Fence(fence) => size_of_val(&fence.tables[..]),
             Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };
