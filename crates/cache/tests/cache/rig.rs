@@ -430,8 +430,8 @@ impl Rig {
                 .then(|| (table, shard.outside_write(table, author)))
                 .into_iter()
                 .collect(),
-            unvouched: (seen.position <= shard.applied() && !shard.vouches_for(seen))
-                .then_some(seen.position),
+            // These shards keep no checksums unless a test logs them.
+            unvouched: (seen.checksums != 0 && !shard.vouches_for(seen)).then_some(seen.position),
         }
     }
 
