@@ -61,6 +61,7 @@ from embank._errors import (
 )
 from embank._job import Job
 from embank._local import local
+from embank._moment import Moment
 from embank._native import __version__
 from embank._stats import AgentStats, Histogram, ShardStats, Stats
 from embank._table import Table
@@ -93,6 +94,7 @@ __all__ = [
     "InternalError",
     "Job",
     "JobEnded",
+    "Moment",
     "Normal",
     "Refused",
     "Retention",

@@ -2,10 +2,11 @@
 
 import json
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timezone
 
 from embank import _native
+from embank._moment import Moment
 
 Url = str | os.PathLike[str]
 
@@ -21,6 +22,7 @@ class Checkpoint:
         shards: How many shards its cluster had.
         bytes: The size of all the files that it needs.
         bytes_written: The part of that which it does not share with earlier checkpoints.
+        moments: The moment of each table, which a restore gives back to it.
     """
 
     id: int
@@ -29,6 +31,7 @@ class Checkpoint:
     shards: int
     bytes: int
     bytes_written: int
+    moments: dict[str, Moment] = field(default_factory=dict, repr=False)
 
 
 def list_checkpoints(url: Url) -> list[Checkpoint]:
@@ -53,6 +56,7 @@ def prune_checkpoints(url: Url, *, keep: int) -> list[int]:
 def parse(summary: str) -> Checkpoint:
     """Read what the native module says of a checkpoint."""
     fields = json.loads(summary)
+    fields["moments"] = {name: Moment.parse(text) for name, text in fields["moments"].items()}
     return Checkpoint(**fields | {"created": datetime.fromtimestamp(fields["created"], timezone.utc)})
 
 

@@ -31,10 +31,13 @@ from embank._config import (
     Uniform,
 )
 from embank._errors import Error, TableNotFound
+from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._job import Job, Updates
+from embank._moment import Moment
+from embank._restores import Restores
 from embank._stats import parse_shard_stats
-from embank._table import Output, Table, Training
+from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
 
@@ -106,7 +109,8 @@ class Client:
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
-        self._trainings: dict[str, Training] = {}  # Of the small tables that `embank.torch` has stepped.
+        self._announced_loads: dict[str, AnnouncedLoad] = {}
+        self._restores = Restores()
         self._last_write = object()  # A new one after each write outside a job's steps.
 
     @property
@@ -271,11 +275,7 @@ class Client:
             first_step=first_step,
         )
         by_table = {table.name: job for table in job.tables}
-        for table in job.tables:
-            if training := self._trainings.get(table.name):
-                training.told = None  # The job's cache knows no dates, and the client's own forgets them.
-                if not table.job and training.identity == table._open().identity():
-                    training.dates |= training.earlier_of(table._open().job_trains_since())
+        self._restores.catch_up(job.tables)
         try:
             job._declare(first_step)
             job._connection.open_steps += [job._step]
@@ -299,6 +299,11 @@ class Client:
         """Return a table's rows, and the updates that it has taken."""
         stats = parse_shard_stats(self._connect().table_stats(name))
         return stats.rows, stats.updates
+
+    def moments(self, names: Sequence[str]) -> list[Moment]:
+        """Return the moment that each of these tables is at. Buffered updates do not count, so flush first."""
+        found = self._connect().moments(names)
+        return [replace(Moment.parse(text), _restored_from=past) for text, past in found]
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token.
@@ -354,20 +359,40 @@ class Client:
         opened again. Tables that the checkpoint lacks keep their rows.
 
         Given the names of some `tables`, it loads only those and starts no new history. Their old handles
-        raise `TableDropped`, as after an import, and the workers of other tables notice nothing.
+        raise `TableDropped`, as after an import, and the workers of other tables notice nothing. If all of
+        them are still as saved, nothing is loaded: only those who have trained them are shut out, with
+        `Conflict`. So every rank of a job may make the same call.
+
+        Until this client trains a table that it has restored, it follows another's restore of the same
+        checkpoint by itself.
 
         Raises:
             Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
                 The cluster is as it was.
         """
-        checkpoint = _checkpoints.check_id(checkpoint)
-        return _checkpoints.parse(
-            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite, False)
-        )
+        return self._restore(url, checkpoint, tables, overwrite=overwrite, progress=progress)
 
     def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
         """With nobody else to spare when the tables are switched, a new history shuts out the old workers."""
-        self._transfers(True).restore(url, checkpoint, tables, True, True)
+        self._restore(url, checkpoint, tables, overwrite=True, progress=True, new_history_if_alone=True)
+
+    def _restore(
+        self,
+        url: Url,
+        checkpoint: int | None,
+        tables: Sequence[str] | None,
+        *,
+        overwrite: bool,
+        progress: bool,
+        new_history_if_alone: bool = False,
+    ) -> Checkpoint:
+        checkpoint = _checkpoints.check_id(checkpoint)
+        summary, identity = self._transfers(progress).restore(
+            os.fspath(url), checkpoint, tables, overwrite, new_history_if_alone
+        )
+        restored = _checkpoints.parse(summary)
+        self._restores.note(restored.tables, identity)
+        return restored
 
     def export(
         self,
@@ -443,7 +468,7 @@ class Client:
     ) -> list[Values]:
         """Do `table.lookup(ids, out=...)` for each pair, in one exchange with each server."""
         outputs = _outputs(wanted, out)
-        _native.lookup([output.for_native() for output in outputs])
+        self._restores.following(wanted, lambda: _native.lookup([it.for_native() for it in outputs]))
         return [output.values for output in outputs]
 
     def read_many(
@@ -451,7 +476,7 @@ class Client:
     ) -> list[tuple[Values, Versions]]:
         """Do `table.read(ids)` for each pair, in one exchange with each server. `out` takes the values."""
         outputs = _outputs(wanted, out)
-        _native.read([output.for_native() for output in outputs])
+        self._restores.following(wanted, lambda: _native.read([it.for_native() for it in outputs]))
         return [(output.values, output.versions) for output in outputs]
 
     def update_many(self, updates: Updates, *, lr: Sequence[float | None] | None = None) -> None:
@@ -475,7 +500,10 @@ class Client:
         """Do `table.prefetch(ids, steps_ahead)` for each pair, in one exchange with each server."""
         if not 0 <= operator.index(steps_ahead) < 2**32:
             raise ValueError(f"steps_ahead is negative or too large: {steps_ahead}")
-        _native.prefetch([(table._open(), as_batch(ids)._native) for table, ids in wanted], steps_ahead)
+        batches = [(table, as_batch(ids)._native) for table, ids in wanted]
+        self._restores.following(
+            wanted, lambda: _native.prefetch([(table._open(), it) for table, it in batches], steps_ahead)
+        )
 
     def flush(self, tables: Sequence[Table] | None = None) -> None:
         """Flush `tables` together: by default, every table that this client has opened.

@@ -3,13 +3,13 @@
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from embank import _native
+from embank import _generations, _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
 from embank._errors import TableDropped, TableNotFound
@@ -18,23 +18,6 @@ from embank._stats import Stats, parse_shard_stats, parse_stats
 if TYPE_CHECKING:
     from embank._client import Client
     from embank._job import Job
-
-
-@dataclass
-class Training:
-    """Since when a client has trained a table, which tells whether another's load has shut it out."""
-
-    identity: tuple[int, int]
-    dates: dict[int, int] = field(default_factory=dict)
-    """Positions in some shards' logs. There are none while a trainer of its job may yet come."""
-    told: object = None
-    """Which cache was last told of them, and of how many."""
-    is_idle: bool = False
-    """Whether so far only other trainers of its job can have had gradients for the table."""
-
-    def earlier_of(self, of_job: dict[int, int]) -> dict[int, int]:
-        """Only a job's cache knows when all of its trainers had come. They ask later, maybe after a load."""
-        return {shard: at for shard, at in of_job.items() if not self.dates or at < self.dates.get(shard, 0)}
 
 
 class Table:
@@ -56,6 +39,7 @@ class Table:
         self._named = client._named.setdefault(info.name, {})  # A roll-back must not undo these settings.
         self._named.update(named or {})
         self._opened: _native.Table | None = None
+        self._opened_after = client._restores.latest(info.name)
 
     @property
     def client(self) -> "Client":
@@ -226,6 +210,19 @@ class Table:
         finally:
             self._client._last_write = object()
 
+    def reset_state(self) -> None:
+        """Start the optimizer's state of every row anew, after this worker's earlier updates. Values stay.
+
+        It is quick, whatever the table's size. Every other worker that has trained the table is shut
+        out, with `Conflict`, until it calls `reopen`. So in a job all trainers drain, one calls this, and
+        then the others call `reopen`.
+
+        Raises:
+            Unavailable: A shard did not answer within the timeout. Some may have been reset, so call again.
+            Conflict: Another process loaded or reset the table at the same time.
+        """
+        _generations.reset_state(self)
+
     # `shards` is off by default, since it waits for the cluster. Turn it on to see the table's rows and what
     # its retention has done. Gain not measured. No journal entry.
     def stats(self, *, shards: bool = False) -> Stats:
@@ -245,7 +242,7 @@ class Table:
 
         This is the way on after a restore, or an import that replaced the table. The old rows' cache and
         counts are discarded, and with them any updates that the cache held, as a restore or import intends.
-        It also lets a worker train on whom another process has shut out by loading a state dict.
+        It also lets a worker train on whom another process has shut out, by a load or by `reset_state`.
         """
         old, self._opened = self._opened, None
         new = self._open()
@@ -263,13 +260,19 @@ class Table:
             self._opened, self._info = old
 
     def _rejoin(self) -> None:
-        """Take the next step for this client's first, so that no load so far shuts it out."""
-        self._client._trainings.pop(self.name, None)
-        self._open().rejoin()
+        """Drop the cached rows, and have the next update take the table's latest generation."""
+        self._client._last_write = object()
+        self._open().set_generation(None)
+        self._open().evict()
+
+    _load = _generations.load
+    _enforce_load = _generations.enforce_load
+    _check_generation = _generations.check
 
     def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":
         batch = as_batch(ids)
         flat = as_gradients(gradients, (*_shape(ids, batch), self.dim))
+        self._client._restores.note_training(self)
         opened = self._open()
         self._client._harms.note_update(self.name, opened)  # First: a filter may make a warning an error.
         return opened, batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
@@ -284,7 +287,7 @@ class Table:
                     )
             if self._opened is None:
                 raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)
-            self._info = self._opened.info()
+            self._info, self._opened_after = self._opened.info(), self._client._restores.latest(self.name)
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -12,7 +12,7 @@ use embank_rows::{
 };
 use embank_shard::{RowBlockBuilder, RowHeader};
 use embank_wire::Staleness;
-use embank_wire::transfer::Progress;
+use embank_wire::transfer::{Progress, ResumedTable, TransferRequest};
 use zerocopy::IntoBytes;
 
 use crate::staging::{NewHistory, NewTable, SwapOptions};
@@ -145,7 +145,8 @@ impl Transfers {
         read: impl Fn(usize) -> Result<(Vec<RowId>, Vec<f32>)> + Sync,
         check: impl FnOnce(&[u64]) -> Result<()>,
     ) -> Result<Vec<ImportSummary>> {
-        self.load_tables(tables, SwapOptions { overwrite, new_history: NewHistory::Never }, |staged| {
+        let swap = SwapOptions { overwrite, new_history: NewHistory::Never, source: None };
+        self.load_tables(tables, swap, |staged| {
             let loaded =
                 self.pool.run("import", owners.len(), MAX_RELAYED_SHARDS, |chunk, on_progress| {
                     let ((ids, weights), owner) = (read(chunk)?, owners[chunk]);
@@ -155,6 +156,7 @@ impl Transfers {
                 })?;
             let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
             check(&checksums)?;
+            self.set_first_moments(staged, owners.iter().copied().zip(checksums))?;
             let mut summaries =
                 Vec::from_iter(tables.iter().map(|it| ImportSummary { rows: 0, dim: it.spec.dim }));
             owners.iter().zip(counts).for_each(|(&owner, rows)| summaries[owner].rows += rows);
@@ -166,6 +168,15 @@ impl Transfers {
             }
             Ok(summaries)
         })
+    }
+
+    /// Names the rows of the `staged` tables by their chunks' `checksums`, so that equal imports have equal moments.
+    fn set_first_moments(&self, staged: &[TableId], checksums: impl Iterator<Item = (usize, u64)>) -> Result<()> {
+        let mut tables = Vec::from_iter(staged.iter().map(|&table| ResumedTable { table, ..Default::default() }));
+        for (owner, checksum) in checksums {
+            tables[owner].moment = Moment(tables[owner].moment.0.wrapping_add(checksum));
+        }
+        self.request(ShardId(0), TransferRequest::Resume(tables)).map(drop)
     }
 
     /// Sends each row to its shard, and returns the rows' checksum.

@@ -8,9 +8,11 @@
 //! restore or an import that fails leaves the cluster as it was.
 
 mod export;
+mod generations;
 mod import;
 mod maintenance;
 mod operator;
+mod repeated_restore;
 mod restore;
 mod save;
 mod staging;
@@ -22,6 +24,7 @@ pub use embank_checkpoint::export::{Dtype, ExportIndex};
 pub use embank_checkpoint::{Checkpoint, Location};
 pub use embank_client::{Error, Options, Result};
 pub use export::ExportOptions;
+pub use generations::TableState;
 pub use import::{ImportOptions, ImportSummary, Matrix};
 pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
 pub use operator::Operator;

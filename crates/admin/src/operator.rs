@@ -10,7 +10,7 @@ use embank_wire::status::Status;
 use embank_wire::{ClusterId, ServerId, TableInfo};
 
 use crate::Result;
-use crate::transfers::{Transfers, total, unexpected};
+use crate::transfers::{Transfers, totals, unexpected};
 
 /// Inspects and manages a cluster. Calls block, and any number of threads may share one.
 pub struct Operator {
@@ -63,16 +63,13 @@ impl Operator {
 
     /// Counts the rows and the updates applied in the table called `name`, shard by shard.
     pub fn table_stats(&self, name: &str) -> Result<TableStats> {
-        let (table, routes) = (self.table(name)?.id, self.control.routes()?);
-        let count = |shard| {
-            let call = ServerCall::TableStats { cluster: routes.cluster, shard, table };
-            match self.control.call_primary(shard, call)? {
-                ServerAnswer::TableStats(stats) => Ok(stats),
-                other => Err(unexpected(other)),
-            }
-        };
-        let shards = (0..routes.primaries.len() as u32).map(ShardId);
-        Ok(total(shards.map(count).collect::<Result<Vec<_>>>()?.iter()))
+        Ok(self.stats_of(&[self.table(name)?.id])?[0])
+    }
+
+    /// What each of these `tables` holds, over all shards.
+    pub fn stats_of(&self, tables: &[TableId]) -> Result<Vec<TableStats>> {
+        let ask = |cluster, shard| ServerCall::TableStats { cluster, shard, tables: tables.into() };
+        totals(self.ask_all_shards(ask)?, tables.len())
     }
 
     /// Whether a synchronous job, other than the one called `own_job`, has a host that is still connected and may hold
@@ -107,33 +104,11 @@ impl Operator {
         Ok(false)
     }
 
-    /// Has every shard refuse the gradients that jobs now have for the table called `name`, unless those jobs train on.
-    pub fn fence(&self, name: &str) -> Result<()> {
-        self.log_fence(name, |cluster, shard, table| ServerCall::Fence { cluster, shard, table })
-    }
-
-    /// Has them refuse those that train on too, if they began before the latest fence.
-    pub fn shut_out(&self, name: &str) -> Result<()> {
-        self.log_fence(name, |cluster, shard, table| ServerCall::ShutOut { cluster, shard, table })
-    }
-
-    /// Positions in the log of a `shard`: that before which the table's trainers are shut out, the latest, and its last fence.
-    pub fn last_load(&self, table: TableId, shard: ShardId) -> Result<(u64, u64, u64)> {
-        let cluster = self.control.cluster()?;
-        match self.control.call_primary(shard, ServerCall::LastLoad { cluster, shard, table })? {
-            ServerAnswer::LastLoad(before, latest, fence) => Ok((before.0, latest.0, fence.0)),
-            other => Err(unexpected(other)),
-        }
-    }
-
-    fn log_fence(&self, name: &str, call: fn(ClusterId, ShardId, TableId) -> ServerCall) -> Result<()> {
-        let (table, routes) = (self.table(name)?.id, self.control.routes()?);
-        (0..routes.primaries.len() as u32).map(ShardId).try_for_each(|shard| {
-            match self.control.call_primary(shard, call(routes.cluster, shard, table))? {
-                ServerAnswer::Fenced => Ok(()),
-                other => Err(unexpected(other)),
-            }
-        })
+    /// Makes a `call` on each shard in turn, up to the first error.
+    pub(crate) fn ask_all_shards(&self, call: impl Fn(ClusterId, ShardId) -> ServerCall) -> Result<Vec<ServerAnswer>> {
+        let routes = self.control.routes()?;
+        let shards = (0..routes.primaries.len() as u32).map(ShardId);
+        shards.map(|shard| self.control.call_primary(shard, call(routes.cluster, shard))).collect()
     }
 
     /// Starts moving all shards off `server` or, if not `drained`, lets it hold shards again.

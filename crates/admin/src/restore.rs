@@ -10,7 +10,7 @@ use embank_checkpoint::manifest::Checkpoint;
 use embank_checkpoint::row_file;
 use embank_planted::planted;
 use embank_rows::{ShardId, ShardSalt, TableId};
-use embank_wire::transfer::{RestorePlan, RestoredTable, ResumedTable, TransferRequest};
+use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
 use embank_wire::{Cause, frame};
 
 use crate::staging::{NewHistory, NewTable, SwapOptions, check_free};
@@ -30,7 +30,8 @@ pub struct RestoreOptions {
     // Turn on: to roll one job back on a shared cluster.
     // Journal: journal/design/convert.md, "Restoring one job".
     /// The names of the only tables to load. These get new ids, which shuts out their old workers, so
-    /// no new history is needed and other tables' workers carry on.
+    /// no new history is needed and other tables' workers carry on. If all of them are still as saved, they
+    /// stay, and only get a new generation.
     pub tables: Option<Vec<String>>,
     // Off by default. Gain: live tables need not be dropped first, and stay if the restore fails. Not
     // measured.
@@ -80,7 +81,7 @@ impl Transfers {
             Some(_) if options.new_history_if_alone => NewHistory::IfAlone,
             Some(_) => NewHistory::Never,
         };
-        let swap = SwapOptions { overwrite: options.overwrite, new_history };
+        let swap = SwapOptions { overwrite: options.overwrite, new_history, source: Some(checkpoint.identity()) };
         // A restore that is refused has nothing to repeat, and must leave no hold.
         let catalog = self.catalog()?;
         tables.iter().try_for_each(|table| check_free(&catalog, table.name, swap))?;
@@ -116,7 +117,19 @@ impl Transfers {
             let _ = location.hold(checkpoint.id);
         }
         let key = self.hold_key(&options.tables);
-        location.with_hold(checkpoint.id, key, || self.load_tables(&tables, swap, fill))?;
+        location.with_hold(checkpoint.id, key, || {
+            // A restore of all tables promises a new history, which neither short cut would start.
+            if options.tables.is_none() {
+                return self.load_tables(&tables, swap, fill);
+            } else if self.keep_if_as_saved(&checkpoint, &catalog)? {
+                return Ok(());
+            }
+            match self.load_tables(&tables, swap, fill) {
+                Err(Error::Refused(Cause::TableDropped { .. } | Cause::Conflict(_)))
+                    if self.is_restored_by_another(&checkpoint, &catalog)? => Ok(()),
+                outcome => outcome,
+            }
+        })?;
         Ok(checkpoint)
     }
 
@@ -145,12 +158,16 @@ impl Transfers {
 /// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
 fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> Vec<ResumedTable> {
     let same = checkpoint.shards.get(shard.0 as usize).filter(|_| checkpoint.shards.len() == shards as usize);
-    let tables = checkpoint.tables.iter().zip(ids).map(|(saved, &table)| ResumedTable {
+    let (identity, moments) = (checkpoint.identity(), checkpoint.tables.iter().map(|it| checkpoint.moment_of(it)));
+    let tables = checkpoint.tables.iter().zip(ids).zip(moments).map(|((saved, &table), then)| ResumedTable {
         table,
         updates: if shard == ShardId(0) { saved.updates } else { 0 },
         history: same.map_or_else(|| saved.round_history.clone(), |it| it.round_history(saved)),
         retention: if shard == ShardId(0) { saved.retention_counts } else { Default::default() },
         time_ms: saved.time_ms,
+        moment: if shard == ShardId(0) { then.moment } else { Default::default() },
+        steps: then.steps,
+        origin: Origin { checkpoint: identity, branch: then.branch, updates: then.updates },
     });
     tables.collect()
 }

@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
 use embank_checkpoint::row_file::{self, OnProgress};
-use embank_checkpoint::{Location, WriteLock};
+use embank_checkpoint::{Location, TableMoment, WriteLock};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo, frame};
@@ -425,8 +425,8 @@ impl Save<'_> {
         let (gone, whole): (Vec<_>, Vec<_>) =
             self.catalog.tables.iter().enumerate().partition(|(_, table)| dropped.contains(&table.id));
         let tables = whole.iter().map(|&(i, table)| {
-            let TableStats { rows, versions, updates, retention: retention_counts, .. } =
-                total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
+            let stats = total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
+            let TableStats { rows, versions, updates, retention: retention_counts, .. } = stats;
             let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
             let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
@@ -443,6 +443,7 @@ impl Save<'_> {
                 retention,
                 retention_counts,
                 time_ms,
+                moment: Some(TableMoment::new(self.transfers.id, self.catalog.history, id, &stats)),
             }
         });
         let tables = Vec::from_iter(tables);

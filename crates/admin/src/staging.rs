@@ -36,6 +36,8 @@ pub(crate) struct SwapOptions {
     /// Replace live tables of the same names.
     pub overwrite: bool,
     pub new_history: NewHistory,
+    /// The identity of the checkpoint that the rows come from, if they do.
+    pub source: Option<u64>,
 }
 
 /// Whether to cut off all workers, of any table.
@@ -55,7 +57,8 @@ impl Transfers {
         swap: SwapOptions,
         fill: impl FnOnce(&[TableId]) -> Result<T>,
     ) -> Result<T> {
-        let token = format!("{LOADING}{:016x})", embank_link::random::<u64>());
+        let source = swap.source.unwrap_or_else(embank_link::random);
+        let token = format!("{}{:08x})", start_of_token(source), embank_link::random::<u32>());
         let is_ours = |table: &TableInfo| table.loading && table.name.ends_with(&token);
         let unstage = || {
             let control = self.control.with_timeout(CLEANUP_TIMEOUT)?;
@@ -194,6 +197,15 @@ fn put_in_place(
 /// The name that a hidden table is to have.
 pub(crate) fn name_to_be(table: &TableInfo) -> Option<&str> {
     table.name.rsplit_once(LOADING).filter(|_| table.loading).map(|(name, _)| name)
+}
+
+/// Whether a restore of the checkpoint with this identity is filling the `table`, or was when it died.
+pub(crate) fn is_loading_from(table: &TableInfo, source: u64) -> bool {
+    table.loading && table.name.contains(&start_of_token(source))
+}
+
+fn start_of_token(source: u64) -> String {
+    format!("{LOADING}{:08x}", source as u32)
 }
 
 pub(crate) fn check_free(catalog: &Catalog, name: &str, swap: SwapOptions) -> Result<()> {

@@ -99,17 +99,11 @@ impl Transfers {
 
     /// What each of these tables holds, over all shards.
     pub(crate) fn table_stats(&self, tables: &[TableId]) -> Result<Vec<TableStats>> {
-        let count = |shard, table| match self
-            .pool_control
-            .call_primary(shard, ServerCall::TableStats { cluster: self.id, shard, table })?
-        {
-            ServerAnswer::TableStats(table_stats) => Ok(table_stats),
-            other => Err(unexpected(other)),
-        };
-        let shards = self.for_each_shard("counting", MAX_DIRECT_SHARDS, |shard, _| {
-            tables.iter().map(|&table| count(shard, table)).collect::<Result<Vec<_>>>()
+        let ask = |shard| ServerCall::TableStats { cluster: self.id, shard, tables: tables.into() };
+        let answers = self.for_each_shard("counting", MAX_DIRECT_SHARDS, |shard, _| {
+            self.pool_control.call_primary(shard, ask(shard))
         })?;
-        Ok((0..tables.len()).map(|i| total(shards.iter().map(|shard| &shard[i]))).collect())
+        totals(answers, tables.len())
     }
 
     /// Gives `read` a snapshot of `shard`, and another if the primary fails before it is done. The `mark` is that of the
@@ -257,15 +251,32 @@ pub(crate) fn read_catalog(control: &ControlClient) -> Result<Catalog> {
     }
 }
 
+/// Adds up the shards' `answers` about so many `tables`.
+pub(crate) fn totals(answers: Vec<ServerAnswer>, tables: usize) -> Result<Vec<TableStats>> {
+    let shards = answers.into_iter().map(|answer| match answer {
+        ServerAnswer::TableStats(stats) if stats.len() == tables => Ok(stats),
+        other => Err(unexpected(other)),
+    });
+    let shards = shards.collect::<Result<Vec<_>>>()?;
+    Ok((0..tables).map(|i| total(shards.iter().map(|shard| &shard[i]))).collect())
+}
+
 pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableStats {
-    parts.fold(TableStats::default(), |sum, part| TableStats {
+    let add = |sum: TableStats, part: TableStats| TableStats {
         rows: sum.rows + part.rows,
         versions: sum.versions.wrapping_add(part.versions),
         updates: sum.updates.wrapping_add(part.updates),
         candidates: sum.candidates + part.candidates,
         retention: sum.retention.plus(part.retention),
         overwrites: sum.overwrites.wrapping_add(part.overwrites),
-    })
+        moment: [sum.moment, part.moment].into_iter().sum(),
+        announced: sum.announced.max(part.announced),
+        enforced: sum.enforced.max(part.enforced),
+        steps: sum.steps.max(part.steps),
+        // A shard that an accepted loss has emptied has none.
+        origin: if sum.origin == part.origin { sum.origin } else { Default::default() },
+    };
+    parts.copied().reduce(add).unwrap_or_default()
 }
 
 pub(crate) fn unexpected(answer: impl Debug) -> Error {

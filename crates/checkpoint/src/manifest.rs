@@ -11,15 +11,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embank_rows::{TableId, TableSpec};
-use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
+use embank_wire::transfer::{RoundHistory, RowFile, TableStats, TimeLags};
 use embank_wire::{
-    Cause, ClusterId, FileFault, History, LogIndex, Mark, Retention, RetentionCounts, Staleness, TableInfo,
+    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, Staleness, TableInfo,
     frame,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::location::Location;
+use crate::moment::{TableMoment, hash};
 use crate::{Error, Result, WriteLock, row_file};
 
 /// The folder that holds all row files.
@@ -84,6 +85,9 @@ pub struct SavedTable {
     /// service. This is the latest: see [`SavedShard::lags_ms`].
     #[serde(default)]
     pub time_ms: u64,
+    /// The state of its rows. Earlier releases saved none: see [`Checkpoint::moment_of`].
+    #[serde(default)]
+    pub moment: Option<TableMoment>,
 }
 
 /// A shard in a checkpoint.
@@ -143,6 +147,8 @@ pub struct CheckpointSummary {
     shards: usize,
     bytes: u64,
     bytes_written: u64,
+    /// The moment of each table.
+    moments: BTreeMap<String, String>,
 }
 
 #[derive(Deserialize)]
@@ -196,6 +202,21 @@ impl Checkpoint {
         if checkpoint.shards.is_empty() { Err("it has no shards".into()) } else { Ok(checkpoint) }
     }
 
+    /// Tells it from all other checkpoints, wherever its files are copied to.
+    pub fn identity(&self) -> u64 {
+        hash(&(self.cluster, Vec::from_iter(self.files())))
+    }
+
+    /// The moment of one of its tables. One that was saved without a moment gets the same new one every time.
+    pub fn moment_of(&self, table: &SavedTable) -> TableMoment {
+        table.moment.unwrap_or_else(|| {
+            let ends = Vec::from_iter(self.shards.iter().map(|shard| (shard.position, shard.mark)));
+            let moment = Moment(hash(&(self.cluster, self.created, ends, table.id)));
+            let stats = TableStats { moment, updates: table.updates, ..Default::default() };
+            TableMoment::new(self.cluster, self.history, table.id, &stats)
+        })
+    }
+
     /// The rows of all its tables.
     pub fn rows(&self) -> u64 {
         self.tables.iter().map(|table| table.rows).fold(0, u64::saturating_add)
@@ -215,6 +236,7 @@ impl Checkpoint {
             shards: self.shards.len(),
             bytes: self.bytes(),
             bytes_written: self.bytes_written,
+            moments: self.tables.iter().map(|it| (it.name.clone(), self.moment_of(it).text(&it.spec))).collect(),
         }
     }
 
@@ -429,6 +451,7 @@ mod tests {
             retention: Retention::default(),
             retention_counts: RetentionCounts::default(),
             time_ms: 0,
+moment: None,
         };
         Checkpoint {
             id: 1,

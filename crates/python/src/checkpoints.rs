@@ -49,6 +49,7 @@ impl Transfers {
         })
     }
 
+    /// Returns the checkpoint's summary and its identity.
     fn restore(
         &self,
         py: Python<'_>,
@@ -57,12 +58,13 @@ impl Transfers {
         tables: Option<Vec<String>>,
         overwrite: bool,
         new_history_if_alone: bool,
-    ) -> PyResult<String> {
+    ) -> PyResult<(String, u64)> {
         let (transfers, options) = (
             self.0.get()?,
             RestoreOptions { checkpoint, tables, overwrite, relay: false, new_history_if_alone },
         );
-        with_warnings(py, || Ok(json!(transfers.restore(&open(url)?, options)?.summary()).to_string()))
+        let restored = with_warnings(py, || transfers.restore(&open(url)?, options))?;
+        Ok((json!(restored.summary()).to_string(), restored.identity()))
     }
 
     fn export(

@@ -3,10 +3,10 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 
-use embank_admin::Operator;
+use embank_admin::{Operator, TableState};
 use embank_client::agent::{AgentCommand, Credentials};
 use embank_client::{JobSpec, Options, Rank};
-use embank_wire::Step;
+use embank_wire::{Fence, FenceStage, Generation, Step};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -14,6 +14,8 @@ use crate::config::{self, field};
 use crate::errors::{Unforked, detached, interrupted};
 use crate::job::Job;
 use crate::table::Table;
+
+type MomentAndPast = (String, Option<(u64, u64)>);
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -90,50 +92,63 @@ impl Client {
     }
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        let client = self.0.get()?;
-        let tables = detached(py, || Operator::of(client).status())?.tables;
+        let tables = self.operate(py, |operator| operator.status())?.tables;
         tables.iter().filter(|table| !table.loading).map(|table| config::info(py, table)).collect()
     }
 
     /// As JSON.
     fn status(&self, py: Python<'_>) -> PyResult<String> {
-        let client = self.0.get()?;
-        let status = detached(py, || Operator::of(client).status())?;
+        let status = self.operate(py, |operator| operator.status())?;
         Ok(serde_json::to_string(&status).expect("a status is plain data"))
     }
 
     /// As JSON.
     fn table_stats(&self, py: Python<'_>, name: &str) -> PyResult<String> {
-        let client = self.0.get()?;
-        let stats = detached(py, || Operator::of(client).table_stats(name))?;
+        let stats = self.operate(py, |operator| operator.table_stats(name))?;
         Ok(serde_json::to_string(&stats).expect("stats are plain data"))
     }
 
     fn is_held(&self, py: Python<'_>, name: &str, own_job: Option<&str>) -> PyResult<bool> {
-        let client = self.0.get()?;
-        detached(py, || Operator::of(client).is_held(name, own_job))
+        self.operate(py, |operator| operator.is_held(name, own_job))
     }
 
     fn is_trained(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
-        let client = self.0.get()?;
-        detached(py, || Operator::of(client).is_trained(name))
+        self.operate(py, |operator| operator.is_trained(name))
     }
 
-    fn fence(&self, py: Python<'_>, name: &str) -> PyResult<()> {
-        let client = self.0.get()?;
-        detached(py, || Operator::of(client).fence(name))
+    /// For each table its moment, and the branch and count of updates of the save from which only training has moved it.
+    fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
+        let states = self.operate(py, |operator| operator.table_states(&names))?;
+        let describe = |TableState { info, stats, moment }| {
+            let past = (stats.overwrites == 0).then_some((stats.origin.branch, stats.origin.updates));
+            (moment.text(&info.spec), past)
+        };
+        Ok(states.into_iter().map(describe).collect())
     }
 
-    fn shut_out(&self, py: Python<'_>, name: &str) -> PyResult<()> {
-        let client = self.0.get()?;
-        detached(py, || Operator::of(client).shut_out(name))
+    /// For each table, the identity of the checkpoint that it was restored from, or 0.
+    fn origins(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<u64>> {
+        let states = self.operate(py, |operator| operator.table_states(&names))?;
+        Ok(states.iter().map(|state| state.stats.origin.checkpoint).collect())
     }
 
-    fn last_load(&self, py: Python<'_>, table: u32, shard: u32) -> PyResult<(u64, u64, u64)> {
-        let client = self.0.get()?;
-        detached(py, || {
-            Operator::of(client).last_load(embank_rows::TableId(table), embank_rows::ShardId(shard))
-        })
+    fn announce_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {
+        let table = table.0.get()?;
+        Ok(self.operate(py, |operator| operator.announce_generation(table.history(), &[table.description().id]))?.0)
+    }
+
+    fn enforce_generation(&self, py: Python<'_>, table: &Table, generation: u64) -> PyResult<()> {
+        self.fence(py, table, generation, FenceStage::Enforce)
+    }
+
+    fn reset_state(&self, py: Python<'_>, table: &Table, generation: u64) -> PyResult<()> {
+        self.fence(py, table, generation, FenceStage::ResetState)
+    }
+
+    /// The highest on any shard.
+    fn enforced_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {
+        let id = table.0.get()?.description().id;
+        Ok(self.operate(py, |operator| operator.stats_of(&[id]))?[0].enforced.0)
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
@@ -165,5 +180,19 @@ impl Client {
 
     fn is_forked(&self) -> bool {
         self.0.get().is_err()
+    }
+}
+
+impl Client {
+    /// Makes an operator's `call` with this client's address and token, and without the GIL.
+    fn operate<T: Send>(&self, py: Python<'_>, call: impl FnOnce(Operator) -> embank_admin::Result<T> + Send) -> PyResult<T> {
+        let client = self.0.get()?;
+        detached(py, || call(Operator::of(client)))
+    }
+
+    fn fence(&self, py: Python<'_>, table: &Table, generation: u64, stage: FenceStage) -> PyResult<()> {
+        let (table, generation) = (table.0.get()?, Generation(generation));
+        let fence = Fence { history: table.history(), tables: vec![table.description().id], generation, stage };
+        self.operate(py, |operator| operator.fence(&fence))
     }
 }

@@ -3,11 +3,9 @@
 //! The client wants one vector for each distinct row. An array that is `per_id` has one for each id
 //! instead, and is expanded or summed here.
 
-use std::collections::BTreeMap;
-
 use embank_client::{Lookup, NetworkStats, Stats, Update};
-use embank_rows::{ShardId, Version};
-use embank_wire::LogIndex;
+use embank_rows::Version;
+use embank_wire::Generation;
 use numpy::{PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
@@ -47,34 +45,19 @@ impl Table {
         detached(py, || table.overwrite(&batch.0, values))
     }
 
-    fn rejoin(&self, py: Python<'_>) -> PyResult<()> {
+    fn evict(&self, py: Python<'_>) -> PyResult<()> {
         let table = self.0.get()?;
-        detached(py, || table.rejoin())
+        detached(py, || table.evict())
     }
 
-    fn date_training(&self, py: Python<'_>, dates: BTreeMap<u32, u64>) -> PyResult<()> {
-        let (table, dates) = (self.0.get()?, dates.into_iter().map(|it| (ShardId(it.0), LogIndex(it.1))));
-        detached(py, || table.date_training(dates.collect()))
-    }
-
-    fn date_arrival(&self, py: Python<'_>, dates: BTreeMap<u32, u64>) -> PyResult<()> {
-        let (table, dates) = (self.0.get()?, dates.into_iter().map(|it| (ShardId(it.0), LogIndex(it.1))));
-        detached(py, || table.date_arrival(dates.collect()))
-    }
-
-    fn job_trains_since(&self, py: Python<'_>) -> PyResult<BTreeMap<u32, u64>> {
+    fn generation(&self, py: Python<'_>) -> PyResult<Option<u64>> {
         let table = self.0.get()?;
-        detached(py, || Ok(table.job_trains_since().into_iter().map(|(shard, at)| (shard.0, at.0)).collect()))
+        detached(py, || Ok(table.generation().map(|generation| generation.0)))
     }
 
-    fn shards(&self, py: Python<'_>) -> PyResult<u32> {
+    fn set_generation(&self, py: Python<'_>, generation: Option<u64>) -> PyResult<()> {
         let table = self.0.get()?;
-        detached(py, || Ok(table.shards()))
-    }
-
-    fn shards_of(&self, py: Python<'_>, batch: &Batch) -> PyResult<Vec<u32>> {
-        let table = self.0.get()?;
-        detached(py, || Ok(table.shards_of(&batch.0).into_iter().map(|shard| shard.0).collect()))
+        detached(py, || table.set_generation(generation.map(Generation)))
     }
 
     fn delete(&self, py: Python<'_>, batch: &Batch) -> PyResult<()> {

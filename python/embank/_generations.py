@@ -1,0 +1,147 @@
+"""Loads and resets, which give a table a new generation so that no older gradient lands on their result.
+
+A generation is first announced on all shards, and only then enforced on all. So whoever begins to train later
+passes on every shard, even if this process dies half-way.
+"""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from numpy.typing import NDArray
+
+from embank._errors import Conflict, UpdatesLost
+from embank._moment import Moment
+
+if TYPE_CHECKING:
+    from embank._table import Table
+
+Differences = Callable[[], tuple[NDArray[Any], NDArray[Any]]]
+"""Reads a table, and returns the ids and values that a load has to set."""
+
+_POLL_SECONDS = 0.05
+
+
+@dataclass(frozen=True)
+class AnnouncedLoad:
+    """An evaluator's load, which has changed no row and shut nobody out."""
+
+    identity: tuple[int, int]
+    generation: int
+    moment: Moment
+
+
+def load(table: "Table", differences: Differences, *, trains: bool) -> int:
+    """Set the rows that differ, and count them. Unless none does and the caller only evaluates, shut out
+    everyone who has trained the table so far."""
+    client, opened = table.client, table._open()
+    _wait_for_other_jobs(table)
+    table.flush()
+    before = _moment(table)
+    differing = len(differences()[0])
+    client._announced_loads.pop(table.name, None)
+    try:
+        generation = client._connect().announce_generation(opened)
+        if not (differing or trains):
+            client._announced_loads[table.name] = AnnouncedLoad(opened.identity(), generation, before)
+            return 0
+        try:
+            return _write(table, differences, generation)
+        except UpdatesLost as lost:
+            if not isinstance(lost.reason, Conflict):
+                raise
+        except Conflict:
+            pass
+        _join_later_load(table, differences)
+        return differing
+    finally:
+        table._rejoin()  # A load that failed may have shut this client out too.
+
+
+def enforce_load(table: "Table") -> bool:
+    """For an evaluator that goes on to train. Return whether the table is still as its load found it."""
+    announced, opened = table.client._announced_loads.get(table.name), table._open()
+    if announced is None or announced.identity != opened.identity():
+        return True
+    if is_unchanged := _moment(table) == announced.moment:
+        _enforce_at_least(table, announced.generation)
+        is_unchanged = _moment(table) == announced.moment
+    del table.client._announced_loads[table.name]
+    return is_unchanged
+
+
+def reset_state(table: "Table") -> None:
+    native, opened = table.client._connect(), table._open()
+    table.flush()
+    try:
+        generation = native.announce_generation(opened)
+        native.enforce_generation(opened, generation)
+        native.reset_state(opened, generation)
+    finally:
+        table._rejoin()
+
+
+def check(table: "Table") -> None:
+    """Raise if this client has been shut out. A push finds that out by itself, but a save makes none."""
+    own = table._open().generation()
+    if own is not None and own < table.client._connect().enforced_generation(table._open()):
+        raise Conflict(
+            f"another process has loaded a state dict into the table {table.name!r}, or reset or restored it, "
+            "since this one began to train it. So its rows no longer belong with this model. Load a state "
+            "dict here too, or make a new embank.torch.Optimizer to train on from those rows."
+        )
+
+
+def _write(table: "Table", differences: Differences, generation: int) -> int:
+    table.client._connect().enforce_generation(table._open(), generation)
+    table._open().set_generation(generation)
+    ids, values = differences()  # Only now can no earlier gradient change them.
+    table.overwrite(ids, values)
+    return len(ids)
+
+
+def _join_later_load(table: "Table", differences: Differences) -> None:
+    """Ranks that do not know of each other load the same rows at once. The last one writes them for all."""
+    deadline, steps = _deadline(table), _moment(table).steps
+    while len(differences()[0]):
+        if time.monotonic() > deadline or _moment(table).steps != steps:
+            raise Conflict(
+                f"another process loaded other rows into the table {table.name!r} at the same time. Load "
+                "again if these are the ones that you want."
+            )
+        time.sleep(_POLL_SECONDS)
+    _enforce_at_least(table, table.client._connect().enforced_generation(table._open()))
+
+
+def _enforce_at_least(table: "Table", generation: int) -> None:
+    """A later generation does as well, but whoever has begun to enforce it may have died since."""
+    native, opened = table.client._connect(), table._open()
+    while True:
+        try:
+            return native.enforce_generation(opened, generation)
+        except Conflict:
+            if (latest := native.enforced_generation(opened)) <= generation:
+                raise
+            generation = latest
+
+
+def _wait_for_other_jobs(table: "Table") -> None:
+    """Lets the survivors of a crashed job deliver the gradients that they hold, and spares a live job."""
+    own, deadline = table.job.name if table.job else None, _deadline(table)
+    while table.client._connect().is_held(table.name, own):
+        if time.monotonic() > deadline:
+            raise Conflict(
+                f"another job may still hold gradients for the table {table.name!r}, which would land on the "
+                "rows that load_state_dict() gives it. Load again once that job has drained or its processes "
+                'have gone, or shut it out with convert(if_exists="replace") or resume(tables="roll back").'
+            )
+        time.sleep(_POLL_SECONDS)
+
+
+def _moment(table: "Table") -> Moment:
+    return table.client.moments([table.name])[0]
+
+
+def _deadline(table: "Table") -> float:
+    return time.monotonic() + float(table.client._options["timeout"])
