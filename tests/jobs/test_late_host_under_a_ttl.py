@@ -1,5 +1,6 @@
-"""A host that waits for another keeps the rows of its step from expiring, even the unsent ones."""
+"""A host that waits for another holds up expiry, so the rows of its step stay, even the unsent ones."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -23,7 +24,7 @@ def batch(host, step):
     return np.concatenate([young, OLD_IDS]) if (host, step) == (0, LATE_STEP) else young
 
 
-@pytest.mark.filterwarnings("ignore::embank.StalenessWarning")
+@pytest.mark.filterwarnings("ignore:.*someone else is writing:embank.StalenessWarning")
 def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(connect, name):
     retention = embank.Retention(ttl=8)
     table = connect(bytes=0).table(name, dim=1, optimizer=embank.Adagrad(0.05), retention=retention)
@@ -50,8 +51,11 @@ def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(connect, nam
         for ids in (OLD_IDS, UNUSED_IDS):
             table.update(ids, ones(ids))
             table.flush()
+        time.sleep(6)
         punctual = pool.submit(finish, 0)
-        wait_until(lambda: ages(UNUSED_IDS) == {0}, "the rows that the job does not use have expired")
+        time.sleep(5)  # Without the job, the rows would have gone by now.
         finish(1)
         punctual.result()
+    wait_until(lambda: ages(UNUSED_IDS) == {0}, "the rows that the job does not use have expired")
     assert ages(OLD_IDS) == {2}
+    assert [it.stats().updates_overtaken for it in tables] == [0, 0]

@@ -9,7 +9,6 @@ import pytest
 from trainers import IDS, ONES, open_table, step
 
 import embank
-from known_issues import expect, known_issue
 
 
 def assert_saved(tables: list[embank.Table], updates: int) -> None:
@@ -265,7 +264,6 @@ def test_a_short_job_that_never_drains_is_warned_and_a_reader_is_not(join, conne
     assert len(caught) == 1
 
 
-@known_issue("An outside write in a run's last second can bring no `StalenessWarning`")
 def test_a_run_whose_last_lookups_were_all_cached_is_warned(connect, name):
     def is_warned(name):
         client, stranger = connect(max_read_delay=600), open_table(connect(), name)
@@ -282,7 +280,7 @@ def test_a_run_whose_last_lookups_were_all_cached_is_warned(connect, name):
         return bool(caught)
 
     # A read may happen to fall between the write and the end.
-    expect(all(is_warned(f"{name}-{attempt}") for attempt in range(20)), "no warning")
+    assert all(is_warned(f"{name}-{attempt}") for attempt in range(20))
 
 
 def test_a_short_run_that_drops_its_client_is_warned(cluster, connect, name):
@@ -372,7 +370,6 @@ def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_
     tables[0].client.drop_table(tables[0].name)
 
 
-@known_issue("A job's own flush can pass for a stranger's write")
 def test_a_job_whose_other_hosts_flush_is_not_taken_for_written_by_a_stranger(join):
     settings = {"staleness": embank.Staleness(read_bound=1000, write_bound=64, adaptive=False)}
     tables = [join(host=host, hosts=4, settings=settings) for host in range(4)]
@@ -386,4 +383,4 @@ def test_a_job_whose_other_hosts_flush_is_not_taken_for_written_by_a_stranger(jo
         foreign_writes = tables[0].stats().foreign_writes
         assert_saved(tables, 20 * 4)
         tables[0].client.close()
-    expect(foreign_writes == 0, foreign_writes)
+    assert foreign_writes == 0

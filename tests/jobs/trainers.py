@@ -100,7 +100,7 @@ def _obey(pipe, address: str, name: str, timeout: float, cache, place) -> None:
     while True:
         try:
             pipe.send(eval(pipe.recv(), names))
-        except (embank.Error, KeyboardInterrupt) as error:
+        except (embank.Error, embank.StalenessWarning, KeyboardInterrupt) as error:
             pipe.send(error)
 
 

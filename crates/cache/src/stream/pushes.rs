@@ -235,7 +235,8 @@ impl Pushes {
             Refusal::ShutOut { table, enforced } => {
                 self.queue.remove_table(table, Some(enforced), &reason, &mut self.events)
             }
-            Refusal::NotAlone(table) => self.queue.merge_whole_rows(|id| id == table),
+            // The stranger may train hundreds of tables, and a refusal names only one.
+            Refusal::NotAlone(_) => self.merge_whole_rows(),
             Refusal::Full(_) => {
                 let is_overdue = now - *self.full_since.get_or_insert(now) >= full_timeout;
                 is_final = is_overdue && !self.has_only_empty_parts();

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use embank_cache::CacheConfig;
+use embank_cache::{CacheConfig, JobSpec};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, RemovalCause, Retention, Staleness, TableInfo};
+use embank_wire::{Catalog, RemovalCause, Retention, Staleness, Step, TableInfo};
 
 use crate::rig::{ROWWISE, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
 
@@ -210,20 +210,30 @@ fn a_limit_that_shortens_a_synchronous_jobs_leases_has_it_send_what_it_holds_and
 fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_write() {
     for is_lifted in [false, true] {
         let mut rig = Rig::in_job(fixed(1000, 64));
+        let (other_host, stranger) = (1, 2);
+        let job = JobSpec {
+            name: "job".into(),
+            host: 1,
+            hosts: 2,
+            trainers: 1,
+            is_synchronous: true,
+            first_step: Step(0),
+        };
+        rig.add_worker(uncached(), Some(job));
         rig.add_worker(uncached(), None);
         set_retention(&mut rig, Retention { max_rows: Some(10), ..Retention::default() });
-        let foreign_writes_after = |rig: &mut Rig, pushes| {
-            (0..pushes).for_each(|_| _ = rig.step(1, &batch(0..100)));
-            rig.flush(1);
+        let foreign_writes_after = |rig: &mut Rig, writer, pushes| {
+            (0..pushes).for_each(|_| _ = rig.step(writer, &batch(0..100)));
+            rig.flush(writer);
             rig.wait(Duration::from_millis(1500));
             rig.step(0, &batch(0..100));
             rig.collect();
             rig.workers[0].stats().foreign_writes
         };
-        foreign_writes_after(&mut rig, 0);
+        foreign_writes_after(&mut rig, other_host, 0);
         let table = rig.table.id;
         (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::ShortenLeases(table)).unwrap());
-        assert_eq!([0, 5].map(|pushes| foreign_writes_after(&mut rig, pushes)), [0, 0]);
+        assert_eq!([0, 5].map(|pushes| foreign_writes_after(&mut rig, other_host, pushes)), [0, 0]);
         if is_lifted {
             set_retention(&mut rig, Retention::default());
         } else {
@@ -237,7 +247,7 @@ fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_wr
                 rig.commit(shard_of(id), removal).unwrap();
             }
         }
-        assert_eq!(foreign_writes_after(&mut rig, 0), 0);
-        assert!(foreign_writes_after(&mut rig, 5) > 0);
+        assert_eq!(foreign_writes_after(&mut rig, other_host, 0), 0);
+        assert!(foreign_writes_after(&mut rig, stranger, 1) > 0);
     }
 }

@@ -73,7 +73,6 @@ fn disturb(rig: &mut Rig, rng: &mut StdRng) {
     if rng.random_bool(0.2) {
         return rig.expire_writers(shard);
     }
-    // The cache lets a writer go that has been idle for this long.
     rig.now = rig.now + Duration::from_secs(25);
     rig.collect();
     rig.network.retain(|packet| packet.shard != shard);
@@ -126,6 +125,8 @@ fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked()
         let all = batch(0..100);
         let values = unblocked(&mut rig, |rig| rig.try_read(0, &all)).values;
         plain.assert_has(&all, &values, &format!("seed {seed}, at the end"));
+        let exact = Vec::from_iter((0..100).flat_map(|id| plain.row(RowId(id))[..DIM].to_vec()));
+        assert_eq!(values, exact, "seed {seed}: the bits depend on which steps shared a push");
         let stats = rig.workers[0].stats();
         held_back += stats.updates_accepted - stats.rows_pushed;
     }
@@ -229,6 +230,8 @@ fn adams_moments_go_with_their_own_rows_removal_alone_though_no_push_is_acknowle
             remove(&mut rig);
         }
         rig.holds_pushes = false;
+        // After a removal whole rows are refused, and go again as merged updates.
+        rig.wait(Duration::from_millis(100));
         rig.flush(0);
 
         let before = rig.truth(id).0;

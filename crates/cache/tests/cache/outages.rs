@@ -39,7 +39,13 @@ fn a_gradient_is_sent_within_flush_interval_though_its_row_is_never_touched_agai
         assert_eq!(applied(&rig, 0..5000), 0);
         rig.wait(config.flush_interval.mul_f32(0.95));
         assert_eq!(applied(&rig, 0..5000), 5000);
-        assert_eq!(rig.workers[0].next_timer(), None);
+        rig.sent.clear();
+        rig.wait(Duration::from_secs(300));
+        assert_eq!(
+            (rig.sent.len(), rig.take_ids_sent()),
+            (10 * SHARDS as usize, 0),
+            "only heartbeats follow"
+        );
     }
 }
 

@@ -2,7 +2,7 @@
 
 use embank_cache::{CacheConfig, Call, Gradients, Outcome};
 use embank_rows::{Format, TableId};
-use embank_wire::{Error, History, MAX_ROUND_ENTRY_BYTES, RequestBody, TableInfo};
+use embank_wire::{Claim, Error, Generation, History, MAX_ROUND_ENTRY_BYTES, RequestBody, TableInfo};
 
 use crate::rig::{Message, Rig, batch, fixed, shard_of, tally};
 
@@ -26,6 +26,8 @@ fn what_surrounds_the_rows_of_many_tables_counts_against_a_hosts_share() {
     let (mut rig, ids) = (host_of(HOSTS), batch([7]));
     let gradients = (2..2000).map(|id| {
         let Ok(Outcome::Opened(handle)) = open(&mut rig, id) else { panic!("not opened") };
+        // The shards do not know these tables, and could not name their generations.
+        rig.call(0, Call::Claim(vec![(handle, Claim::Settled(Generation(0)))])).unwrap().unwrap();
         Gradients::new(handle, ids.clone(), tally(0, &ids), 1.0).unwrap()
     });
     let step = Call::Step(gradients.collect());
