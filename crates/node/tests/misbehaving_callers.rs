@@ -7,7 +7,6 @@ use embank_node::coordinator::{CoordinatorConfig, MapLocation, NewClusterConfig}
 use embank_node::server::ServerConfig;
 use embank_node::{Addresses, RunState, coordinator, server};
 use embank_rows::{ShardId, TableId};
-use embank_wire::activity::WorkerReport;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::transfer::TransferRequest;
 use embank_wire::{ClusterId, Role, ServerId};

@@ -183,7 +183,7 @@ impl OpenRound {
 
     /// Why a round that is due may not be logged, for each of its parts. They must then come again.
     pub fn refusals(&self, shard: &Shard) -> Option<Vec<Refusal>> {
-        let unagreed = self.unagreed_claims(shard);
+        let unagreed = self.unagreed_claims();
         if !unagreed.is_empty() {
             return Some(vec![Refusal::Disagreed(unagreed); self.parts.len()]);
         }
@@ -196,13 +196,12 @@ impl OpenRound {
     /// The job's generation of each table that is being trained, where a host that has not settled on one has yet to take it.
     ///
     /// So a synchronous job begins to train a table when its last host comes, which may have loaded the table first.
-    fn unagreed_claims(&self, shard: &Shard) -> Vec<(TableId, Claim)> {
+    fn unagreed_claims(&self) -> Vec<(TableId, Claim)> {
         planted!(Bug::RoundMixesGenerations, return Vec::new());
         let parts = || self.parts.iter().filter(|_| self.step.is_some());
         let unagreed = |table| {
-            let claims = || parts().map(move |part| part.claims.get(table));
-            let announced = shard.announced(table);
-            let highest = claims().map(|claim| claim.generation().unwrap_or(announced)).max()?;
+            let claims = || parts().map(move |part| part.claims.get(table)).filter(|&it| it != Claim::None);
+            let highest = claims().filter_map(Claim::generation).max()?;
             let agreed = Claim::Proposed(highest);
             claims().any(|claim| claim.merge(agreed) != claim).then_some((table, agreed))
         };

@@ -196,12 +196,16 @@ impl Pair {
         for id in [0, 1 + sequence % 50] {
             rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[gradient], 0);
         }
-        self.ask(RequestBody::Push(Push {
-            writer,
-            sequence: Sequence(sequence),
-            tag: None,
-            tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-        }))
+        self.ask(RequestBody::Push(
+            Push {
+                writer,
+                sequence: Sequence(sequence),
+                tag: None,
+                tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
+                author: Default::default(),
+            },
+            Default::default(),
+        ))
     }
 
     fn read(&mut self, confirm: bool) -> Option<ReplyBody> {
@@ -212,6 +216,8 @@ impl Pair {
             confirm,
             kind: ReadKind::Plain,
             tables: Vec::new(),
+            author: Default::default(),
+            progress: Default::default(),
         }))
     }
 
@@ -340,6 +346,7 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
             sequence: Sequence(sequence),
             tag: None,
             tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
+            author: Default::default(),
         };
         let request = Request {
             fingerprint: Default::default(),
@@ -347,7 +354,7 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
             shard: ShardId(0),
             cluster: ClusterId(1),
             history: History(0),
-            body: RequestBody::Push(push),
+            body: RequestBody::Push(push, Default::default()),
         };
         pair.replicas[0].0.handle_request(pair.now, ConnectionId(0), request);
         let _ = (pair.turn(0), pair.turn(1));
@@ -391,15 +398,28 @@ fn pair_with_rows(rows: u64, reserve_bytes: u64, before_the_last_fifth: impl FnO
         (first..first + 100)
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        let push = Push { writer, sequence: Sequence(first / 100 + 1), tag: None, tables };
-        assert!(matches!(pair.ask(RequestBody::Push(push)), Some(ReplyBody::Acknowledged { .. })));
+        let push = Push {
+            writer,
+            sequence: Sequence(first / 100 + 1),
+            tag: None,
+            tables,
+            author: Default::default(),
+        };
+        assert!(matches!(
+            pair.ask(RequestBody::Push(push, Default::default())),
+            Some(ReplyBody::Acknowledged { .. })
+        ));
     }
     pair
 }
 
 fn delete(pair: &mut Pair, ids: impl Iterator<Item = u64>) {
-    let entry =
-        LogEntry::Remove { table: TABLE, ids: ids.map(RowId).collect(), cause: RemovalCause::Deleted };
+    let entry = LogEntry::Remove {
+        table: TABLE,
+        ids: ids.map(RowId).collect(),
+        cause: RemovalCause::Deleted,
+        cut: Default::default(),
+    };
     pair.replicas[0].0.submit(pair.now, 0, entry);
     pair.settle();
 }
@@ -446,8 +466,12 @@ fn push_rows(pair: &mut Pair, table: TableId, ids: Vec<u64>) {
         ids.iter()
             .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table, rows: rows.finish() }];
-        let push = Push { writer, sequence: Sequence(sequence), tag: None, tables };
-        assert!(matches!(pair.ask(RequestBody::Push(push)), Some(ReplyBody::Acknowledged { .. })));
+        let push =
+            Push { writer, sequence: Sequence(sequence), tag: None, tables, author: Default::default() };
+        assert!(matches!(
+            pair.ask(RequestBody::Push(push, Default::default())),
+            Some(ReplyBody::Acknowledged { .. })
+        ));
     }
 }
 
@@ -619,7 +643,10 @@ fn a_replica_says_how_much_room_its_next_flush_will_keep() {
         (sequence * 100..sequence * 100 + 100)
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        pair.ask(RequestBody::Push(Push { writer, sequence: Sequence(sequence), tag: None, tables }));
+        pair.ask(RequestBody::Push(
+            Push { writer, sequence: Sequence(sequence), tag: None, tables, author: Default::default() },
+            Default::default(),
+        ));
         assert!(sequence > 1 || unsaved_bytes(&pair) == 100 * ROW_BYTES);
     }
     assert!((500 * ROW_BYTES..600 * ROW_BYTES).contains(&unsaved_bytes(&pair)), "{}", unsaved_bytes(&pair));
@@ -705,8 +732,16 @@ fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_o
     let mut pair = Pair::new();
     let writer = pair.open();
     let (id, after) = (RequestId(7), Sequence(1));
-    let read =
-        Read { id, writer: Some(writer), after, confirm: true, kind: ReadKind::Plain, tables: Vec::new() };
+    let read = Read {
+        id,
+        writer: Some(writer),
+        after,
+        confirm: true,
+        kind: ReadKind::Plain,
+        tables: Vec::new(),
+        author: Default::default(),
+        progress: Default::default(),
+    };
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
     assert!(matches!(pair.push(writer, 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
@@ -722,7 +757,10 @@ fn push_hundred(pair: &mut Pair, first: u64) -> Option<ReplyBody> {
     (first..first + 100)
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
     let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-    pair.ask(RequestBody::Push(Push { writer, sequence: Sequence(1), tag: None, tables }))
+    pair.ask(RequestBody::Push(
+        Push { writer, sequence: Sequence(1), tag: None, tables, author: Default::default() },
+        Default::default(),
+    ))
 }
 
 #[test]

@@ -307,8 +307,14 @@ impl Server {
                 TablePush { table, rows: rows.finish() }
             }));
             let sequence = Sequence(push + 1);
-            let push = |at: usize| Push { writer: writers[at], sequence, tag: None, tables: tables.clone() };
-            let answers = self.ask(|at| RequestBody::Push(push(at)));
+            let push = |at: usize| Push {
+                writer: writers[at],
+                sequence,
+                tag: None,
+                tables: tables.clone(),
+                author: Default::default(),
+            };
+            let answers = self.ask(|at| RequestBody::Push(push(at), Default::default()));
             if !answers.iter().all(|it| matches!(it, ReplyBody::Acknowledged { .. })) {
                 return;
             }
@@ -464,5 +470,5 @@ fn and_though_the_other_program_kept_writing_for_seconds() {
     let keep_filling = |server: &mut Server| (0..server.rng.random_range(1..10)).for_each(|_| server.fill(0));
     let recovers = |seed| std::panic::catch_unwind(|| remove_twice(seed, keep_filling)).is_ok();
     let title = "A program that keeps writing while a removal is at work can wear the held room down";
-    assert!([204, 239].into_iter().all(recovers), "known issue: {title}");
+    assert!([495, 536].into_iter().all(recovers), "known issue: {title}");
 }

@@ -110,8 +110,13 @@ impl Run {
         self.pushes += 1;
         let (sequence, rows) = (Sequence(self.pushes), rows.finish());
         self.totals.logged_bytes += rows.bytes() as u64;
-        let push =
-            Push { writer: WriterId(2), sequence, tag: None, tables: vec![TablePush { table: TABLE, rows }] };
+        let push = Push {
+            writer: WriterId(2),
+            sequence,
+            tag: None,
+            tables: vec![TablePush { table: TABLE, rows }],
+            author: Default::default(),
+        };
         self.shard.apply(self.shard.applied().next(), &LogEntry::Push(push));
     }
 

@@ -123,6 +123,7 @@ fn push(format: Format, sequence: Sequence, numbers: Range<u64>, row: impl Fn(u6
         sequence,
         tag: None,
         tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
+        author: Default::default(),
     }
 }
 
@@ -162,8 +163,16 @@ fn reads(
             rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false, is_kept: false })
         });
         let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
-        let read =
-            Read { id: RequestId(batch), writer: None, after: Sequence(0), confirm: false, kind, tables };
+        let read = Read {
+            id: RequestId(batch),
+            writer: None,
+            after: Sequence(0),
+            confirm: false,
+            kind,
+            tables,
+            author: Default::default(),
+            progress: Default::default(),
+        };
         timed(&mut spent, || shard.read(&read, open.as_deref_mut())).expect("the read is sound");
     }
     println!("{name:36} {:6.1}", spent / (BATCHES * BATCH) as f64);

@@ -135,6 +135,7 @@ impl Shard {
             announced: table.push_stats.generations.announced,
             enforced: table.push_stats.generations.enforced,
             steps: table.push_stats.history.rounds.saturating_add(table.push_stats.plain_steps),
+            origin: table.push_stats.origin,
         })
     }
 
@@ -419,13 +420,14 @@ impl Shard {
     }
 
     fn resume(&mut self, resumed: &ResumedTable) {
-        let ResumedTable { table, updates, history, retention, time_ms, moment, steps } = resumed;
+        let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin } = resumed;
         if self.listed(*table, true).is_ok() {
             let stats = &mut self.tables.get_mut(table).expect("a listed table exists").push_stats;
             (stats.updates, stats.history, stats.retention) = (*updates, history.clone(), *retention);
             stats.time_offset_ms = time_ms.wrapping_sub(self.timeline.now_ms()).cast_signed();
             stats.plain_steps = steps.saturating_sub(history.rounds);
             stats.restore_moment(*moment);
+            stats.origin = *origin;
         }
     }
 

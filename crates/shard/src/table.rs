@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, RowUpdate, TableSpec, Version, mix};
 use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
-use embank_wire::transfer::RoundHistory;
+use embank_wire::transfer::{Origin, RoundHistory};
 use embank_wire::{LogIndex, PushedRows, Retention, RetentionCounts, Retired, Staleness, Verdict};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
@@ -64,6 +64,7 @@ pub(crate) struct PushStats {
     pub cut: LoggedCut,
     /// The sum of all [`PushedRows::new_steps`].
     pub plain_steps: u64,
+    pub origin: Origin,
 }
 
 impl PushStats {

@@ -18,7 +18,7 @@ number! {
 /// The generation under which a host writes to a table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
-    /// It has taken none. Outside a synchronous round that counts as 0.
+    /// It has not opened the table. If it pushes to it all the same, that counts as 0.
     #[default]
     None,
     /// It has not trained under this one yet, and would adopt a higher one from a later host of its job.

@@ -209,6 +209,19 @@ pub struct TableStats {
     pub enforced: Generation,
     /// The steps that have trained the table, as far as a shard has heard. The table's count is its shards' highest.
     pub steps: u64,
+    /// Where its rows came from.
+    pub origin: Origin,
+}
+
+/// What a restore has said about a table's source. Shards only keep it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Names the checkpoint that the table was restored from. 0 is none.
+    pub checkpoint: u64,
+    /// The saved table's branch.
+    pub branch: u64,
+    /// Its count of updates.
+    pub updates: u64,
 }
 
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.
@@ -248,4 +261,6 @@ pub struct ResumedTable {
     pub moment: Moment,
     /// See [`TableStats::steps`].
     pub steps: u64,
+    /// See [`TableStats::origin`].
+    pub origin: Origin,
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_wire::control::Call;
 use embank_wire::{
-    Catalog, ClusterId, History, LogIndex, MAX_TABLES_NAMED, Malformed, PushedRows, Read, ReadKind, Refusal,
-    Request, RequestBody, RequestId, Sequence, TableRead, WantedRowsBuilder, frame,
+    Catalog, ClusterId, History, LogIndex, MAX_TABLES_NAMED, Malformed, PushedRows, Read, ReadKind, Request,
+    RequestBody, RequestId, Sequence, TableRead, WantedRowsBuilder, frame,
 };
 use proptest::prelude::*;
 use serde::de::DeserializeOwned;
@@ -53,6 +53,8 @@ fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a
         writer: None,
         after: Sequence(0),
         confirm: true,
+        author: Default::default(),
+        progress: Default::default(),
         kind: ReadKind::Free { steps_ahead: 0 },
         tables: vec![TableRead { table: TableId(1), revision: 1, rows: rows.finish(Format::Int8) }],
     };
@@ -85,16 +87,9 @@ fn appended_fields_of_calls_pushes_and_refusals_keep_their_bytes() {
     let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.5), init: Init::Zeros };
     let open =
         |must_exist| Call::OpenTable { name: "t".into(), spec, staleness: None, retention: None, must_exist };
-    let mut rows = PushedRows::default();
-    (rows.made_by, rows.made_since_ms) = (Some((LogIndex(3), 4)), Some(5));
     assert_eq!(
-        [pinned(open(false)), pinned(open(true)), pinned(rows), pinned(Refusal::Undated { now_ms: 6 })],
-        [
-            "0b130a0174130802130b0d0000003f0c1414140c",
-            "0b130a0174130802130b0d0000003f0c14142801140c",
-            "0b83010803100484018801050c",
-            "0b730806740c"
-        ]
+        [pinned(open(false)), pinned(open(true))],
+        ["0b130a0174130802130b0d0000003f0c1414140c", "0b130a0174130802130b0d0000003f0c14142801140c",]
     );
 }
 
@@ -103,7 +98,16 @@ fn a_request_that_names_tables_without_end_is_refused_while_it_is_read() {
     let decoded = |tables| {
         let tables = vec![TableRead { table: TableId(0), revision: 0, rows: Default::default() }; tables];
         let (id, after, kind) = (RequestId(0), Sequence(0), ReadKind::Plain);
-        frame::read_message::<Read>(&encoded(&Read { id, writer: None, after, confirm: false, kind, tables }))
+        frame::read_message::<Read>(&encoded(&Read {
+            id,
+            writer: None,
+            after,
+            confirm: false,
+            kind,
+            tables,
+            author: Default::default(),
+            progress: Default::default(),
+        }))
     };
     assert_eq!(decoded(MAX_TABLES_NAMED).unwrap().tables.len(), MAX_TABLES_NAMED);
     assert!(decoded(MAX_TABLES_NAMED + 1).is_err());
@@ -199,47 +203,16 @@ proptest! {
 }
 
 #[test]
-fn what_a_round_says_of_sparing_rows_keeps_its_bytes() {
-    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    let mut rows = embank_wire::PushedRows::default();
-    rows.spared_through = Some(embank_wire::LogIndex(7));
-    let (writer, staged) = (embank_wire::WriterId(1), Sequence(2));
-    let notice = embank_wire::ReplyBody::Waiting { writer, staged, hosts: Vec::new(), is_set_aside: true };
-    assert_eq!([hex(&encoded(&rows)), hex(&encoded(&notice))], ["0b9001070c", "0b3b0801100220013c0c"]);
-}
-
-#[test]
-fn the_arrivals_of_hosts_keep_their_bytes() {
-    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    let arrivals = vec![(TableId(1), LogIndex(2))];
-    let empty: embank_wire::RoundTag = frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap();
-    let tag = embank_wire::RoundTag { arrivals: arrivals.clone(), has_met: true, ..empty };
-    assert_eq!(
-        [hex(&encoded(&tag)), hex(&encoded(&Refusal::Met(arrivals)))],
-        ["0b5b080110025c60010c", "0b7b0b080110020c7c0c"]
-    );
-}
-
-#[test]
-fn what_a_host_says_of_its_wait_keeps_its_bytes() {
-    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    let mut rows = PushedRows::default();
-    rows.waited_ms = 7;
-    let tag = embank_wire::RoundTag {
-        unsent: vec![embank_wire::UnsentIds::new(
-            embank_rows::TableId(1),
-            [embank_rows::RowId(2)].into_iter(),
-        )],
-        ..frame::deserialize(&Bytes::from_static(&[0x0b, 0x0c])).unwrap()
-    };
-    assert_eq!(
-        [hex(&encoded(&rows)), hex(&encoded(&tag))],
-        ["0b9801070c", "0b6b0801120802000000000000006c0c"]
-    );
-    survives(tag);
-    let report =
-        embank_wire::activity::WorkerReport { jobs: vec![embank_wire::JobId(3)], ..Default::default() };
-    assert!(hex(&encoded(&report)).ends_with("18030c"), "{}", hex(&encoded(&report)));
+fn the_dates_that_format_5_logged_with_pushed_rows_are_skipped() {
+    let dated: [&[u8]; 3] = [
+        b"\x0b\x83\x01\x08\x03\x10\x04\x84\x01\x88\x01\x05\x0c",
+        b"\x0b\x68\x01\x70\x02\x78\x03\x90\x01\x07\x0c",
+        b"\x0b\x98\x01\x07\x0c",
+    ];
+    for bytes in dated {
+        assert_eq!(frame::deserialize(bytes), Ok(PushedRows::default()));
+        assert!(frame::deserialize::<PushedRows>(&bytes[..bytes.len() - 2]).is_err());
+    }
 }
 
 #[test]

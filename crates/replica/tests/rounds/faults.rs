@@ -58,7 +58,10 @@ impl Trainer {
         }
         let mut push = self.host.part(sequence, self.step, part, 0.0);
         push.tag.as_mut().unwrap().rates[0].1 = 1.0 / (10 + self.step) as f32;
-        RequestBody::Push(Push { tables: vec![TablePush { table: TABLE, rows: rows.finish() }], ..push })
+        RequestBody::Push(
+            Push { tables: vec![TablePush { table: TABLE, rows: rows.finish() }], ..push },
+            Default::default(),
+        )
     }
 
     /// Returns whether it has something new to send.

@@ -1,14 +1,17 @@
 //! Rounds on a primary and its backup, with hosts that are played by hand.
 
+mod authors;
 mod faults;
-mod fences;
 mod free;
+mod generations;
 mod retention;
 mod sizes;
 mod stalled;
 mod synchronous;
 mod turns;
+mod watermarks;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
@@ -17,9 +20,10 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Shard, ShardConfig};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{
-    Catalog, ClusterId, Found, History, JobId, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind,
-    Refusal, ReplyBody, Request, RequestBody, RequestId, RoundTag, Sequence, ServerId, Staleness, Step,
-    TableInfo, TablePush, TableRead, TableRows, Time, WantedRowsBuilder, WriterId, frame,
+    Attempt, Catalog, ClusterId, Found, History, JobId, Landmark, News, Part, Push, PushedRow,
+    PushedRowsBuilder, Read, ReadKind, Refusal, ReplyBody, Request, RequestBody, RequestId, RoundTag,
+    Sequence, ServerId, Staleness, Step, TableInfo, TablePush, TableRead, TableRows, Time, WantedRowsBuilder,
+    WriterId, frame,
 };
 
 const TABLE: TableId = TableId(1);
@@ -35,6 +39,10 @@ struct Cluster {
     primary: usize,
     now: Time,
     replies: Vec<(ConnectionId, ReplyBody)>,
+    /// That of each connection's latest reply.
+    news: BTreeMap<ConnectionId, News>,
+    /// What requests say that their host has seen.
+    seen: Landmark,
     /// What operators have been told.
     submitted: Vec<Result<(), Refusal>>,
     /// Whether the two cannot reach each other.
@@ -93,6 +101,8 @@ impl Cluster {
             primary: 1,
             now,
             replies,
+            news: BTreeMap::new(),
+            seen: Landmark::default(),
             submitted,
             is_cut,
             backed_up: None,
@@ -148,7 +158,10 @@ impl Cluster {
         }
         for output in outputs {
             match output {
-                Output::Reply(to, reply) => self.replies.push((to, reply.body)),
+                Output::Reply(to, reply) => {
+                    self.replies.push((to, reply.body));
+                    self.news.insert(to, reply.news);
+                }
                 Output::Submitted(_, outcome) => self.submitted.push(outcome),
                 Output::Peer(..) if self.is_cut => {}
                 Output::Peer(_, mut message) => {
@@ -197,7 +210,7 @@ impl Cluster {
     fn deliver(&mut self, from: ConnectionId, body: RequestBody) {
         let request = Request {
             fingerprint: Default::default(),
-            seen: Default::default(),
+            seen: self.seen,
             shard: ShardId(0),
             cluster: ClusterId(1),
             history: History(0),
@@ -214,7 +227,7 @@ impl Cluster {
 
     /// Sends a push, and takes what its host has been told by then.
     fn push(&mut self, host: Host, push: Push) -> Vec<ReplyBody> {
-        self.deliver(host.connection, RequestBody::Push(push));
+        self.deliver(host.connection, RequestBody::Push(push, Default::default()));
         self.told(host)
     }
 
@@ -267,13 +280,9 @@ impl Host {
             is_exact: false,
             steps_to_drain: 0,
             forecast: None,
-            was_cut_off: false,
-            arrivals: Vec::new(),
-            has_met: false,
-            unsent: Vec::new(),
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }
+        Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables, author: Default::default() }
     }
 
     fn read(self, kind: ReadKind, after: u64, format: Format, ids: impl IntoIterator<Item = u64>) -> Read {
@@ -287,6 +296,8 @@ impl Host {
             confirm: false,
             kind,
             tables,
+            author: Default::default(),
+            progress: Default::default(),
         }
     }
 
@@ -299,12 +310,7 @@ impl Host {
     }
 
     fn waiting(self, staged: u64, hosts: &[u32]) -> ReplyBody {
-        ReplyBody::Waiting {
-            writer: self.writer,
-            staged: Sequence(staged),
-            hosts: hosts.into(),
-            is_set_aside: false,
-        }
+        ReplyBody::Waiting { writer: self.writer, staged: Sequence(staged), hosts: hosts.into() }
     }
 }
 

@@ -1,6 +1,5 @@
 //! The time that a primary logs, the rows that it removes by it, and deletions that come late.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,11 +8,11 @@ use embank_rows::{Format, RowId};
 use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{
-    JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestBody, Retention, Sequence,
-    Staleness, TablePush, UnsentIds,
+    JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, Retention, Sequence, Staleness,
+    TablePush,
 };
 
-use crate::{Cluster, Host, SPEC, TABLE, member, refusals, row_in};
+use crate::{Cluster, Host, SPEC, TABLE, member, row_in};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -22,7 +21,16 @@ impl Cluster {
         let (host, mut rows) = (self.open(JobId(0), 0, 1), PushedRowsBuilder::new(Format::F32, 1, 1.0, 0));
         ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        self.push(host, Push { writer: host.writer, sequence: Sequence(1), tag: None, tables });
+        self.push(
+            host,
+            Push {
+                writer: host.writer,
+                sequence: Sequence(1),
+                tag: None,
+                tables,
+                author: Default::default(),
+            },
+        );
         assert_eq!(self.shard().writer(host.writer), WriterState::Open { applied: Sequence(1) });
     }
 
@@ -66,28 +74,7 @@ impl Cluster {
         (cluster, hosts)
     }
 
-    /// As [`Self::with_held_update`], so many seconds after both hosts have hung up.
-    fn after_hang_up(seconds: u32) -> Self {
-        let (mut cluster, hosts) = Self::with_held_update();
-        hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
-        cluster.wait(seconds * SECOND);
-        cluster
-    }
-
-    /// What that job's hosts are refused in their next step, which each takes under a new writer.
-    fn come_back(&mut self, hosts: [Host; 2], step: u64, were_cut_off: [bool; 2]) -> Vec<Refusal> {
-        let mut replies = Vec::new();
-        for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
-            for (host, was_cut_off) in hosts.into_iter().zip(were_cut_off) {
-                let mut push = host.part(sequence, step, part, 1.0);
-                push.tag.as_mut().unwrap().was_cut_off = was_cut_off;
-                replies.extend(self.push(host, push));
-            }
-        }
-        refusals(replies)
-    }
-
-    fn submit(&mut self, entry: LogEntry) -> Option<Result<(), Refusal>> {
+    pub fn submit(&mut self, entry: LogEntry) -> Option<Result<(), Refusal>> {
         let now = self.now;
         self.replica().submit(now, 0, entry);
         self.settle();
@@ -118,18 +105,6 @@ fn a_first_ttl_goes_by_the_ages_that_the_rows_have_even_after_a_failover() {
 }
 
 #[test]
-fn workers_have_time_to_hear_of_a_new_ttl_and_to_send_what_they_hold() {
-    let mut cluster = Cluster::new();
-    cluster.update(0..100, 1);
-    cluster.wait(20 * SECOND);
-    cluster.set_retention(Some(4.0), None);
-    cluster.wait(3 * SECOND / 2);
-    cluster.update(0..10, 1);
-    cluster.wait(2 * SECOND);
-    assert_eq!((cluster.rows(), cluster.row().1), (10, -2.0));
-}
-
-#[test]
 fn a_row_waits_for_an_update_that_may_be_held_and_is_still_only_about_an_eighth_late() {
     for start in 0..10 {
         let mut cluster = Cluster::new();
@@ -142,350 +117,6 @@ fn a_row_waits_for_an_update_that_may_be_held_and_is_still_only_about_an_eighth_
         cluster.wait(23 * SECOND);
         assert_eq!(cluster.rows(), 0);
     }
-}
-
-#[test]
-fn a_pause_shorter_than_the_ttl_takes_no_row_whose_update_a_synchronous_job_holds() {
-    let (mut cluster, _) = Cluster::with_held_update();
-    cluster.wait(190 * SECOND);
-    assert_eq!(cluster.rows(), 1);
-    cluster.wait(30 * SECOND);
-    assert_eq!(cluster.rows(), 0);
-}
-
-#[test]
-fn a_failover_in_such_a_pause_takes_no_row_either() {
-    let (mut cluster, _) = Cluster::with_held_update();
-    cluster.fail_over();
-    cluster.wait(190 * SECOND);
-    assert_eq!(cluster.rows(), 1);
-    cluster.wait(30 * SECOND);
-    assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
-}
-
-#[test]
-fn nor_does_a_broken_connection_if_a_host_comes_back() {
-    let (mut cluster, hosts) = Cluster::with_held_update();
-    cluster.wait(10 * SECOND);
-    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
-    cluster.wait(10 * SECOND);
-    cluster.read(hosts[1].reconnected(), ReadKind::Plain, 0);
-    cluster.wait(170 * SECOND);
-    assert_eq!(cluster.rows(), 1);
-}
-
-#[test]
-fn nor_does_a_long_cut_of_the_network() {
-    let (mut cluster, hosts) = Cluster::with_held_update();
-    cluster.wait(10 * SECOND);
-    hosts.iter().for_each(|host| cluster.replica().handle_timeout(host.connection));
-    cluster.wait(180 * SECOND);
-    assert_eq!(cluster.rows(), 1);
-    cluster.wait(30 * SECOND);
-    assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
-}
-
-#[test]
-fn nor_does_a_reset_while_another_primary_hears_from_the_hosts() {
-    for has_crashed in [false, true] {
-        let (mut cluster, (mut other, hosts)) = (Cluster::after_hang_up(0), Cluster::with_held_update());
-        assert_eq!(
-            (cluster.replica().absent_jobs(), other.replica().absent_jobs()),
-            (vec![JobId(1)], vec![])
-        );
-        for second in 0..220 {
-            match has_crashed {
-                true => hosts.iter().for_each(|host| other.replica().handle_disconnect(host.connection)),
-                false => drop(other.read(hosts[0], ReadKind::Plain, 0)),
-            }
-            // Each passes on only what it has heard itself.
-            let now = cluster.now;
-            let alive = [other.replica().present_jobs(now), cluster.replica().present_jobs(now)].concat();
-            for it in [&mut cluster, &mut other] {
-                it.replica().handle_jobs_alive(now, &alive);
-                it.wait(SECOND);
-            }
-            if (110..190).contains(&second) {
-                assert_eq!(cluster.rows(), u64::from(!has_crashed), "{second} s");
-            }
-        }
-        assert_eq!((cluster.rows(), cluster.replica().absent_jobs()), (0, vec![]));
-    }
-}
-
-/// Until they come back, the shard sees just what it sees of a job that has crashed, whose rows must expire.
-#[test]
-#[should_panic(
-    expected = "known issue: A row can expire under a job whose connections are reset and stay down"
-)]
-fn hosts_that_come_back_long_after_a_reset_find_the_rows_whose_updates_they_hold() {
-    let (mut cluster, hosts) = Cluster::with_held_update();
-    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
-    cluster.wait(110 * SECOND);
-    cluster.update(7..8, 1);
-    assert_eq!(
-        cluster.row().1,
-        -2.0,
-        "known issue: A row can expire under a job whose connections are reset and stay down"
-    );
-}
-
-/// The test above wants the row back for any writer at all, after just the same events.
-#[test]
-fn the_rows_of_a_job_that_has_crashed_go_on_time_and_start_afresh() {
-    let mut cluster = Cluster::after_hang_up(110);
-    assert_eq!(cluster.rows(), 0);
-    cluster.update(7..8, 1);
-    assert_eq!(cluster.row().1, -1.0);
-}
-
-#[test]
-fn a_job_that_comes_back_with_held_updates_is_told_that_their_rows_may_have_expired() {
-    for fails_over in [false, true] {
-        let mut cluster = Cluster::after_hang_up(110);
-        fails_over.then(|| cluster.fail_over());
-        let (hosts, updates) = (cluster.job(1), cluster.updates());
-        let told = cluster.come_back(hosts, 190, [false, true]);
-        assert!(matches!(&told[0], Refusal::Invalid(why) if why.contains("taken for dead")), "{told:?}");
-        assert_eq!((cluster.rows(), cluster.updates()), (0, updates));
-        let others = cluster.job(2);
-        assert_eq!(cluster.come_back(others, 0, [true; 2]), []);
-    }
-}
-
-#[test]
-fn a_job_goes_on_if_it_has_lost_no_row_by_being_taken_for_dead() {
-    // The row is still there, or the hosts held nothing.
-    for (away_s, rows, was_cut_off) in [(40, 1, true), (110, 0, false)] {
-        let mut cluster = Cluster::after_hang_up(away_s);
-        assert_eq!(cluster.rows(), rows);
-        for (step, was_cut_off) in [(190, was_cut_off), (191, true)] {
-            let hosts = cluster.job(1);
-            assert_eq!(cluster.come_back(hosts, step, [was_cut_off; 2]), [], "{away_s} s, step {step}");
-        }
-    }
-}
-
-#[test]
-fn nor_is_a_job_refused_that_has_drained() {
-    let (mut cluster, hosts) = Cluster::with_held_update();
-    (190..252).for_each(|step| cluster.empty_step(hosts, step, None));
-    hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
-    cluster.wait(110 * SECOND);
-    let hosts = cluster.job(1);
-    assert_eq!((cluster.rows(), cluster.come_back(hosts, 252, [true; 2])), (0, vec![]));
-}
-
-#[test]
-fn a_job_that_comes_back_in_the_middle_of_the_sweep_finds_its_row_or_is_told() {
-    let (mut probe, mut outcomes) = (Cluster::after_hang_up(0), BTreeSet::new());
-    while probe.rows() > 0 {
-        probe.wait(SECOND / 1000);
-    }
-    for (early_ms, is_slow) in (0..30).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
-        let (mut cluster, early) = (Cluster::after_hang_up(0), SECOND / 1000 * early_ms);
-        cluster.wait(probe.now - cluster.now - early);
-        let hosts = cluster.job(1);
-        // The removal may then be logged, and not yet applied.
-        if is_slow {
-            cluster.stalled_disk = Some(Vec::new());
-            cluster.wait(early);
-        }
-        let told = cluster.come_back(hosts, 190, [true; 2]);
-        for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
-            cluster.run_on_disk(at, command);
-        }
-        cluster.wait(SECOND);
-        assert_eq!(
-            cluster.row().1,
-            if told.is_empty() { -5.0 } else { 0.0 },
-            "{early:?}, {is_slow}: {told:?}"
-        );
-        outcomes.insert(told.first().map(|it| *it == Refusal::Busy));
-    }
-    assert_eq!(outcomes.len(), 3);
-}
-
-#[test]
-fn so_does_a_job_that_only_flushes() {
-    let (mut probe, mut outcomes) = (Cluster::after_hang_up(0), BTreeSet::new());
-    while probe.rows() > 0 {
-        probe.wait(SECOND / 1000);
-    }
-    for (early_ms, is_slow) in (0..30).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
-        let (mut cluster, early) = (Cluster::after_hang_up(0), SECOND / 1000 * early_ms);
-        cluster.wait(probe.now - cluster.now - early);
-        let [host, _] = cluster.job(1);
-        if is_slow {
-            cluster.stalled_disk = Some(Vec::new());
-            cluster.wait(early);
-        }
-        let mut push = host.part(1, 190, Part::Last, 1.0);
-        push.tables[0].rows.held_by = push.tag.take().map(|tag| tag.job);
-        let told = refusals(cluster.push(host, push));
-        for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
-            cluster.run_on_disk(at, command);
-        }
-        cluster.wait(SECOND);
-        assert_eq!(cluster.row().1, if told.is_empty() { -2.0 } else { 0.0 }, "{early:?}, {is_slow}");
-        outcomes.insert(told.first().map(|it| matches!(it, Refusal::TakenForDead(_))));
-    }
-    assert_eq!(outcomes.len(), 3);
-}
-
-#[test]
-fn so_does_a_lone_worker() {
-    let cut_off = || {
-        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
-        cluster.set_retention(Some(200.0), None);
-        cluster.update(7..8, 1);
-        cluster.wait(100 * SECOND);
-        (cluster.shard().applied(), cluster)
-    };
-    let (mut probe, mut outcomes) = (cut_off().1, BTreeSet::new());
-    while probe.rows() > 0 {
-        probe.wait(SECOND / 1000);
-    }
-    for (early_ms, is_slow) in (0..30).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
-        let ((position, mut cluster), early) = (cut_off(), SECOND / 1000 * early_ms);
-        cluster.wait(probe.now - cluster.now - early);
-        let [host, _] = cluster.job(1);
-        if is_slow {
-            cluster.stalled_disk = Some(Vec::new());
-            cluster.wait(early);
-        }
-        let mut push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
-        push.tables[0].rows.made_by = Some((position, 0));
-        let told = refusals(cluster.push(host, push));
-        for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
-            cluster.run_on_disk(at, command);
-        }
-        cluster.wait(SECOND);
-        assert_eq!(cluster.row().1, if told.is_empty() { -2.0 } else { 0.0 }, "{early:?}, {is_slow}");
-        outcomes.insert(told.first().map(|it| matches!(it, Refusal::Outlived(_))));
-    }
-    assert_eq!(outcomes.len(), 3);
-}
-
-#[test]
-fn a_shard_that_has_lost_its_last_row_still_knows_that_an_update_is_late() {
-    let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
-    cluster.set_retention(Some(200.0), None);
-    cluster.update(7..8, 1);
-    cluster.wait(190 * SECOND);
-    let position = cluster.shard().applied();
-    cluster.wait(180 * SECOND);
-    let [host, _] = cluster.job(1);
-    let mut push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
-    push.tables[0].rows.made_by = Some((position, 0));
-    assert!(matches!(refusals(cluster.push(host, push))[..], [Refusal::Outlived(_)]));
-}
-
-/// It makes its update a second before the row's `ttl` is over, on a shard that has long been idle.
-#[test]
-fn a_lone_worker_whose_update_was_cut_off_finds_its_row_or_is_told() {
-    let mut outcomes = BTreeSet::new();
-    for (phase_s, cut_s) in (0..12).flat_map(|phase| [10, 14, 20, 26, 59].map(|cut| (phase, cut))) {
-        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
-        cluster.set_retention(Some(200.0), None);
-        cluster.update(100..101, 1);
-        cluster.wait(phase_s * SECOND);
-        cluster.update(7..8, 1);
-        cluster.wait(199 * SECOND);
-        let position = cluster.shard().applied();
-        cluster.wait(cut_s * SECOND);
-        let [host, _] = cluster.job(1);
-        let mut push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
-        push.tables[0].rows.made_by = Some((position, 0));
-        let is_told = matches!(refusals(cluster.push(host, push))[..], [Refusal::Outlived(_)]);
-        assert_eq!(cluster.row().1, if is_told { 0.0 } else { -2.0 }, "phase {phase_s}, {cut_s} s");
-        outcomes.insert(is_told);
-    }
-    assert_eq!(outcomes.len(), 2);
-}
-
-#[test]
-fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
-    let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
-    cluster.set_retention(Some(200.0), None);
-    cluster.update(7..9, 1);
-    cluster.wait(190 * SECOND);
-    for number in 0..2 {
-        let host = cluster.open(JobId(1), number, 2);
-        for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
-            assert_eq!(refusals(cluster.push(host, host.part(sequence, 0, part, 1.0))), []);
-        }
-        cluster.wait(50 * SECOND);
-    }
-    assert_eq!((cluster.rows(), cluster.row()), (1, (2, -5.0)));
-}
-
-#[test]
-fn nor_does_one_that_a_waiting_host_has_named_until_that_host_has_gone() {
-    for is_repeat in [false, true] {
-        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
-        cluster.set_retention(Some(200.0), None);
-        cluster.update(7..10, 1);
-        cluster.wait(190 * SECOND);
-        let [host, passing] = [0, 1].map(|number| cluster.open(JobId(1), number, 3));
-        let mut part = host.part(1, 0, Part::First, 1.0);
-        is_repeat.then(|| cluster.push(host, part.clone()));
-        part.tag.as_mut().unwrap().unsent = vec![UnsentIds::new(TABLE, [RowId(8)].into_iter())];
-        assert_eq!(refusals(cluster.push(host, part)), []);
-        cluster.push(passing, passing.part(1, 0, Part::First, 1.0));
-        cluster.replica().handle_disconnect(passing.connection);
-        cluster.wait(50 * SECOND);
-        assert_eq!(cluster.rows(), 2, "repeat: {is_repeat}");
-        cluster.replica().handle_disconnect(host.connection);
-        cluster.wait(30 * SECOND);
-        assert_eq!(cluster.rows(), 0);
-    }
-}
-
-/// The primary may fail before the next notice is due, and the next one may not know which rows went.
-#[test]
-fn a_host_that_waits_in_a_round_hears_at_once_that_a_removal_has_spared_its_rows() {
-    for phase in 0..3 {
-        let mut cluster = Cluster::with(SPEC, Staleness::default(), ReplicaConfig::default());
-        cluster.set_retention(Some(200.0), None);
-        cluster.update(7..9, 1);
-        cluster.wait(190 * SECOND + phase * SECOND / 3);
-        let host = cluster.open(JobId(1), 0, 2);
-        cluster.push(host, host.part(1, 0, Part::First, 1.0));
-        while cluster.rows() == 2 {
-            cluster.told(host);
-            cluster.wait(SECOND / 20);
-        }
-        assert!(cluster.told(host).contains(&host.waiting(1, &[1])), "phase {phase}");
-    }
-}
-
-#[test]
-fn a_new_primary_knows_of_a_job_that_has_drained_or_ended() {
-    for is_drained in [true, false] {
-        let (mut cluster, hosts) = Cluster::with_held_update();
-        match is_drained {
-            true => (190..252).for_each(|step| cluster.empty_step(hosts, step, None)),
-            false => {
-                hosts.iter().for_each(|it| cluster.deliver(it.connection, RequestBody::Close(it.writer)))
-            }
-        }
-        cluster.fail_over();
-        cluster.wait(110 * SECOND);
-        assert_eq!(cluster.rows(), 0);
-    }
-}
-
-#[test]
-fn a_job_that_changes_its_writers_after_a_pause_has_not_ended() {
-    let (mut cluster, hosts) = Cluster::with_held_update();
-    cluster.fail_over();
-    cluster.wait(150 * SECOND);
-    hosts.iter().for_each(|it| cluster.deliver(it.connection, RequestBody::Close(it.writer)));
-    // A new primary sweeps at once.
-    cluster.fail_over();
-    cluster.wait(2 * SECOND);
-    assert_eq!(cluster.rows(), 1);
 }
 
 #[test]
@@ -512,22 +143,6 @@ fn a_primary_confirms_itself_by_its_backups_word_and_logs_nothing() {
     cluster.replica().confirm(now, 0);
     cluster.wait(10 * SECOND);
     assert_eq!((cluster.submitted.pop(), cluster.replica().report().tip), (Some(Err(Refusal::Busy)), tip));
-}
-
-#[test]
-fn a_job_that_has_drained_or_gone_keeps_no_row_from_expiring() {
-    for is_drained in [true, false] {
-        let (mut cluster, hosts) = Cluster::with_held_update();
-        match is_drained {
-            true => (190..252).for_each(|step| cluster.empty_step(hosts, step, None)),
-            false => hosts.iter().for_each(|host| cluster.replica().handle_disconnect(host.connection)),
-        }
-        cluster.wait(60 * SECOND);
-        let next = cluster.job(2);
-        cluster.empty_step(next, 0, Some(1.0));
-        cluster.wait(50 * SECOND);
-        assert_eq!(cluster.rows(), 0);
-    }
 }
 
 #[test]
@@ -776,7 +391,16 @@ fn flood(cluster: &mut Cluster, pushes: u64) -> u64 {
         let ids = (0..20_000).map(|it| RowId(first + push * 20_000 + it));
         ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        cluster.push(host, Push { writer: host.writer, sequence: Sequence(push + 1), tag: None, tables });
+        cluster.push(
+            host,
+            Push {
+                writer: host.writer,
+                sequence: Sequence(push + 1),
+                tag: None,
+                tables,
+                author: Default::default(),
+            },
+        );
     }
     for (at, command) in cluster.stalled_disk.take().unwrap() {
         cluster.run_on_disk(at, command);

@@ -143,7 +143,7 @@ fn ids_that_are_counted_elsewhere_while_a_round_is_open_may_need_room_for_rows()
     assert_eq!(cluster.push(other, rows(plain(other, 1))), [other.acknowledged(1)]);
     for (host, sequence, part) in [(b, 1, Part::First), (b, 2, Part::Last), (a, 2, Part::Last)] {
         let part = with_rows(host.part(sequence, 0, part, 1.0), WIDE.dim, 0..0);
-        cluster.deliver(host.connection, RequestBody::Push(part));
+        cluster.deliver(host.connection, RequestBody::Push(part, Default::default()));
     }
     assert_eq!(refusals(cluster.told(a)).first(), Some(&Refusal::Full(Full::Memory(ServerId(0)))));
 }

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use embank_replica::ReplicaConfig;
 use embank_rows::Format;
-use embank_wire::{
-    Part, Push, ReadKind, Refusal, ReplyBody, RequestBody, RequestId, Sequence, Staleness, Step,
-};
+use embank_wire::{Part, Push, ReadKind, Refusal, ReplyBody, RequestBody, RequestId, Staleness, Step};
 
 use crate::sizes::{WIDE, with_little_room, with_rows};
 use crate::{Cluster, EXPIRY, Host, refusals};
@@ -59,7 +57,7 @@ fn a_stalled_round_gives_up_its_room_and_is_applied_once_when_its_host_comes() {
     let ([early, _], [healthy]) = (cluster.job(1), cluster.job(2));
     let send = |cluster: &mut Cluster, host, rows| {
         for part in [first(host, 0, rows), last(host, 0)] {
-            cluster.deliver(host.connection, RequestBody::Push(part));
+            cluster.deliver(host.connection, RequestBody::Push(part, Default::default()));
         }
     };
     send(&mut cluster, early, ROWS);
@@ -67,15 +65,8 @@ fn a_stalled_round_gives_up_its_room_and_is_applied_once_when_its_host_comes() {
         cluster.wait(EXPIRY / 2);
         step_alone(&mut cluster, healthy, step);
         let told = cluster.told(early);
-        let has_room = step == 0;
-        let set_aside = ReplyBody::Waiting {
-            writer: early.writer,
-            staged: Sequence(2),
-            hosts: vec![1],
-            is_set_aside: true,
-        };
-        let is_right = |it: &ReplyBody| *it == set_aside || (has_room && *it == early.waiting(2, &[1]));
-        assert!(!told.is_empty() && told.iter().all(is_right), "{told:?}");
+        assert!(!told.is_empty() && told.iter().all(|it| *it == early.waiting(2, &[1])), "{told:?}");
+        assert!(cluster.replica().stats().rows_set_aside > 0);
     }
     assert!(cluster.replica().stats().held_bytes < 1000);
     cluster.wait(SECOND);
@@ -116,7 +107,7 @@ fn a_round_that_never_fits_cannot_keep_a_slow_job_from_its_step() {
                 assert!(matches!(told[..], [Refusal::Full(_)]), "{told:?}");
             }
             for part in [first(host, 0, rows), last(host, 0)] {
-                cluster.deliver(host.connection, RequestBody::Push(part));
+                cluster.deliver(host.connection, RequestBody::Push(part, Default::default()));
             }
         }
         cluster.updates() > before
@@ -163,7 +154,7 @@ fn the_reads_that_wait_for_a_stalled_round_leave_room_for_other_jobs() {
         cluster.push(a, first(a, 0, 1));
         assert_eq!(cluster.read(a, kind, 1), []);
         for (host, part) in [(b, first(b, 0, 1)), (a, last(a, 0)), (b, last(b, 0))] {
-            cluster.deliver(host.connection, RequestBody::Push(part));
+            cluster.deliver(host.connection, RequestBody::Push(part, Default::default()));
         }
         assert!(cluster.told(a).iter().any(|it| matches!(it, ReplyBody::Rows(_))));
     }

@@ -27,6 +27,7 @@ fn a_few_changes_in_a_large_table_are_found_at_once_even_after_their_rows_have_m
         table: TABLE,
         ids: (200_000..300_000).map(RowId).collect(),
         cause: Default::default(),
+        cut: Default::default(),
     });
     let (since, ids) = (logged.shard.applied(), vec![0, 63, 64, 150_001, ROWS - 5000, ROWS - 1]);
     logged.apply(push(TABLE, writer, 2, &Vec::from_iter(ids.iter().map(|&id| (id, 1.0)))));

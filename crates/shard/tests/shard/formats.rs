@@ -1,15 +1,17 @@
 //! The bytes of the log. Fields are numbered by their order, so moving one would make old logs mean something else.
 
+use std::time::Duration;
+
 use embank_rows::{
     Format, Init, KeptGradient, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Uses, Version,
 };
-use embank_shard::{Deletion, LogEntry, Round, RowBlockBuilder, RowHeader, ShardConfig};
+use embank_shard::{Deletion, Loader, LogEntry, Round, RowBlockBuilder, RowHeader, ShardConfig};
 use embank_wire::control::{DeletionId, DeletionTicket};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
-    Catalog, Forecast, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder,
-    RemovalCause, Retention, RetentionCounts, RoundTag, Sequence, Staleness, Step, TableInfo, TablePush,
-    Verdict, WriterId,
+    Author, Catalog, FenceStage, Forecast, History, JobId, LogIndex, Moment, Part, Push, PushedRow,
+    PushedRows, PushedRowsBuilder, RemovalCause, Retention, RetentionCounts, RoundTag, Sequence, Staleness,
+    Step, TableInfo, TablePush, Verdict, WriterId,
 };
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
@@ -44,7 +46,8 @@ fn entries() -> Vec<LogEntry> {
     rows.add_update(PushedRow { id: RowId(12), updates: 13, occurrences: 14 }, update, Precision::FINEST, 0);
     let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
     let overwrite = vec![TablePush { table: TableId(39), rows: PushedRows::default().into_overwrite() }];
-    let push = Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables };
+    let push =
+        Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables, author: Default::default() };
     let rates = vec![(TableId(18), 2.0)];
     let tag = RoundTag {
         job: JobId(19),
@@ -56,10 +59,6 @@ fn entries() -> Vec<LogEntry> {
         is_exact: true,
         steps_to_drain: 0,
         forecast: None,
-        was_cut_off: false,
-        arrivals: Vec::new(),
-        has_met: false,
-        unsent: Vec::new(),
     };
     let part = Push { tag: Some(tag), ..push.clone() };
 
@@ -84,7 +83,12 @@ fn entries() -> Vec<LogEntry> {
         LogEntry::Push(Push { tables: Vec::new(), ..part.clone() }),
         LogEntry::Close { writer: WriterId(31) },
         LogEntry::Load { table: TableId(32), rows: block.finish() },
-        LogEntry::Remove { table: TableId(33), ids: vec![RowId(34), RowId(35)], cause: Default::default() },
+        LogEntry::Remove {
+            table: TableId(33),
+            ids: vec![RowId(34), RowId(35)],
+            cause: Default::default(),
+            cut: Default::default(),
+        },
         LogEntry::Round(Round { rules: 0, ..Round::new(Some(Step(20)), 22, vec![part]) }),
         LogEntry::Resume(vec![ResumedTable {
             table: TableId(36),
@@ -101,7 +105,13 @@ fn push_with_verdicts(kept: KeptGradient) -> LogEntry {
     let mut rows = PushedRows::default();
     rows.set_verdicts(vec![(1, Verdict::Admit(kept)), (6, Verdict::Count(KeptGradient(0)))]);
     let tables = vec![TablePush { table: TableId(43), rows }];
-    LogEntry::Push(Push { writer: WriterId(0), sequence: Sequence(0), tag: None, tables })
+    LogEntry::Push(Push {
+        writer: WriterId(0),
+        sequence: Sequence(0),
+        tag: None,
+        tables,
+        author: Default::default(),
+    })
 }
 
 /// A part that has a forecast, and the round of two such parts, which has their overlaps in its place.
@@ -118,12 +128,14 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
             is_exact: false,
             steps_to_drain: 54,
             forecast: Some(Forecast { pushes, reads, is_compact: true }),
-            was_cut_off: false,
-            arrivals: Vec::new(),
-            has_met: false,
-            unsent: Vec::new(),
         };
-        Push { writer: WriterId(55), sequence: Sequence(56), tag: Some(tag), tables: Vec::new() }
+        Push {
+            writer: WriterId(55),
+            sequence: Sequence(56),
+            tag: Some(tag),
+            tables: Vec::new(),
+            author: Default::default(),
+        }
     };
     let first = part(0, &[(57, 58), (57, 59), (60, 58)], &[(57, 61), (60, 62)]);
     // Among so many the filter makes a few mistakes, and those pin its hash.
@@ -142,7 +154,12 @@ fn entries_of_retention() -> Vec<LogEntry> {
         rows_evicted: 47,
         rows_deleted: 48,
     };
-    let remove = |cause| LogEntry::Remove { table: TableId(50).candidates(), ids: Vec::new(), cause };
+    let remove = |cause| LogEntry::Remove {
+        table: TableId(50).candidates(),
+        ids: Vec::new(),
+        cause,
+        cut: Default::default(),
+    };
     vec![
         LogEntry::Catalog(Catalog { tables, ..Catalog::default() }),
         push_with_verdicts(KeptGradient(0)),
@@ -165,7 +182,14 @@ fn each_kind_of_entry_keeps_its_bytes() {
 fn a_deletion_and_a_round_under_the_present_rules_keep_their_bytes() {
     let ticket = DeletionTicket { id: DeletionId(4), history: History(5), position: LogIndex(6) };
     let (ids, candidates, abandoned) = (vec![RowId(2)], vec![RowId(3)], vec![DeletionId(7)]);
-    let deletion = LogEntry::Delete(Deletion { table: TableId(1), ids, candidates, ticket, abandoned });
+    let deletion = LogEntry::Delete(Deletion {
+        table: TableId(1),
+        ids,
+        candidates,
+        ticket,
+        abandoned,
+        moves_moment: Default::default(),
+    });
     let round = Round::new(Some(Step(8)), 9, Vec::new());
     let earlier = LogEntry::Round(Round { rules: 1, ..round.clone() });
     let entries = [deletion, earlier, LogEntry::Round(round), LogEntry::ShortenLeases(TableId(10))];
@@ -187,13 +211,12 @@ fn a_round_that_was_logged_before_there_were_overlaps_is_still_read() {
         "0b43081410161b081215000000401c230810101123080f130801150000003f1a080c0000",
         "00000000002209770d00260b0000803e2a03023c7e3204000000401424242801440c"
     );
-    let bytes = (0..hex.len()).step_by(2).map(|i| u8::from_str_radix(&hex[i..i + 2], 16).unwrap());
     let Some(LogEntry::Round(round)) = entries().into_iter().find(|it| matches!(it, LogEntry::Round(_)))
     else {
         unreachable!()
     };
     let expected = LogEntry::Round(Round { overlaps: Default::default(), ..round });
-    assert_eq!(LogEntry::decode(&bytes.collect()), Ok(expected));
+    assert_eq!(LogEntry::decode(&unhex(hex)), Ok(expected));
 }
 
 #[test]
@@ -202,7 +225,13 @@ fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
     (0..300_000)
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: u32::MAX }, &[1.0], 0));
     let tables = vec![TablePush { table: TableId(u32::MAX), rows: rows.finish() }; 3];
-    let push = Push { writer: WriterId(u64::MAX), sequence: Sequence(u64::MAX), tag: None, tables };
+    let push = Push {
+        writer: WriterId(u64::MAX),
+        sequence: Sequence(u64::MAX),
+        tag: None,
+        tables,
+        author: Author(u64::MAX),
+    };
     let entry = LogEntry::Round(Round::new(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
     assert!(entry.encode().len() <= entry.bytes());
 }
@@ -221,14 +250,66 @@ fn a_shards_header_keeps_its_bytes() {
     for writer in [logged.open(), logged.open()] {
         logged.apply(LogEntry::Close { writer });
     }
-    for _ in 0..33 {
-        logged.apply(LogEntry::Remove {
-            table: crate::TABLE,
-            ids: vec![RowId(9)],
-            cause: RemovalCause::Expired,
-        });
+    logged.apply(LogEntry::Remove {
+        table: crate::TABLE,
+        ids: vec![RowId(9)],
+        cause: RemovalCause::Expired,
+        cut: LogIndex(3),
+    });
+    logged.apply(crate::fence(4, FenceStage::ResetState));
+    logged.apply(crate::fence(5, FenceStage::Enforce));
+    logged.apply(crate::fence(6, FenceStage::Announce));
+    let writer = logged.open();
+    logged.apply(LogEntry::Silence { writer, lasted: Duration::from_secs(7) });
+    for author in [20, 21].map(Author) {
+        let mut push = logged.part(writer, None, vec![crate::block(crate::TABLE, 1, &[(1, 1.0)])]);
+        push.tables[0].rows.new_steps = 15;
+        logged.apply(LogEntry::Push(Push { tag: None, author, ..push }));
     }
     let header = logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap();
     let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
     assert_eq!(String::from_iter(header.chunks(32).map(line)), include_str!("header.hex"));
+}
+
+fn unhex(hex: &str) -> bytes::Bytes {
+    (0..hex.len()).step_by(2).map(|i| u8::from_str_radix(&hex[i..i + 2], 16).unwrap()).collect()
+}
+
+#[test]
+fn what_format_6_has_added_to_entries_keeps_its_bytes() {
+    let mut rows = PushedRows::default().into_whole_rows();
+    rows.new_steps = 1;
+    let (writer, table, tables) = (WriterId(2), TableId(3), vec![TablePush { table: TableId(3), rows }]);
+    let entries = [
+        LogEntry::Push(Push { writer, sequence: Sequence(4), tag: None, tables, author: Author(5) }),
+        LogEntry::Remove { table, ids: Vec::new(), cause: RemovalCause::Expired, cut: LogIndex(6) },
+        LogEntry::Delete(Deletion { moves_moment: true, ..Deletion::default() }),
+        LogEntry::Resume(vec![ResumedTable { moment: Moment(7), steps: 8, ..Default::default() }]),
+        crate::fence(9, FenceStage::ResetState),
+        LogEntry::Silence { writer, lasted: Duration::from_secs(10) },
+    ];
+    let pinned = [
+        "0b2308021004230803134002a0010114242805240c",
+        "0b3b0803180120063c0c",
+        "0b5b30015c0c",
+        "0b4b0b300738080c4c0c",
+        "0b8b011001180920038c010c",
+        "0b9301080213080a1494010c",
+    ];
+    assert_eq!(entries.each_ref().map(LogEntry::encode), pinned.map(unhex));
+}
+
+/// That header is of a shard that has lost a row to its `ttl` 33 times, and forgotten one of two writers.
+#[test]
+fn a_header_of_format_5_is_read_and_its_fences_replay_as_nothing() {
+    let header = unhex(&include_str!("header-5.hex").replace('\n', ""));
+    let loader = Loader::new(crate::config(), Default::default(), header).unwrap();
+    let (mut shard, _) = loader.finish(LogIndex(39)).unwrap();
+    let stats = shard.table_stats(crate::TABLE).unwrap();
+    assert_eq!(stats.retention.rows_expired, 33);
+    assert_eq!(shard.writer(WriterId(4)), embank_shard::WriterState::Closed { applied: Sequence(0) });
+    for entry in ["0b68010c", "0b7b080510017c0c", "0b8001010c"] {
+        shard.apply(shard.applied().next(), &LogEntry::decode(&unhex(entry)).unwrap());
+    }
+    assert_eq!(shard.table_stats(crate::TABLE), Some(stats));
 }

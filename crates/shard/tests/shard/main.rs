@@ -5,6 +5,7 @@ mod extents;
 mod forecasts;
 mod formats;
 mod leases;
+mod moments;
 mod pushes;
 mod retention;
 mod rounds;
@@ -12,10 +13,11 @@ mod scans;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Admission, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
+use embank_wire::transfer::TableStats;
 use embank_wire::{
-    Catalog, Found, History, JobId, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal,
-    ReplyBody, RequestId, RoundTag, RowLease, Sequence, Staleness, Step, Subject, TableInfo, TablePush,
-    TableRead, TableRows, WantedRow, WantedRowsBuilder, WriterId,
+    Catalog, Fence, FenceStage, Found, Generation, History, JobId, Part, Push, PushedRow, PushedRowsBuilder,
+    Read, ReadKind, Refusal, ReplyBody, RequestId, RoundTag, RowLease, Sequence, Staleness, Step, Subject,
+    TableInfo, TablePush, TableRead, TableRows, WantedRow, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -108,12 +110,14 @@ impl Logged {
             is_exact: false,
             steps_to_drain: 0,
             forecast: None,
-            was_cut_off: false,
-            arrivals: Vec::new(),
-            has_met: false,
-            unsent: Vec::new(),
         };
-        Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
+        Push {
+            writer,
+            sequence: Sequence(self.applied(writer) + 1),
+            tag: Some(tag),
+            tables,
+            author: Default::default(),
+        }
     }
 
     /// Applies a round of a job of so many `hosts`, of which one brings these rows.
@@ -150,6 +154,11 @@ impl Logged {
         }
     }
 
+    /// A table's statistics, but for its moment.
+    fn counts(&self, table: TableId) -> Option<TableStats> {
+        Some(TableStats { moment: Default::default(), ..self.shard.table_stats(table)? })
+    }
+
     fn clock(&self) -> u64 {
         let rows = self.shard.read(&read(ReadKind::Plain, Default::default(), Format::F32), None).unwrap();
         let [TableRows::Found { clock, .. }] = rows.tables[..] else { panic!("{rows:?}") };
@@ -177,7 +186,16 @@ impl Answer {
 
 fn read(kind: ReadKind, wanted: WantedRowsBuilder, format: Format) -> Read {
     let tables = vec![TableRead { table: TABLE, revision: 1, rows: wanted.finish(format) }];
-    Read { id: RequestId(1), writer: None, after: Sequence(0), confirm: false, kind, tables }
+    Read {
+        id: RequestId(1),
+        writer: None,
+        after: Sequence(0),
+        confirm: false,
+        kind,
+        tables,
+        author: Default::default(),
+        progress: Default::default(),
+    }
 }
 
 /// One update at rate 1 for each `(id, gradient)`, from so many `occurrences`.
@@ -192,5 +210,20 @@ fn block(table: TableId, occurrences: u32, rows: &[(u64, f32)]) -> TablePush {
 /// A plain push of one such block.
 fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, f32)]) -> LogEntry {
     let tables = vec![block(table, 1, rows)];
-    LogEntry::Push(Push { writer, sequence: Sequence(sequence), tag: None, tables })
+    LogEntry::Push(Push {
+        writer,
+        sequence: Sequence(sequence),
+        tag: None,
+        tables,
+        author: Default::default(),
+    })
+}
+
+fn fence(generation: u64, stage: FenceStage) -> LogEntry {
+    LogEntry::Fence(Fence {
+        history: History(0),
+        tables: vec![TABLE],
+        generation: Generation(generation),
+        stage,
+    })
 }

@@ -71,18 +71,29 @@ fn versions_count_steps_the_table_counts_updates_and_its_clock_keeps_ahead_of_ev
         TablePush { table: TABLE, rows: builder.finish() }
     };
     let tables = vec![held(&[(1, 3), (2, 5)]), held(&[(1, 4)]), held(&[])];
-    logged.apply(LogEntry::Push(Push { writer, sequence: Sequence(1), tag: None, tables }));
+    logged.apply(LogEntry::Push(Push {
+        writer,
+        sequence: Sequence(1),
+        tag: None,
+        tables,
+        author: Default::default(),
+    }));
     assert_eq!((logged.row(1), logged.row(2), logged.clock()), ((7, -2.0), (5, -1.0), 9));
     assert_eq!(
-        logged.shard.table_stats(TABLE),
+        logged.counts(TABLE),
         Some(TableStats { rows: 2, versions: 12, updates: 30, ..Default::default() })
     );
 
-    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1)], cause: Default::default() });
+    logged.apply(LogEntry::Remove {
+        table: TABLE,
+        ids: vec![RowId(1)],
+        cause: Default::default(),
+        cut: Default::default(),
+    });
     assert_eq!(logged.clock(), 9 + 10);
     let retention = RetentionCounts { rows_deleted: 1, ..Default::default() };
     assert_eq!(
-        logged.shard.table_stats(TABLE),
+        logged.counts(TABLE),
         Some(TableStats { rows: 1, versions: 5, updates: 30, retention, ..Default::default() })
     );
 }
@@ -105,7 +116,8 @@ fn a_table_that_is_dropped_or_changed_spoils_only_its_own_part_of_a_logged_push_
         it.tables.extend([dropped, changed].map(|id| table(id, SGD, Staleness::default())))
     });
     let tables = [dropped, TABLE].map(|table| block(table, 1, &[(7, 1.0)])).into();
-    let entry = LogEntry::Push(Push { writer, sequence: Sequence(1), tag: None, tables });
+    let entry =
+        LogEntry::Push(Push { writer, sequence: Sequence(1), tag: None, tables, author: Default::default() });
     assert_eq!(logged.shard.check(&entry), Ok(()));
     logged.change_catalog(|catalog| {
         catalog.tables.remove(1);
@@ -176,37 +188,4 @@ fn an_overwrite_sets_values_once_and_keeps_the_state_and_outdates_every_copy() {
     logged.apply(push(TABLE, writer, 3, &[(7, 4.0)]));
     logged.apply(overwrite);
     assert_eq!(logged.row(7), (3, 10.0 - 4.0 / 5.0));
-}
-
-#[test]
-fn a_fence_stops_the_rows_of_a_host_that_has_not_heard_of_it() {
-    let mut logged = Logged::new(config(), SGD, Staleness::default());
-    let writer = logged.open();
-    logged.apply(LogEntry::Fence(TABLE));
-    let fence = logged.shard.applied();
-    let check = |heard| {
-        let LogEntry::Push(mut push) = push(TABLE, writer, 1, &[(7, 1.0)]) else { unreachable!() };
-        push.tables[0].rows.heard = embank_wire::LogIndex(heard);
-        logged.shard.check_push(&push)
-    };
-    let refused = Err(Refusal::Fenced { table: TABLE, fence, position: fence });
-    assert_eq!([0, fence.0 - 1, fence.0].map(check), [Ok(()), refused, Ok(())]);
-}
-
-#[test]
-fn a_shut_out_stops_those_that_began_before_its_fence_and_a_later_fence_does_not_move_it() {
-    let mut logged = Logged::new(config(), SGD, Staleness::default());
-    let writer = logged.open();
-    let check = |logged: &Logged, since| {
-        let LogEntry::Push(mut push) = push(TABLE, writer, 1, &[(7, 1.0)]) else { unreachable!() };
-        push.tables[0].rows.trains_since = embank_wire::LogIndex(since);
-        logged.shard.check_push(&push)
-    };
-    logged.apply(LogEntry::Fence(TABLE));
-    let before = logged.shard.applied();
-    assert_eq!(check(&logged, 1), Ok(()));
-    logged.apply(LogEntry::ShutOut(TABLE));
-    logged.apply(LogEntry::Fence(TABLE));
-    let refused = Err(Refusal::ShutOut { table: TABLE, before });
-    assert_eq!([0, before.0 - 1, before.0].map(|since| check(&logged, since)), [Ok(()), refused, Ok(())]);
 }

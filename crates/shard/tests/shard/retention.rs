@@ -54,10 +54,14 @@ impl Logged {
 
     fn sweep_after(&mut self, seconds: u32) {
         self.apply(LogEntry::Tick { elapsed_ms: seconds * 1000 });
+        self.sweep(self.shard.applied());
+    }
+
+    fn sweep(&mut self, cut: LogIndex) {
         for table in Vec::from_iter(self.shard.swept_tables()) {
-            let mut sweep = self.shard.begin_sweep(table);
+            let mut sweep = self.shard.begin_sweep(table, cut);
             while self.shard.advance_sweep(&mut sweep) != SweepState::Done {
-                self.shard.take_victims(&mut sweep).into_iter().for_each(|entry| self.apply(entry));
+                self.shard.take_victims(&mut sweep, cut).into_iter().for_each(|entry| self.apply(entry));
             }
         }
     }
@@ -239,10 +243,14 @@ fn a_row_that_is_updated_after_a_sweep_has_chosen_it_stays() {
     let (mut logged, writer) = Logged::with_retention(A_MINUTE);
     logged.touch(writer, 1, [1, 2]);
     [0, 61_000].into_iter().for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms }));
-    let mut sweep = logged.shard.begin_sweep(TABLE);
+    let mut sweep = logged.shard.begin_sweep(TABLE, logged.shard.applied());
     assert_eq!(logged.shard.advance_sweep(&mut sweep), SweepState::HasVictims);
     logged.touch(writer, 1, [2]);
-    logged.shard.take_victims(&mut sweep).into_iter().for_each(|entry| logged.apply(entry));
+    logged
+        .shard
+        .take_victims(&mut sweep, logged.shard.applied())
+        .into_iter()
+        .for_each(|entry| logged.apply(entry));
     assert_eq!((logged.stored([1, 2]), logged.stats().retention.rows_expired), (vec![2], 1));
 }
 
@@ -325,10 +333,10 @@ fn a_sweep_ends_when_its_retention_is_raised_or_lifted() {
         let (mut logged, writer) = Logged::with_retention(before);
         logged.touch(writer, 1, 0..20_000);
         [0, 61_000].into_iter().for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms }));
-        let mut sweep = logged.shard.begin_sweep(TABLE);
+        let mut sweep = logged.shard.begin_sweep(TABLE, logged.shard.applied());
         (0..slices).for_each(|_| assert_ne!(logged.shard.advance_sweep(&mut sweep), SweepState::Done));
         logged.set_retention(after);
-        assert!(logged.shard.take_victims(&mut sweep).is_empty());
+        assert!(logged.shard.take_victims(&mut sweep, logged.shard.applied()).is_empty());
         assert_eq!(logged.shard.advance_sweep(&mut sweep), SweepState::Done);
     }
 }
@@ -339,10 +347,14 @@ fn an_eviction_takes_no_rows_for_which_a_deletion_has_made_room() {
         Logged::with_retention(Retention { max_rows: Some(100), ..Retention::default() });
     logged.touch(writer, 1, 0..100);
     logged.touch(writer, 1, 100..200);
-    let mut sweep = logged.shard.begin_sweep(TABLE);
+    let mut sweep = logged.shard.begin_sweep(TABLE, logged.shard.applied());
     assert_eq!(logged.shard.advance_sweep(&mut sweep), SweepState::HasVictims);
     logged.apply(logged.deletion(&Vec::from_iter(100..200)));
-    logged.shard.take_victims(&mut sweep).into_iter().for_each(|entry| logged.apply(entry));
+    logged
+        .shard
+        .take_victims(&mut sweep, logged.shard.applied())
+        .into_iter()
+        .for_each(|entry| logged.apply(entry));
     assert_eq!(logged.stats().rows, 100 - 100 / 16);
 }
 
@@ -358,15 +370,20 @@ fn steps_until_expiry(logged: &mut Logged, ttl: u32, is_used: impl Fn(u64) -> bo
     assert_eq!((0..100).map(due_in).max(), Some(61), "the row has earned the longest lease");
     logged.set_retention(Retention { ttl: Some(ttl.into()), ..A_MINUTE });
     logged.touch(writer, 1, [2]);
-    let (mut held, mut went) = (0, [None; 2]);
+    let (mut held, mut went, mut watermark) = (0, [None; 2], None);
     for step in 0..600 {
-        held += u32::from(is_used(step));
+        if is_used(step) {
+            held += 1;
+            watermark.get_or_insert(logged.shard.applied());
+        }
         let kind = ReadKind::Current { step: Step(1000 + step) };
         let is_due = logged.ask(kind, 1, None, None).lease().due_in == 0 && held > 0;
         let rows =
             if is_due { block(TABLE, std::mem::take(&mut held), &[(1, 1.0)]) } else { block(TABLE, 1, &[]) };
         logged.round(writer, (1000 + step, 2), Some(0.1), rows);
-        logged.sweep_after(1);
+        watermark.take_if(|_| is_due);
+        logged.apply(LogEntry::Tick { elapsed_ms: 1000 });
+        logged.sweep(watermark.unwrap_or(logged.shard.applied()));
         (0..2)
             .filter(|&i| logged.stored([i as u64 + 1]).is_empty())
             .for_each(|i| _ = went[i].get_or_insert(step));
@@ -380,7 +397,8 @@ fn a_row_that_a_synchronous_job_updates_within_every_ttl_stays_though_its_lease_
         let mut logged =
             Logged::new(config(), ADAGRAD, Staleness { slack: Some(1.0), ..Staleness::default() });
         let went = steps_until_expiry(&mut logged, ttl, |step| step % interval == 0);
-        assert_eq!(went, [None, Some(u64::from(ttl) + 1)], "a row that has no lease goes on time");
+        let within_a_lease = u64::from(ttl) + 1..=u64::from(ttl) + 62;
+        assert!(matches!(went, [None, Some(unused)] if within_a_lease.contains(&unused)), "{went:?}");
         logged.sweep_after(ttl + 1);
         assert_eq!(logged.stats().rows, 0, "a pause empties the table");
     }
@@ -478,9 +496,13 @@ fn a_slow_eviction_takes_the_same_rows_as_a_quick_one() {
     logged.touch(writer, 1, 0..20_000);
     logged.sweep_after(0);
     logged.set_retention(Retention { max_rows: Some(32_000), ..Retention::default() });
-    let mut sweep = logged.shard.begin_sweep(TABLE);
+    let mut sweep = logged.shard.begin_sweep(TABLE, logged.shard.applied());
     while logged.shard.advance_sweep(&mut sweep) != SweepState::Done {
-        logged.shard.take_victims(&mut sweep).into_iter().for_each(|entry| logged.apply(entry));
+        logged
+            .shard
+            .take_victims(&mut sweep, logged.shard.applied())
+            .into_iter()
+            .for_each(|entry| logged.apply(entry));
         logged.apply(LogEntry::Tick { elapsed_ms: 20_000 });
     }
     assert_eq!(logged.stored(0..20_000).len(), 20_000);

@@ -36,8 +36,8 @@ fn an_exact_round_is_one_optimizer_step_on_the_sum_in_host_order_at_its_own_rate
             assert_eq!((logged.row(7), logged.clock()), ((step + 1, expected[0]), step + 1), "{optimizer:?}");
         }
         assert_eq!(
-            logged.shard.table_stats(TABLE),
-            Some(TableStats { rows: 1, versions: 20, updates: 100, ..Default::default() })
+            logged.counts(TABLE),
+            Some(TableStats { rows: 1, versions: 20, updates: 100, steps: 20, ..Default::default() })
         );
         assert_eq!(writers.map(|writer| logged.applied(writer)), [20; 5]);
     }
@@ -71,7 +71,7 @@ fn tables_are_summed_apart_and_one_without_rows_keeps_its_clock() {
     logged.round(writers[0], (2, 2), Some(1.0), block(TABLE, 1, &[]));
     assert_eq!((logged.row(7), logged.clock()), ((1, -6.0), 1));
     assert_eq!(
-        logged.shard.table_stats(other),
+        logged.counts(other),
         Some(TableStats { rows: 1, versions: 2, updates: 3, ..Default::default() })
     );
 }
@@ -304,6 +304,7 @@ fn a_restored_table_gives_its_job_the_same_bytes_as_the_one_that_was_saved() {
         let resume = LogEntry::Resume(vec![ResumedTable {
             table: TABLE,
             updates: stats.updates,
+            steps: stats.steps,
             history,
             ..Default::default()
         }]);

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use embank_rows::{RowId, TableId, Version};
 use embank_shard::{Loader, LogEntry, Round, Shard, ShardConfig, Snapshot, SnapshotError};
-use embank_wire::{LogIndex, MAX_ROWS_BYTES, Mark, Push, Refusal, Sequence, Staleness, Step};
+use embank_wire::{
+    Author, FenceStage, LogIndex, MAX_ROWS_BYTES, Mark, Push, Refusal, Sequence, Staleness, Step,
+};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::retention::churn_with_retention;
-use crate::{ADAGRAD, Logged, TABLE, block, config, push, table};
+use crate::{ADAGRAD, Logged, TABLE, block, config, fence, push, table};
 
 /// Leases that rows earn within a few rounds.
 pub fn staleness() -> Staleness {
@@ -32,7 +34,11 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
             block(table, rng.random_range(1..9), &rows)
         });
         let part = logged.part(writer, rng.random_bool(0.7).then(|| rng.random()), blocks.into());
-        Push { sequence: Sequence(part.sequence.0 - u64::from(rng.random_bool(0.1))), ..part }
+        Push {
+            sequence: Sequence(part.sequence.0 - u64::from(rng.random_bool(0.1))),
+            author: Author(writer.0 % 3),
+            ..part
+        }
     };
     match (rng.random_range(0..40), logged.shard.writers().choose(rng)) {
         (0, _) => logged.change_catalog(|catalog| {
@@ -43,7 +49,12 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
         (1, Some(writer)) => logged.apply(LogEntry::Close { writer }),
         (3..6, _) => {
             let ids = (0..rng.random_range(0..ids / 4)).map(|_| RowId(rng.random_range(0..ids))).collect();
-            logged.apply(LogEntry::Remove { table: chosen, ids, cause: Default::default() });
+            logged.apply(LogEntry::Remove {
+                table: chosen,
+                ids,
+                cause: Default::default(),
+                cut: Default::default(),
+            });
         }
         (2, _) | (_, None) => drop(logged.open()),
         (6..20, Some(writer)) => {
@@ -71,8 +82,8 @@ fn so_they_do_while_rows_are_admitted_and_swept() {
 #[test]
 fn so_they_do_while_tables_are_loaded() {
     copy_under(|logged, rng, ids| match rng.random_range(0..6) {
-        0 => logged.apply(LogEntry::Fence(TABLE)),
-        1 => logged.apply(LogEntry::ShutOut(TABLE)),
+        0 => logged.apply(fence(logged.shard.applied().0, FenceStage::Announce)),
+        1 => logged.apply(fence(logged.shard.applied().0, FenceStage::ResetState)),
         _ => churn(logged, rng, ids),
     });
 }
@@ -105,7 +116,6 @@ fn copy_under(churn: Churn) {
             assert!(copy.is_consistent());
             assert_eq!(copy.digest(), logged.shard.digest(), "seed {seed}");
             assert_eq!(copy.table_stats(TABLE), logged.shard.table_stats(TABLE));
-            assert_eq!(copy.shut_out_before(TABLE), logged.shard.shut_out_before(TABLE));
         }
     }
 }
@@ -182,7 +192,12 @@ fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_th
     logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 2.0), (3, 3.0)]));
     let expected = all_rows(&mut logged.shard);
     let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
-    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1), RowId(2)], cause: Default::default() });
+    logged.apply(LogEntry::Remove {
+        table: TABLE,
+        ids: vec![RowId(1), RowId(2)],
+        cause: Default::default(),
+        cut: Default::default(),
+    });
     logged.apply(push(TABLE, writer, 2, &[(2, 5.0), (9, 9.0)]));
     while take(&logged.shard, &snapshot, &mut rows) {}
     assert_eq!(rows, expected);
@@ -214,8 +229,12 @@ fn an_entry_that_changes_every_row_waits_for_a_snapshot_that_stays_exact_and_wit
     let touch =
         |sequence| push(TABLE, writer, sequence, &Vec::from_iter((0..100_000).rev().map(|id| (id, 1.0))));
     logged.apply(touch(1));
-    let remove =
-        LogEntry::Remove { table: TABLE, ids: (0..90_000).map(RowId).collect(), cause: Default::default() };
+    let remove = LogEntry::Remove {
+        table: TABLE,
+        ids: (0..90_000).map(RowId).collect(),
+        cause: Default::default(),
+        cut: Default::default(),
+    };
     // The first is a repeat, which changes none of the rows that were saved for it.
     for entry in [touch(1), touch(2), remove] {
         let (expected, mut rows, mut waits) = (all_rows(&mut logged.shard), Rows::new(), 0);
@@ -306,6 +325,7 @@ fn a_snapshot_of_changes_names_the_removed_rows_and_is_whole_only_if_it_no_longe
         table: TABLE,
         ids: ids.iter().copied().map(RowId).collect(),
         cause: Default::default(),
+        cut: Default::default(),
     };
     let changes = |shard: &mut Shard, since| {
         let (snapshot, mut rows) = (shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
@@ -343,7 +363,12 @@ fn a_row_that_returns_starts_above_any_version_that_it_had_but_is_young() {
         assert!(version.0 - 5 >= highest && version.age() == 5);
         assert_eq!(logged.shard.table_stats(TABLE).unwrap().versions, 5);
         highest = version.0;
-        logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(7)], cause: Default::default() });
+        logged.apply(LogEntry::Remove {
+            table: TABLE,
+            ids: vec![RowId(7)],
+            cause: Default::default(),
+            cut: Default::default(),
+        });
     }
 }
 
@@ -359,7 +384,7 @@ fn the_ids_that_one_entry_removes_come_in_pieces_that_a_checkpoint_can_read_back
     // The table must keep as many rows as it names, or it would forget them.
     let (since, gone) = (logged.shard.applied(), 2 * REMOVED..3 * REMOVED);
     let ids = gone.clone().map(RowId).collect();
-    logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default() });
+    logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default(), cut: Default::default() });
 
     let snapshot = logged.shard.snapshot(&[(TABLE, since)]).unwrap();
     let pieces = Vec::from_iter(std::iter::from_fn(|| snapshot.next_removed()).map(|(_, ids)| ids));
