@@ -237,7 +237,7 @@ class Client:
         synchronous: bool = True,
         first_step: int = 0,
     ) -> Job:
-        """Take part in a job: a set of trainers that train the same tables together. See `docs/guide/jobs.md`.
+        """Take part in a job: trainers that train the same tables together. See `docs/guide/jobs.md`.
 
         A *host* is one cache, with the trainers on one machine that share it and step together. Every trainer
         makes this call, which does not wait for the others. Until the job is closed, all calls on its tables
@@ -433,7 +433,9 @@ class Client:
         if not (ids is None or ids is False or isinstance(ids, str)):
             raise ValueError("ids go with a matrix; a file has its own, so give the name of their tensor")
         ids_tensor = ids if isinstance(ids, str) else None
-        return self._transfers(progress).import_file(name, os.fspath(source), ids_tensor, ids is False, options)
+        return self._transfers(progress).import_file(
+            name, os.fspath(source), ids_tensor, ids is False, options
+        )
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(
