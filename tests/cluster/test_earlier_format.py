@@ -86,7 +86,9 @@ def test_a_killed_folder_opens_whole_and_adds_to_its_checkpoints_and_exports(
 def test_checkpoints_restore_whole(stored: Path) -> None:
     assert [embank.verify_checkpoint(stored / "checkpoints", it).id for it in (1, 2)] == [1, 2]
     with started(stored / "new") as client:
-        client.restore(stored / "checkpoints")
+        moments = client.restore(stored / "checkpoints").moments
+        assert client.moments(list(moments)) == list(moments.values())
+        assert embank.list_checkpoints(stored / "checkpoints")[0].moments["adam"] != moments["adam"]
         assert bits(observe_tables(client)) == bits(expected(stored, "checkpoints"))
 
 

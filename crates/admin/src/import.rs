@@ -11,7 +11,7 @@ use embank_rows::{
     Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec, Version, largest_magnitude,
 };
 use embank_shard::{RowBlockBuilder, RowHeader};
-use embank_wire::Staleness;
+use embank_wire::{Moment, Staleness};
 use embank_wire::transfer::{Progress, ResumedTable, TransferRequest};
 use zerocopy::IntoBytes;
 

@@ -1,0 +1,180 @@
+"""A moment names a state of a table. A restore gives it back, and any number of workers may ask for that."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import NO_CACHE, wait_until
+
+IDS = np.arange(50)
+ONES = np.ones((len(IDS), 2), np.float32)
+HOLDING = embank.CacheConfig(flush_interval=3600)
+
+
+def create(client: embank.Client, **settings: object) -> embank.Table:
+    return client.table("ads", dim=2, optimizer=embank.Sgd(1.0), **{"init": embank.Zeros()} | settings)
+
+
+def step(table: embank.Table) -> embank.Moment:
+    table.update(IDS, ONES)
+    table.flush()
+    return moment(table)
+
+
+def moment(table: embank.Table) -> embank.Moment:
+    return table.client.moments([table.name])[0]
+
+
+def table_id(client: embank.Client) -> int:
+    (table,) = client.status()["tables"]
+    return table["id"]
+
+
+@pytest.fixture
+def client():
+    with embank.local(shards=3, cache=NO_CACHE) as client:
+        yield client
+
+
+def test_every_write_makes_a_new_moment_and_nothing_else_does(client: embank.Client) -> None:
+    table = create(client)
+    seen = [moment(table), step(table), step(table)]
+    for write in lambda: table.overwrite([1], ONES[:1]), lambda: table.delete([2]), table.reset_state:
+        write()
+        seen.append(moment(table))
+    assert len(set(seen)) == 6
+    assert [(it.steps, it.updates) for it in seen[:3]] == [(0, 0), (1, 50), (2, 100)]
+
+    table.lookup(IDS)
+    client.table("ads", retention=embank.Retention(max_rows=9))
+    wait_until(lambda: client.table_stats("ads")[0] < 20, "rows are evicted")
+    assert moment(table) == seen[-1] == embank.Moment.parse(str(seen[-1]))
+    with pytest.raises(ValueError, match="not the moment"):
+        embank.Moment.parse("yesterday")
+    with pytest.raises(embank.TableNotFound):
+        client.moments(["ads", "missing"])
+
+
+def test_untrained_tables_share_a_moment_only_if_their_rows_are_equal(client: embank.Client) -> None:
+    for name, seed, rows in ("a", 1, ONES), ("b", 1, ONES), ("c", 2, 2 * ONES):
+        client.table(name, dim=2, init=embank.Normal(seed=seed))
+        client.import_table(2 * name, rows, optimizer=embank.Sgd(1.0), init=embank.Normal(seed=1))
+    a, b, c, aa, bb, cc = client.moments(["a", "b", "c", "aa", "bb", "cc"])
+    assert (a, aa) == (b, bb)
+    assert len({a, c, aa, cc}) == 4
+
+
+def test_a_restore_gives_the_moment_back_and_its_branch_has_its_own(client: embank.Client, tmp_path: Path) -> None:
+    table = create(client)
+    first, saved = step(table), step(table)
+    assert client.checkpoint(tmp_path).moments == {"ads": saved}
+    abandoned = step(table)
+    assert abandoned.follows(saved) and not saved.follows(abandoned)
+
+    with embank.local(shards=2) as other:
+        other.restore(tmp_path)
+        table = other.table("ads")
+        assert (moment(table), moment(table).steps) == (saved, 2)
+        again = step(table)
+        assert again.updates == abandoned.updates and again != abandoned
+        assert again.follows(first) and again.follows(saved) and not step(table).follows(abandoned)
+        table.overwrite([1], ONES[:1])
+        assert not step(table).follows(saved)
+
+
+def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(client: embank.Client, tmp_path: Path) -> None:
+    step(create(client))
+    saved, before = client.checkpoint(tmp_path), table_id(client)
+    with embank.connect(client.address, cache=HOLDING) as survivor, embank.connect(client.address) as reader:
+        held, read = survivor.table("ads"), reader.table("ads")
+        held.update(IDS, held.lookup(IDS))
+        read.lookup(IDS)
+        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        assert table_id(client) == before
+        with pytest.raises(embank.UpdatesLost) as lost:
+            held.flush()
+        assert isinstance(lost.value.reason, embank.Conflict)
+        assert moment(read) == saved.moments["ads"]
+        step(read)
+        assert (read.read(IDS)[0] == -2).all()
+
+
+def test_a_restore_undoes_what_leaves_the_moment_alone(client: embank.Client, tmp_path: Path) -> None:
+    step(table := create(client))
+    client.checkpoint(tmp_path)
+
+    def evict() -> None:
+        client.table("ads", retention=embank.Retention(max_rows=9))
+        wait_until(lambda: client.table_stats("ads")[0] < 20, "rows are evicted")
+        client.table("ads", retention=embank.Retention())
+
+    for change in evict, lambda: client.table("ads", staleness=embank.Staleness(read_bound=77)):
+        change()
+        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        assert client.tables() == [table.info]
+        assert (client.table("ads").read(IDS)[0] == -1).all()
+
+
+@pytest.mark.parametrize("tables", [None, ["ads"]])
+@pytest.mark.parametrize("first_use", ["lookup", "update", "job"])
+def test_a_client_follows_a_restore_of_its_checkpoint_until_it_trains(
+    client: embank.Client, tmp_path: Path, tables: list[str] | None, first_use: str
+) -> None:
+    step(create(client, retention=embank.Retention(ttl=3600)))  # Such a table is always loaded again.
+    client.checkpoint(tmp_path)
+    with embank.connect(client.address) as rank:
+        rank.restore(tmp_path, tables=tables, overwrite=True)
+        table = rank.table("ads")
+        table.read(IDS)
+        client.restore(tmp_path, tables=tables, overwrite=True)
+        if first_use == "lookup":
+            assert (table.lookup(IDS) == -1).all()
+        if first_use == "job":
+            with rank.job("next", [table]) as job:
+                job.step([(table, IDS, ONES)])
+        else:
+            step(table)
+        assert (table.read(IDS)[0] == -2).all()
+
+        client.restore(tmp_path, tables=tables, overwrite=True)
+        with pytest.raises(embank.TableDropped if tables else embank.HistoryChanged):
+            table.read(IDS)
+
+
+def test_it_follows_no_restore_of_another_checkpoint(client: embank.Client, tmp_path: Path) -> None:
+    for _ in range(2):
+        step(create(client))
+        client.checkpoint(tmp_path)
+    with embank.connect(client.address) as rank:
+        rank.restore(tmp_path, checkpoint=1, overwrite=True)
+        table = rank.table("ads")
+        client.restore(tmp_path, checkpoint=2, overwrite=True)
+        with pytest.raises(embank.HistoryChanged):
+            table.read(IDS)
+
+
+@pytest.mark.parametrize("ttl", [None, 3600])
+@pytest.mark.parametrize("with_new_history", [False, True])
+def test_ranks_that_restore_at_once_all_train_on(
+    client: embank.Client, tmp_path: Path, ttl: float | None, with_new_history: bool
+) -> None:
+    step(create(client, retention=embank.Retention(ttl=ttl)))
+    client.checkpoint(tmp_path)
+
+    def restore(rank: embank.Client) -> embank.Table:
+        if with_new_history:
+            rank._roll_back(str(tmp_path), 1, ["ads"])
+        else:
+            rank.restore(tmp_path, tables=["ads"], overwrite=True)
+        return rank.table("ads")
+
+    with ExitStack() as stack, ThreadPoolExecutor(4) as pool:
+        ranks = [stack.enter_context(embank.connect(client.address, cache=NO_CACHE)) for _ in range(4)]
+        for _ in range(6):
+            for table in list(pool.map(restore, ranks)):
+                step(table)
+            assert (client.table("ads").read(IDS)[0] == -5).all()
