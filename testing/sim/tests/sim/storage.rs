@@ -1,11 +1,11 @@
 //! Files that rot while their server runs, copies and replays, and rows that are removed.
 
 use embank_planted::Bug;
-use embank_sim::Host::{Server, Worker};
+use embank_sim::Host::{Etcd, Server, Worker};
 use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
-use crate::seeds::{all_seeds, assert_caught_within};
-use crate::staging::{is_led_by, seconds, slow_copy, stage, trains, wait};
+use crate::seeds::{all_seeds, assert_caught_within, map_seeds};
+use crate::staging::{SEEDS, is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
 fn files_that_rot_on_both_holders_of_an_idle_shard_are_repaired_before_a_power_cut() {
@@ -143,6 +143,38 @@ fn every_promise_holds_while_a_retention_is_set_changed_and_lifted_also_in_outag
 #[test]
 fn the_seed_in_which_a_pause_aged_rows_keeps_the_promises() {
     assert_eq!(Mode::LateRetention.run(7_200_080).map(drop), Ok(()));
+}
+
+/// The pause hides the start of each lapse, so that what the primary sees of it is short enough to pass for a hitch.
+#[test]
+fn a_lapse_of_the_lease_that_begins_in_a_pause_ages_no_row() {
+    map_seeds(SEEDS, |seed| {
+        let mut world = World::new(Plan::calm(seed, 2, 1));
+        world.watch_retention();
+        assert!(trains(&mut world, 2.0));
+        // Nobody may replace the backup.
+        world.inject(Fault::Pause(Etcd));
+        let [primary, backup] = world.holders(0)[..] else { panic!("no pair") };
+        let serves = |world: &World| world.replica(primary, 0).unwrap().is_serving();
+        let links = vec![(Server(backup), Server(primary))];
+        for _ in 0..10 {
+            world.inject(Fault::Cut(links.clone()));
+            world.inject(Fault::Pause(Server(primary)));
+            world.run_for(seconds(0.85));
+            world.inject(Fault::Resume(Server(primary)));
+            world.run_for(seconds(0.55));
+            assert!(!serves(&world));
+            world.inject(Fault::Mend(links.clone()));
+            wait(&mut world, serves);
+            world.run_for(seconds(1.0));
+        }
+        world.finish();
+    });
+}
+
+#[test]
+fn the_seed_in_which_a_lapse_of_the_lease_aged_rows_keeps_the_promises() {
+    assert_eq!(Mode::Retention.run(9_101_613).map(drop), Ok(()));
 }
 
 #[test]
