@@ -13,6 +13,8 @@ use crate::cache::Cache;
 use crate::env::Env;
 use crate::plan::Training;
 use crate::promises::AllPromises;
+use crate::rules::{self, CacheId};
+use crate::transcript::Caller;
 use crate::workload::Batches;
 
 pub(crate) struct Attempt {
@@ -113,6 +115,15 @@ impl Attempt {
         let is_one_missing = self.tables.iter().any(|(_, open)| open.is_none());
         self.must_reopen = self.has_no_table() || (is_one_missing && !self.is_job);
         self.cache.pass_on(env);
+    }
+
+    pub fn id(&self) -> CacheId {
+        CacheId { worker: self.worker, attempt: self.number }
+    }
+
+    /// Checks what the cache has counted, perhaps after a `flush` of all tables.
+    pub fn check_stats(&self, flush: Option<Caller>, env: &Env) {
+        self.stats().for_each(|(table, stats)| rules::check_stats(self.id(), table, stats, flush, env));
     }
 
     pub fn has_no_table(&self) -> bool {

@@ -14,11 +14,13 @@ use rand::{Rng, SeedableRng};
 
 use crate::fault::Fault;
 use crate::hosts::Host;
+use crate::loader::Loaders;
 use crate::oracle::Oracle;
 use crate::plan::{Plan, Trace, Training};
 use crate::removals::Removals;
 use crate::retention::RetentionWatch;
 use crate::rival::Rival;
+use crate::rules::Rules;
 use crate::transcript::{Caller, Kind, Rows, Transcript};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
@@ -27,6 +29,12 @@ const MAX_RETRANSMISSIONS: u32 = 5;
 
 /// How often each thing of note happened.
 pub type Counters = BTreeMap<&'static str, u64>;
+
+pub(crate) fn count(counters: &mut Counters, what: &'static str, times: u64) {
+    if times > 0 {
+        *counters.entry(what).or_default() += times;
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
@@ -81,6 +89,8 @@ pub(crate) struct Env {
     /// The true time, which no process knows.
     pub now: Time,
     pub oracle: Oracle,
+    pub rules: Rules,
+    pub loaders: Loaders,
     pub removals: Option<Removals>,
     pub retention: Option<RetentionWatch>,
     pub rival: Option<Rival>,
@@ -94,6 +104,8 @@ pub(crate) struct Env {
     pub drains: BTreeMap<(u64, u64), u64>,
     /// What the first sends to the second is lost.
     pub cuts: BTreeSet<(Host, Host)>,
+    /// Nobody can connect to these. They still reach the coordinators, and hear their answers.
+    pub undiallable: BTreeSet<Host>,
     pub mishaps: f64,
     /// The share of packets that the network drops. TCP sends them again, and holds up all behind them meanwhile.
     pub packet_loss: f64,
@@ -141,6 +153,9 @@ impl Env {
             next_attempt: 0,
             declared_leases: BTreeMap::new(),
             drains: BTreeMap::new(),
+            rules: Rules::default(),
+            loaders: Loaders::default(),
+            undiallable: BTreeSet::new(),
             removals: None,
             retention: None,
             rival: None,
@@ -206,6 +221,9 @@ impl Env {
     }
 
     pub fn send(&mut self, from: Host, to: Host, message: Message) {
+        if self.undiallable.contains(&to) && !matches!(from, Host::Coordinator(_)) {
+            return self.lose(from, to);
+        }
         if let Message::Ping(_) | Message::Pong(_) = message {
             if !self.cuts.contains(&(from, to)) && !self.chance(self.mishaps + self.packet_loss) {
                 let delay = self.up_to(self.plan.latency);
@@ -271,9 +289,7 @@ impl Env {
     }
 
     pub fn count(&mut self, what: &'static str, times: u64) {
-        if times > 0 {
-            *self.counters.entry(what).or_default() += times;
-        }
+        count(&mut self.counters, what, times);
     }
 
     pub fn trace(&self, line: Arguments) {

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use embank_placement::{Change, ClusterMap};
 use embank_replica::Headroom;
+use embank_rows::TableId;
 
 use crate::hosts::Host;
+use crate::loader::LoadKind;
 
 /// A fault, its repair, or an operator's act. Servers are named by their hosts' numbers.
 #[derive(Clone, Debug)]
@@ -59,8 +61,12 @@ pub enum Fault {
     Change(Change),
     /// Delivers a duplicate of the call that came this many before the last.
     RepeatCall(usize),
-    /// Has every shard that serves log a fence for each table, as the load of a state dict does.
-    Fence,
+    /// Has another process begin to load these tables.
+    Load(LoadKind, Vec<TableId>),
+    /// Freezes a worker's trainers, or wakes them, while its cache goes on.
+    HangTrainers(usize, bool),
+    /// Gives a server an advertised address at which nobody reaches it, or a right one.
+    Misaddress(usize, bool),
 }
 
 /// How a server's process ends.

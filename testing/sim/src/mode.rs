@@ -54,12 +54,16 @@ pub enum Mode {
     LateRetention,
     /// As `old-map`, but the power goes after failovers whose maps no server has saved.
     LostEpochs,
-    /// Any kind of job, while its tables are fenced. One that trains to its end must not notice.
+    /// Any kind of job, while evaluators load its tables. It must not notice.
     Fences,
     /// As `repeatable`, `restarts` or `free-running`, beside another job, on shards with room for one open round.
     Rivals,
     /// Servers are drained and put back all the time, and faults strike at the last steps of the moves.
     Moves,
+    /// Any kind of job on tables with a `ttl`, whose hosts pause, hang and are cut off.
+    Watermarks,
+    /// Any kind of job, while other processes load its tables and reset their state.
+    Loads,
 }
 
 impl Mode {
@@ -100,7 +104,7 @@ impl Mode {
                     training => Plan::draw_scripted(seed, training).with_penalties(),
                 }
             }
-            Self::TableChanges | Self::RemovalsInUse | Self::LateRetention => {
+            Self::TableChanges | Self::RemovalsInUse | Self::LateRetention | Self::Loads => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
             Self::Fences => match one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]) {
@@ -122,6 +126,7 @@ impl Mode {
                 plan.replica.open_rounds_bytes = 0;
                 plan
             }
+            Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
@@ -145,6 +150,8 @@ impl Mode {
             Self::Operator => operator::attack(&mut world),
             Self::Rivals => nemesis::attack_with_rival(&mut world),
             Self::Moves => nemesis::attack_moves(&mut world),
+            Self::Watermarks => nemesis::attack_watermarks(&mut world),
+            Self::Loads => nemesis::attack_with_loads(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

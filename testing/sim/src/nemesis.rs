@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use embank_placement::{Change, Durability};
 use embank_replica::Headroom;
+use embank_rows::TableId;
 use embank_wire::{Retention, Staleness, TableInfo};
 use rand::Rng;
 
 use crate::env::Event;
 use crate::fault::{DiskFault, Fault, Stop};
 use crate::hosts::{Host, host_number};
+use crate::loader::LoadKind;
 use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
 use crate::retention;
@@ -62,12 +64,42 @@ pub(crate) fn attack_with_table_changes(world: &mut World) {
     tables.iter().for_each(|table| open_table(world, &table.name, table));
 }
 
-/// Attacks while another process loads state dicts that change no row.
+/// Attacks while evaluators load state dicts, which changes no row.
 pub(crate) fn attack_with_fences(world: &mut World) {
-    world.env.oracle.expects_fences = true;
-    let fence: Attack = |world, _| world.inject(Fault::Fence);
     let is_killing = world.env.plan.training != Training::Undeclared && world.env.plan.script.is_none();
-    attack_with(world, &[[fence; 8].as_slice(), if is_killing { &[kill_trainer] } else { &[] }].concat());
+    let evaluate: Attack = |world, _| load(world, LoadKind::Evaluate);
+    attack_with(world, &[[evaluate; 8].as_slice(), if is_killing { &[kill_trainer] } else { &[] }].concat());
+}
+
+/// Attacks while other processes load tables and reset their state, often just as workers begin to train.
+pub(crate) fn attack_with_loads(world: &mut World) {
+    world.watch_loads();
+    attack_with(
+        world,
+        &[
+            any_load,
+            any_load,
+            load_at_a_start,
+            load_at_a_start,
+            load_at_a_start,
+            pause_worker,
+            cut_worker_off,
+        ],
+    );
+}
+
+/// Attacks the hosts of tables that have a `ttl`. Some runs are calm.
+pub(crate) fn attack_watermarks(world: &mut World) {
+    let is_calm = world.env.plan.mishaps == 0.0 && world.env.chance(0.3);
+    world.watch_expiry(is_calm);
+    if is_calm {
+        world.run_for(ATTACK_DURATION);
+    } else {
+        attack_with(
+            world,
+            &[pause_worker, pause_worker, cut_worker_off, cut_worker_off, hang_trainers, crash],
+        );
+    }
 }
 
 fn attack_with(world: &mut World, extra: &[Attack]) {
@@ -302,6 +334,47 @@ fn pause(world: &mut World, victim: usize) {
 fn pause_worker(world: &mut World, _: usize) {
     let worker = Host::Worker(world.env.rng.random_range(0..world.env.plan.workers));
     for_a_while(world, Fault::Pause(worker), Fault::Resume(worker));
+}
+
+fn hang_trainers(world: &mut World, _: usize) {
+    let worker = world.env.rng.random_range(0..world.env.plan.workers);
+    for_a_while(world, Fault::HangTrainers(worker, true), Fault::HangTrainers(worker, false));
+}
+
+/// Cuts all of a worker's links, or some, each in one direction.
+fn cut_worker_off(world: &mut World, _: usize) {
+    let worker = Host::Worker(world.env.rng.random_range(0..world.env.plan.workers));
+    let (mut links, share) = (world.links_around(&[worker]), pick(&mut world.env.rng, &[0.4, 1.0]));
+    links.retain(|_| world.env.chance(share));
+    for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+}
+
+fn load(world: &mut World, kind: LoadKind) {
+    let mut tables = Vec::from_iter((1..).map(TableId).take(world.env.plan.tables().count()));
+    if world.env.chance(0.5) {
+        tables = vec![pick(&mut world.env.rng, &tables)];
+    }
+    world.inject(Fault::Load(kind, tables));
+}
+
+fn any_load(world: &mut World, _: usize) {
+    let kind = pick(&mut world.env.rng, &[LoadKind::Evaluate, LoadKind::Overwrite, LoadKind::ResetState]);
+    load(world, kind);
+}
+
+/// Has loads race each other, a worker's restart, and its pause or cut.
+fn load_at_a_start(world: &mut World, victim: usize) {
+    let restart: Attack = |world, _| {
+        let worker = world.env.rng.random_range(0..world.workers.len());
+        world.inject(Fault::Kill(Host::Worker(worker)));
+    };
+    for _ in 0..4 {
+        pick(&mut world.env.rng, &[any_load, any_load, restart, restart, pause_worker, cut_worker_off])(
+            world, victim,
+        );
+        let moment = world.env.up_to(world.env.plan.latency * 16);
+        world.run_for(moment);
+    }
 }
 
 fn hang(world: &mut World, victim: usize) {

@@ -8,12 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embank_placement::Position;
-use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version};
+use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::Shard;
 use embank_wire::{
-    Catalog, Epoch, Found, FoundRows, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody,
-    RequestId, Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, ValuesReader, WantedRowsBuilder,
-    WriterId,
+    Catalog, Epoch, Found, FoundRows, History, JobId, LogIndex, Part, Push, Read, ReadKind, Refusal, Reply,
+    ReplyBody, RequestId, Rows, Sequence, Step, Subject, TableInfo, TableRead, TableRows, Time, ValuesReader,
+    WantedRowsBuilder, WriterId,
 };
 
 #[derive(Default)]
@@ -30,8 +30,9 @@ pub(crate) struct Oracle {
     specs: BTreeMap<TableId, TableSpec>,
     /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
     pub expects_drops: bool,
-    /// A host whose job is over may take a fenced table's rows out of its pushes.
-    pub expects_fences: bool,
+    /// The tables whose rows a shard has told each worker to give up, and to send as merged updates.
+    shut_out: BTreeSet<(usize, TableId)>,
+    not_alone: BTreeSet<(usize, TableId)>,
     /// The tables whose rows may be removed at any time, and whose updates may not be admitted.
     pub forgetful_tables: BTreeSet<TableId>,
     /// Whether every update is an optimizer step of its own.
@@ -75,7 +76,7 @@ struct Steps {
 }
 
 /// One row in a push.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct SentRow {
     pub table: TableId,
     pub id: RowId,
@@ -99,6 +100,35 @@ struct SentPush {
     was_plain: bool,
 }
 
+impl SentPush {
+    /// A retry is exactly equal, but for what a shard has asked for: a table that it `may_lack`, and whole rows that it
+    /// `may_merge`. A host that leaves its job also takes the tag off.
+    fn check_retry(
+        &mut self,
+        retry: &Push,
+        rows: &[SentRow],
+        may_lack: impl Fn(TableId) -> bool,
+        may_merge: impl Fn(TableId) -> bool,
+    ) {
+        // Either copy may be the one that is applied, so only the rows of both are certain.
+        let is_kept = |table| !may_lack(table) || retry.tables.iter().any(|block| block.table == table);
+        self.rows.retain(|row| is_kept(row.table));
+        self.push.tables.retain(|block| is_kept(block.table));
+        if let (Some(tag), Some(retried)) = (&mut self.push.tag, &retry.tag) {
+            tag.rates.retain(|rate| !may_lack(rate.0) || retried.rates.contains(rate));
+        }
+        for (block, retried) in self.push.tables.iter_mut().zip(&retry.tables) {
+            if may_merge(block.table) && block.rows.has_whole_rows() && !retried.rows.has_whole_rows() {
+                *block = retried.clone();
+            }
+        }
+        let Push { tag, tables, author, writer: _, sequence: _ } = &self.push;
+        let is_same =
+            (tables, author) == (&retry.tables, &retry.author) && (retry.tag.is_none() || retry.tag == *tag);
+        assert!(is_same && self.rows == rows, "a retry changed\nfrom {:?}\nto {retry:?}", self.push);
+    }
+}
+
 impl Steps {
     fn add(&mut self, push: &Push, row: &SentRow) {
         match &push.tag {
@@ -119,8 +149,9 @@ pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Vers
     wanted.add_id(id);
     let tables = vec![TableRead { table, revision: *revision, rows: wanted.finish(Format::F32) }];
     let (writer, after, kind) = (None, Sequence(0), ReadKind::Plain);
+    let (author, progress) = (Default::default(), Default::default());
     let answer =
-        state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables }, None).ok()?;
+        state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables, author, progress }, None).ok()?;
     let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
     decode(rows.iter(Format::F32, spec).next()?, rows, &mut rows.reader(Format::F32, spec), spec, id)
 }
@@ -151,6 +182,7 @@ impl Oracle {
     pub fn check_catalog(&mut self, catalog: &Catalog) {
         self.catalog_revision = self.catalog_revision.max(catalog.revision);
         for table in &catalog.tables {
+            self.specs.entry(table.id).or_insert(table.spec);
             let known = self.table_names.entry(table.id).or_insert_with(|| table.name.clone());
             assert_eq!(*known, table.name, "reused: table id {}", table.id);
         }
@@ -192,30 +224,20 @@ impl Oracle {
         versions.extend(versions.last().is_none_or(|it| it.1 < version).then_some((now, version)));
     }
 
-    /// Notes a push as it leaves its worker, and returns its rows.
-    pub fn send(&mut self, worker: usize, shard: ShardId, push: &Push) -> Vec<SentRow> {
-        // How far its host has heard of the log is no part of the update, and a retry brings that up to date.
-        let push = &mut push.clone();
-        push.tables.iter_mut().for_each(|block| block.rows.heard = Default::default());
-        // Nor is it whether the host has been cut off.
-        push.tag.iter_mut().for_each(|tag| tag.was_cut_off = false);
-        // Nor which ids its next part will have, which is never logged.
-        push.tag.iter_mut().for_each(|tag| tag.unsent.clear());
-        push.tables.iter_mut().for_each(|block| (block.rows.held_by, block.rows.made_by) = (None, None));
-        // Nor what the shard has since said about its age, which like that date decides only whether it is refused.
-        for block in &mut push.tables {
-            (block.rows.made_since_ms, block.rows.spared_through) = (None, None);
-        }
-        // Nor whether a cut has ended the excuse of its wait, which decides no more.
-        push.tables.iter_mut().for_each(|block| block.rows.waited_ms = 0);
-        let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
+    pub fn rows_of(&self, push: &Push) -> Vec<SentRow> {
+        Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
                 table: block.table,
                 id: row.id,
                 updates: row.updates.into(),
                 steps: at.steps().into(),
             })
-        }));
+        }))
+    }
+
+    /// Notes a push as it leaves its worker, and returns its rows.
+    pub fn send(&mut self, worker: usize, shard: ShardId, push: &Push) -> Vec<SentRow> {
+        let rows = self.rows_of(push);
         if let Some(tag) = push.tag.as_ref().filter(|tag| tag.part == Part::Last) {
             self.rounds.entry((shard, tag.job, tag.step)).or_default().hosts.insert(tag.host);
         }
@@ -234,22 +256,8 @@ impl Oracle {
             let is_new = !pushes.sent.contains_key(&push.sequence);
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
             let first = pushes.sent.entry(push.sequence).or_insert_with(new);
-            // Either copy may be the one that is applied, so only the rows of both are certain.
-            let is_subset = || push.tables.iter().all(|block| first.push.tables.contains(block));
-            let rates = |push: &Push| push.tag.as_ref().map(|tag| tag.rates.len());
-            let has_fewer_rates = push.tag.is_some() && rates(push) < rates(&first.push);
-            let is_less = push.tables.len() < first.push.tables.len() || has_fewer_rates;
-            if self.expects_fences && is_less && is_subset() {
-                (first.push, first.rows) = (push.clone(), rows.clone());
-            }
-            // A host that leaves its job takes the tags off.
-            let is_same = match self.expects_drops {
-                true => push.tables.iter().all(|block| first.push.tables.contains(block)),
-                false => {
-                    push.tables == first.push.tables && (push.tag.is_none() || push.tag == first.push.tag)
-                }
-            };
-            assert!(is_same, "a retry changed");
+            let may_lack = |table| self.expects_drops || self.shut_out.contains(&(worker, table));
+            first.check_retry(push, &rows, may_lack, |table| self.not_alone.contains(&(worker, table)));
             is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
             first.was_plain |= push.tag.is_none();
         }
@@ -261,6 +269,15 @@ impl Oracle {
 
     /// Notes a reply as it leaves a replica with this `state`, whether or not it will arrive.
     pub fn reply(&mut self, now: Time, reply: &Reply, state: Option<&Shard>) {
+        if let ReplyBody::Refused { subject: Subject::Push(writer, _), refusal } = &reply.body
+            && let Some(&WriterPushes { worker, .. }) = self.writers.get(&(reply.shard, *writer))
+        {
+            match *refusal {
+                Refusal::ShutOut { table, .. } => _ = self.shut_out.insert((worker, table)),
+                Refusal::NotAlone(table) => _ = self.not_alone.insert((worker, table)),
+                _ => {}
+            }
+        }
         let (ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }) =
             reply.body
         else {
@@ -413,6 +430,10 @@ impl Oracle {
             first == epoch || self.expects_loss,
             "forked: entry {index} committed in epochs {first} and {epoch}"
         );
+    }
+
+    pub fn is_digest_due(index: LogIndex) -> bool {
+        mix(index.0).is_multiple_of(8)
     }
 
     pub fn check_digest(&mut self, shard: ShardId, history: History, index: LogIndex, digest: u64) {

@@ -276,6 +276,17 @@ impl Plan {
         self
     }
 
+    /// The same plan with a `ttl`, and with so many rows that the rarest are updated about once in that time.
+    pub(crate) fn with_ttl(mut self) -> Self {
+        let ttl = pick(&mut SmallRng::seed_from_u64(mix(self.seed)), &[1.5, 3.0, 3.0, 6.0]);
+        self.workers = self.workers.min(4);
+        self.retention.ttl = Some(ttl);
+        self.rows = ((ttl / self.think.as_secs_f64()) as u64 * self.most_ids as u64).clamp(24, 400);
+        // A writer that is forgotten leaves its updates in doubt.
+        self.tombstones = 1024;
+        self
+    }
+
     /// The same job on a small, quick cluster with as many shards, in which nothing goes wrong.
     pub fn calmed(&self) -> Self {
         let calm = Self::calm(self.seed, 1, self.settings.shards);

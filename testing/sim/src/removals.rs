@@ -11,8 +11,8 @@ use embank_rows::{Format, RowId, ShardId, TableId, Version, mix};
 use embank_shard::{Deletion, LogEntry, Shard, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{
-    ClusterId, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody, Request, RequestBody,
-    RequestId, TableInfo, TablePush, Time, WriterId,
+    Attempt, Author, ClusterId, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody,
+    Request, RequestBody, RequestId, TableInfo, TablePush, Time, WriterId,
 };
 
 use crate::oracle::read_row;
@@ -88,7 +88,8 @@ impl Removals {
                 let gradient = vec![1.0; table.spec.dim];
                 ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
                 let tables = vec![TablePush { table: table.id, rows: rows.finish() }];
-                RequestBody::Push(Push { writer, sequence: applied.next(), tag: None, tables })
+                let push = Push { writer, sequence: applied.next(), tag: None, tables, author: Author(0) };
+                RequestBody::Push(push, Attempt::default())
             }
             _ => RequestBody::Open(RequestId(0)),
         };

@@ -16,7 +16,7 @@ use crate::workload::row;
 /// A checkpoint is taken after about one entry in this many.
 const CHECKPOINT_ONE_IN: u64 = 16;
 /// No server's clock runs faster than this.
-const FASTEST_CLOCK: f64 = 1.1;
+pub(crate) const FASTEST_CLOCK: f64 = 1.1;
 
 /// Each row's version and floats.
 type SavedRows = BTreeMap<RowId, (Version, Vec<u8>)>;
@@ -29,10 +29,13 @@ pub(crate) struct RetentionWatch {
     seen: BTreeMap<(History, TableId, RowId), BTreeMap<LogIndex, Version>>,
     /// Where the latest checkpoint was taken, and what a restore of it and all earlier ones would give.
     chains: BTreeMap<(History, ShardId, TableId), (LogIndex, SavedRows)>,
-    /// When a primary of each shard was last seen to serve, and for how long one has in all.
-    service: BTreeMap<ShardId, (Time, Duration)>,
+    pub service: ServiceClocks,
     counts: BTreeMap<(History, ShardId, TableId), CountsByEntry>,
 }
+
+/// When a primary of each shard was last seen to serve, and for how long one has in all.
+#[derive(Default)]
+pub(crate) struct ServiceClocks(BTreeMap<ShardId, (Time, Duration)>);
 
 /// Limits that a table of so many `rows` reaches within seconds.
 pub(crate) fn draw(rows: u64, rng: &mut SmallRng) -> Retention {
@@ -43,16 +46,22 @@ pub(crate) fn draw(rows: u64, rng: &mut SmallRng) -> Retention {
     }
 }
 
-impl RetentionWatch {
+impl ServiceClocks {
     /// Notes that a shard serves. A break of up to a failure timeout is no outage.
-    pub fn note_service(&mut self, shard: ShardId, now: Time, plan: &Plan) {
-        let (seen, in_service) = self.service.entry(shard).or_insert((now, Duration::ZERO));
+    pub fn note(&mut self, shard: ShardId, now: Time, plan: &Plan) {
+        let (seen, in_service) = self.0.entry(shard).or_insert((now, Duration::ZERO));
         let gap = now - std::mem::replace(seen, now);
         if gap <= plan.settings.failure_timeout.mul_f64(FASTEST_CLOCK) {
             *in_service += gap;
         }
     }
 
+    pub fn of(&self, shard: ShardId) -> Duration {
+        self.0.get(&shard).map_or(Duration::ZERO, |it| it.1)
+    }
+}
+
+impl RetentionWatch {
     /// Checks a replica that has applied more of its log. Returns how many checkpoints of changes it took.
     pub fn check(
         &mut self,
@@ -86,7 +95,7 @@ impl RetentionWatch {
     }
 
     fn check_age(&self, shard: ShardId, state: &Shard, table: TableId) {
-        let in_service = self.service.get(&shard).map_or(Duration::ZERO, |it| it.1);
+        let in_service = self.service.of(shard);
         let age = Duration::from_millis(state.time_ms(table));
         assert!(age <= in_service.mul_f64(FASTEST_CLOCK), "aged: by {age:?} in {in_service:?} of service");
     }
@@ -130,6 +139,14 @@ impl RetentionWatch {
         *since = state.applied();
         !is_whole
     }
+}
+
+/// Each row's values and state, as a checkpoint would have them.
+pub(crate) fn whole_rows(state: &mut Shard, table: &TableInfo) -> BTreeMap<RowId, Vec<f32>> {
+    let mut rows = SavedRows::new();
+    restore(state, (table.id, table.spec.row_floats()), LogIndex(0), &mut rows);
+    let floats = |bytes: Vec<u8>| bytes.as_chunks().0.iter().map(|&it| f32::from_le_bytes(it)).collect();
+    rows.into_iter().map(|(id, (_, bytes))| (id, floats(bytes))).collect()
 }
 
 /// Applies a snapshot of the changes `since` some position to `rows`, and says whether it was whole.

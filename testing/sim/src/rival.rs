@@ -10,8 +10,8 @@ use embank_replica::{ConnectionId, Replica};
 use embank_rows::{ShardId, mix};
 use embank_shard::WriterState;
 use embank_wire::{
-    ClusterId, JobId, Part, Push, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag, Sequence,
-    Step, Time, WriterId,
+    Attempt, Author, ClusterId, JobId, Part, Push, Reply, ReplyBody, Request, RequestBody, RequestId,
+    RoundTag, Sequence, Step, Time, WriterId,
 };
 
 pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX - 1);
@@ -81,10 +81,7 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         is_exact: true,
         steps_to_drain: 0,
         forecast: None,
-        was_cut_off: false,
-        arrivals: Vec::new(),
-        has_met: false,
-        unsent: Vec::new(),
     };
-    RequestBody::Push(Push { writer, sequence, tag: Some(tag), tables: Vec::new() })
+    let push = Push { writer, sequence, tag: Some(tag), tables: Vec::new(), author: Author(0) };
+    RequestBody::Push(push, Attempt::default())
 }

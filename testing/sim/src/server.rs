@@ -9,15 +9,16 @@ use embank_placement::{
 };
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
-use embank_shard::LogEntry;
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
-use embank_wire::{LogIndex, Refusal, Reply, ReplyBody, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, Reply, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Stop;
 use crate::hosts::{Host, host_number, host_of, worker_of};
-use crate::{removals, rival};
+use crate::oracle::Oracle;
+use crate::rules::Epochs;
+use crate::{loader, removals, rival, rules};
 
 /// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -27,9 +28,6 @@ const MAP_SAVE_MS: u64 = 40;
 const STARTING_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a server that is asked to stop waits for its shards to be taken.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The ticket of every fence.
-const FENCE: u64 = u64::MAX;
 
 pub(crate) type Folders = BTreeMap<ShardId, SimFs>;
 
@@ -77,6 +75,7 @@ pub(crate) struct Hosted {
     is_ready: bool,
     /// What the oracle has seen of it.
     checked: LogIndex,
+    epochs: Epochs,
 }
 
 impl Server {
@@ -137,11 +136,12 @@ impl Server {
                 hosted.add_counters(env);
                 if how == Stop::Clean {
                     hosted.replica.advance(process.clock.read(env), &mut |_, _| true);
-                    hosted.note_service(shard, env);
-                    let outputs = std::iter::from_fn(|| hosted.replica.poll_output());
-                    hosted
-                        .queue
-                        .extend(outputs.filter_map(|o| if let Output::Disk(c) = o { Some(c) } else { None }));
+                    for output in hosted.take_outputs(shard, env) {
+                        if let Output::Disk(command) = output {
+                            hosted.queue.push(command);
+                        }
+                    }
+                    hosted.check(shard, env);
                     hosted.queue.push(Command::Sync { ticket: 0 });
                 } else {
                     // The process dies somewhere in the middle of what its disk was doing.
@@ -172,18 +172,6 @@ impl Server {
             process.is_hung = is_hung;
             process.obey_map(process.clock.read(env), free, self.disk_delay, env);
         }
-    }
-
-    pub fn fence(&mut self, env: &mut Env) {
-        let Some(process) = &mut self.process else { return };
-        let now = process.clock.read(env);
-        for hosted in process.replicas.values_mut().filter(|it| it.replica.is_serving()) {
-            let tables =
-                hosted.replica.shard().iter().flat_map(|it| it.catalog().tables.clone()).collect::<Vec<_>>();
-            tables.iter().for_each(|table| hosted.replica.submit(now, FENCE, LogEntry::Fence(table.id)));
-            hosted.is_ready = true;
-        }
-        env.wake(host_of(self.id), Duration::ZERO);
     }
 
     pub fn check_invariants(&self) {
@@ -297,6 +285,7 @@ impl Process {
         env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
         let mut settings = embank_shard::ShardConfig::new(shard, env.plan.settings.shards, env.rng.random());
         settings.tombstones = env.plan.tombstones;
+        let epochs = Epochs::new(&found);
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
         self.replicas.insert(
@@ -308,6 +297,7 @@ impl Process {
                 queue: Vec::new(),
                 is_ready: true,
                 checked: LogIndex(0),
+                epochs,
             },
         );
     }
@@ -322,7 +312,12 @@ impl Process {
                     env.schedule(delay, Event::Input(host, Input::Hangup(via)));
                 }
                 match self.mark_ready(request.shard) {
-                    Some(replica) => replica.handle_request(now, via, request),
+                    Some(replica) => {
+                        if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| replica.is_serving()) {
+                            expiry.receive(env.now, via, &request);
+                        }
+                        replica.handle_request(now, via, request)
+                    }
                     None => {
                         send_reply(host, via, request.refuse(Refusal::NotPrimary), self.map.as_ref(), env)
                     }
@@ -414,16 +409,18 @@ impl Process {
             if let Some(rival) = &mut env.rival {
                 rival.take_turn(env.now, now, shard, &mut hosted.replica);
             }
+            loader::take_turn(now, shard, &mut hosted.replica, env);
             // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
             let is_backed_up =
                 |worker: u64| env.mishaps > 0.0 && mix((env.now.0 >> 22) ^ worker).is_multiple_of(32);
             hosted.replica.advance(now, &mut |ConnectionId(worker), _| !is_backed_up(worker));
             hosted.report = hosted.replica.report();
+            let outputs = hosted.take_outputs(shard, env);
             hosted.check(shard, env);
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);
             }
-            hosted.act(self.member.server, shard, self.map.as_ref(), disk_delay, env)
+            hosted.act(outputs, self.member.server, shard, self.map.as_ref(), disk_delay, env)
         });
         let replicas: Vec<ReplicaReport> = self.replicas.values().map(|hosted| hosted.report).collect();
         self.reporter.set_free_space(free);
@@ -465,9 +462,20 @@ fn check_machines(map: &ClusterMap, shard: ShardId) {
 }
 
 impl Hosted {
+    fn take_outputs(&mut self, shard: ShardId, env: &mut Env) -> Vec<Output> {
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.replica.poll_output()));
+        for output in &outputs {
+            if let Output::Disk(command) = output {
+                env.rules.logs.note_write(shard, command, &mut self.epochs);
+            }
+        }
+        outputs
+    }
+
     /// Does what the replica asks. Returns whether it is to be kept.
     fn act(
         &mut self,
+        outputs: Vec<Output>,
         me: ServerId,
         shard: ShardId,
         map: Option<&Arc<ClusterMap>>,
@@ -475,7 +483,7 @@ impl Hosted {
         env: &mut Env,
     ) -> bool {
         let host = host_of(me);
-        while let Some(output) = self.replica.poll_output() {
+        for output in outputs {
             match output {
                 Output::Reply(removals::CONNECTION, reply) => {
                     env.removals.iter_mut().for_each(|removals| removals.handle_reply(&reply))
@@ -483,10 +491,11 @@ impl Hosted {
                 Output::Reply(rival::CONNECTION, reply) => {
                     env.rival.iter_mut().for_each(|rival| rival.handle_reply(&reply))
                 }
+                Output::Reply(via, reply) if loader::is_ticket(via.0) => {
+                    loader::handle_reply(via, reply, env)
+                }
                 Output::Reply(via, reply) => {
-                    if let ReplyBody::Refused { refusal: Refusal::Fenced { .. }, .. } = reply.body {
-                        env.count("pushes stopped by a fence", 1);
-                    }
+                    self.replica.shard().inspect(|state| env.rules.vouching.check_reply(via, &reply, state));
                     env.oracle.reply(env.now, &reply, self.replica.shard());
                     send_reply(host, via, reply, map, env);
                 }
@@ -504,7 +513,9 @@ impl Hosted {
                     }
                     self.queue.push(command);
                 }
-                Output::Submitted(FENCE, outcome) => env.count("fences logged", outcome.is_ok().into()),
+                Output::Submitted(ticket, outcome) if loader::is_ticket(ticket) => {
+                    loader::handle_outcome(ticket, outcome, env)
+                }
                 Output::Submitted(place, outcome) => {
                     if let (Some(removals), Some(state), Ok(())) =
                         (&mut env.removals, self.replica.shard(), outcome)
@@ -527,8 +538,9 @@ impl Hosted {
 
     /// Follows every turn of the replica, since each may count the time since the last.
     fn note_service(&self, shard: ShardId, env: &mut Env) {
-        if let Some(watch) = env.retention.as_mut().filter(|_| self.replica.is_serving()) {
-            watch.note_service(shard, env.now, &env.plan);
+        if self.replica.is_serving() {
+            env.retention.iter_mut().for_each(|watch| watch.service.note(shard, env.now, &env.plan));
+            env.rules.expiry.iter_mut().for_each(|expiry| expiry.service.note(shard, env.now, &env.plan));
         }
     }
 
@@ -545,7 +557,8 @@ impl Hosted {
             env.oracle.check_committed(shard, self.replica.report().committed);
             env.oracle.check_catalog(state.catalog());
             env.removals.iter_mut().for_each(|removals| removals.check(shard, state));
-            if mix(applied.0).is_multiple_of(8) {
+            rules::check_replica(shard, state, &self.epochs, env);
+            if Oracle::is_digest_due(applied) {
                 env.oracle.check_digest(shard, state.catalog().history, applied, state.digest());
             }
             if let Some(watch) = &mut env.retention {

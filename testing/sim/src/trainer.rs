@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use embank_cache::{Call, FetchedRows, Gradients, Outcome, PendingCall, Rank};
 use embank_rows::{Batch, Version};
-use embank_wire::{Cause, Error, Lost, Time};
+use embank_wire::{Cause, Claim, Error, Lost, Time};
 
 use crate::attempt::{Attempt, OpenTable};
 use crate::env::Env;
 use crate::plan::Trace;
+use crate::rules;
 use crate::transcript::{Caller, Kind, Rows};
 use crate::workload::{Action, Batches, Workload};
 
@@ -169,6 +170,9 @@ impl Trainer {
                     .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
             ),
             Action::Evict(table) => Call::Evict(attempt.tables[table].1.iter().map(|it| it.handle).collect()),
+            Action::Reopen => Call::Claim(
+                attempt.tables.iter().flat_map(|it| &it.1).map(|it| (it.handle, Claim::None)).collect(),
+            ),
             Action::Settle(_) => Call::Settle,
             Action::Leave => {
                 attempt.end_job(env);
@@ -231,7 +235,9 @@ impl Trainer {
 
     fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut Attempt, env: &mut Env) {
         let action = self.actions.pop_front().expect("it was under way");
-        attempt.longest_wait = attempt.longest_wait.max(env.now - self.waits_since.take().unwrap_or(env.now));
+        let first_tried = self.waits_since.take().unwrap_or(env.now);
+        attempt.longest_wait = attempt.longest_wait.max(env.now - first_tried);
+        attempt.check_stats(None, env);
         let caller = Caller {
             rank: if self.is_reader { READER } else { self.rank },
             step: self.step,
@@ -270,6 +276,9 @@ impl Trainer {
                     let rows = Rows { table: id, ids, values, versions: Vec::new() };
                     env.transcribe(attempt.worker, caller, Kind::Gradients { lr }, rows);
                 }
+                let updates =
+                    Vec::from_iter(call.batches.iter().map(|(table, batch)| (&table.info, batch.distinct())));
+                rules::accept_step(attempt.id(), Caller { began: first_tried, ..caller }, &updates, env);
                 attempt.promises.check_in_doubt(pending);
                 self.trace(format_args!("has handed its step over"), attempt, env);
                 (self.step, attempt.steps) = (self.step + 1, attempt.steps + 1);
@@ -285,6 +294,7 @@ impl Trainer {
                     caller.step = began;
                 }
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
+                attempt.check_stats(Some(caller), env);
                 assert_eq!(
                     self.told_lost,
                     attempt.lost(),
@@ -295,6 +305,13 @@ impl Trainer {
             (Action::Leave, _) if self.is_closer() => {
                 let caller = Caller { step: u64::MAX, ..caller };
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
+                attempt.check_stats(Some(caller), env);
+            }
+            (Action::Reopen, _) => {
+                env.count("tables reopened after a load", 1);
+                for table in attempt.tables.iter().flat_map(|it| &it.1) {
+                    env.rules.generations.iter_mut().for_each(|it| it.reopen(attempt.id(), table.info.id));
+                }
             }
             (Action::Flush(Some(tables)), _) => {
                 for table in tables.iter().flat_map(|&i| &attempt.tables[i].1) {
@@ -312,14 +329,17 @@ impl Trainer {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
                     Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
-                    Error::Refused(Cause::Conflict(_)) if env.oracle.expects_fences => {
-                        !attempt.may_have_ended && !attempt.is_finishing
+                    Error::Refused(Cause::Conflict(_)) => {
+                        env.rules.generations.is_none() && env.rules.expiry.is_none()
                     }
                     reason => matches!(reason, Error::Refused(Cause::Internal(_))),
                 };
                 assert!(!is_a_bug, "refused: worker {} lost updates, because {reason}", attempt.worker);
                 env.transcript.is_cut |= *reason == Error::HistoryChanged;
                 self.told_lost += refused + unknown;
+                if matches!(*reason, Error::Refused(Cause::Conflict(_))) {
+                    self.handle_conflict(attempt, env);
+                }
             }
             Error::HistoryChanged | Error::Refused(Cause::JobEnded { .. }) if attempt.is_job => {
                 env.transcript.is_cut |= error == Error::HistoryChanged;
@@ -342,6 +362,15 @@ impl Trainer {
                 self.wakes_at = env.now + PAUSE;
             }
             _ => panic!("worker {} failed: {error}", attempt.worker),
+        }
+    }
+
+    /// A trainer that is shut out may try on for a while. Then it reopens its tables, or starts another job.
+    fn handle_conflict(&mut self, attempt: &mut Attempt, env: &mut Env) {
+        match (self.is_leaving || env.chance(0.5), attempt.is_job) {
+            (true, _) => {}
+            (false, true) => self.leave(),
+            (false, false) => self.actions.push_front(Action::Reopen),
         }
     }
 

@@ -37,6 +37,8 @@ impl World {
         let is_idle = self.env.chance(0.3);
         self.workers.iter_mut().for_each(|worker| worker.attempt.is_finishing |= is_idle);
         self.recover();
+        let has_loaded = self.run_until(RECOVERY_TIMEOUT, |world| crate::loader::are_done(&world.env));
+        assert!(has_loaded, "stuck: a load cannot finish on a healthy cluster");
         self.check_progress(is_idle);
         self.workers.iter_mut().for_each(|worker| worker.attempt.is_finishing = true);
         let has_flushed =
@@ -79,6 +81,7 @@ impl World {
     pub(crate) fn recover(&mut self) {
         self.env.cancel_faults();
         self.env.cuts.clear();
+        self.env.undiallable.clear();
         (self.env.mishaps, self.env.packet_loss) = (0.0, 0.0);
         for host in self.hosts() {
             self.inject(Fault::Resume(host));
@@ -90,6 +93,7 @@ impl World {
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
             replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }
+        self.workers.iter_mut().for_each(|worker| worker.hang_trainers(false, &mut self.env));
         self.workers.iter_mut().for_each(|worker| worker.reconnect(&mut self.env, |_| true));
 
         let deadline = self.now() + RECOVERY_TIMEOUT;
@@ -213,7 +217,7 @@ impl World {
             }
             let stats = self.pairs().filter_map(|(shard, _)| self.state_of(shard).table_stats(table.id));
             let (applied, counts) = stats.fold((0, RetentionCounts::default()), |sum, stats| {
-                (sum.0 + stats.updates, sum.1.plus(stats.retention))
+                (sum.0 + stats.updates - stats.overwrites, sum.1.plus(stats.retention))
             });
             let (oracle, in_any_row) = (&self.env.oracle, applied - counts.updates_not_admitted);
             let has_lost_rows = counts.rows_expired + counts.rows_evicted + counts.rows_deleted > 0;

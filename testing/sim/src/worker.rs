@@ -15,6 +15,7 @@ use crate::attempt::Attempt;
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::hosts::{CONNECTION_STRIDE, Host, host_of};
 use crate::plan::{Trace, Training};
+use crate::rules;
 use crate::trainer::Trainer;
 
 /// A server notices within this time that a connection has ended.
@@ -32,6 +33,7 @@ pub(crate) struct Worker {
     /// All of the attempt's trainers have gone, and the one that is left closes the cache.
     is_closing: bool,
     is_done: bool,
+    are_trainers_hung: bool,
     connections: BTreeMap<Host, ConnectionId>,
     last_connection: u64,
     /// Replies on this connection and earlier ones are for a cache that is gone.
@@ -58,6 +60,7 @@ impl Worker {
             trainers: Vec::new(),
             is_closing: false,
             is_done: false,
+            are_trainers_hung: false,
             connections: BTreeMap::new(),
             last_connection: number as u64,
             last_dead_connection: 0,
@@ -113,6 +116,11 @@ impl Worker {
             self.attempt.cache.pass_on(env);
             env.wake(self.host(), Duration::ZERO);
         }
+    }
+
+    pub fn hang_trainers(&mut self, are_hung: bool, env: &mut Env) {
+        self.are_trainers_hung = are_hung;
+        env.wake(self.host(), Duration::ZERO);
     }
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
@@ -171,6 +179,7 @@ impl Worker {
             env.count("rows pushed early", stats.pushed_early);
             env.count("rows evicted", stats.evictions);
             env.count("foreign writes noticed", stats.foreign_writes);
+            env.count("updates reported as overtaken", stats.updates_overtaken);
             env.count("unrepeatable events", stats.unrepeatable_events);
             env.count("updates lost", stats.updates_refused + stats.updates_unknown);
         }
@@ -192,7 +201,8 @@ impl Worker {
             self.attempt.cache.pass_on(env);
             return self.close(env);
         }
-        let turns = self.trainers.iter().map(|it| it.wakes_at).chain(self.attempt.cache.next_turn());
+        let trainers = self.trainers.iter().filter(|_| !self.are_trainers_hung);
+        let turns = trainers.map(|it| it.wakes_at).chain(self.attempt.cache.next_turn());
         let timer = self.attempt.cache.next_timer().map(|timer| self.clock.until(timer, env));
         turns.map(|at| at - env.now).chain(timer).min().inspect(|&delay| env.wake(self.host(), delay));
     }
@@ -201,7 +211,8 @@ impl Worker {
         if self.attempt.cache.group.take_news() {
             self.trainers.iter_mut().for_each(|trainer| trainer.handle_news(env));
         }
-        let Some(i) = self.trainers.iter().position(|it| it.wakes_at <= env.now) else { return false };
+        let is_due = |it: &Trainer| it.wakes_at <= env.now && !self.are_trainers_hung;
+        let Some(i) = self.trainers.iter().position(is_due) else { return false };
         if self.attempt.must_reopen && !self.is_closing {
             self.attempt.open_tables(now, &self.map.catalog, env);
         }
@@ -267,7 +278,7 @@ impl Worker {
     fn send(&mut self, request: Request, env: &mut Env) {
         env.trace_at(Trace::Messages, format_args!("{:?} asks {request:?}", self.host()));
         match &request.body {
-            RequestBody::Push(push) => {
+            RequestBody::Push(push, _) => {
                 let rows = env.oracle.send(self.attempt.worker, request.shard, push);
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
@@ -281,6 +292,7 @@ impl Worker {
                 self.last_connection += CONNECTION_STRIDE;
                 ConnectionId(self.last_connection)
             });
+            rules::send(self.attempt.id(), via, &request, env);
             env.send(self.host(), server, Message::Request(via, request));
         }
     }
@@ -292,18 +304,26 @@ impl Worker {
                 self.attempt.is_declared_differently(why, env)
             }
             body => {
-                matches!(body, ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. })
+                matches!(
+                    body,
+                    ReplyBody::Refused {
+                        refusal: Refusal::Full(_) | Refusal::UnknownWriter | Refusal::ShutOut { .. },
+                        ..
+                    }
+                )
             }
         };
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
-        let promises = &mut self.attempt.promises;
+        let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
         if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
             reply.body
         {
             promises.note_applied(reply.shard, writer, applied);
         }
-        let ReplyBody::Rows(rows) = &reply.body else { return };
-        let Some((asked, read)) = self.reads.remove(&(reply.shard, rows.id)) else { return };
+        let ReplyBody::Rows(rows) = &reply.body else { return rules::hear(cache, reply, None, env) };
+        let read = self.reads.remove(&(reply.shard, rows.id));
+        rules::hear(cache, reply, read.as_ref(), env);
+        let Some((asked, read)) = read else { return };
         read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
         env.count("reads checked", 1);
         env.oracle.check_answer(&read, rows, asked);

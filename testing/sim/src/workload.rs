@@ -23,6 +23,8 @@ pub(crate) enum Action {
     /// Flushes these tables, or all.
     Flush(Option<Vec<usize>>),
     Evict(usize),
+    /// Trains on from whatever has been loaded into the tables.
+    Reopen,
     Drain,
     /// The end of a drain that began in this step.
     Settle(u64),

@@ -13,6 +13,7 @@ use crate::env::{Counters, Env, Event, Input};
 use crate::hosts::{Host, host_number};
 use crate::plan::Plan;
 use crate::retention::RetentionWatch;
+use crate::rules::{Expiry, Generations, Resets};
 use crate::server::Server;
 use crate::worker::Worker;
 use crate::{Fault, coordinator};
@@ -57,6 +58,18 @@ impl World {
     pub fn watch_retention(&mut self) {
         self.env.oracle.forgetful_tables.extend(self.map.catalog.tables.iter().map(|table| table.id));
         self.env.retention = Some(RetentionWatch::default());
+    }
+
+    /// Holds expiry to the hosts' updates, under the plan's `ttl`. Call it before any time has passed.
+    /// In a run that `is_calm`, no host may fall silent.
+    pub fn watch_expiry(&mut self, is_calm: bool) {
+        self.env.rules.expiry = Some(Expiry::new(&self.env.plan, &self.map.catalog.tables, is_calm));
+    }
+
+    /// Checks whom each [`Fault::Load`] shuts out, and what it does to the rows. Call it before any time has passed.
+    pub fn watch_loads(&mut self) {
+        self.env.rules.generations = Some(Generations::default());
+        self.env.rules.resets = Some(Resets::default());
     }
 
     /// Lets `span` pass.

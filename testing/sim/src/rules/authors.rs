@@ -1,0 +1,166 @@
+//! A shard says when someone else last wrote, a host warns of that, and whole rows never replace another's write.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embank_cache::Stats;
+use embank_rows::{RowId, ShardId, TableId};
+use embank_wire::{LogIndex, Read, Refusal, Reply, ReplyBody, Sequence, TableRows, WriterId};
+
+use super::CacheId;
+use super::log::Committed;
+use crate::env::{Counters, Env, count};
+use crate::plan::{Plan, Training};
+
+#[derive(Default)]
+pub(super) struct Authors {
+    /// The entries that wrote to each table, with whose pushes they were.
+    writes: BTreeMap<(ShardId, TableId), Vec<(LogIndex, Party)>>,
+    /// The same for each row, where a removal counts as a stranger's write. Only the last two parties are kept.
+    row_writes: BTreeMap<(TableId, RowId), Vec<(LogIndex, Party)>>,
+    /// The latest answer about each row that each solo cache has had.
+    row_reads: BTreeMap<(CacheId, TableId, RowId), LogIndex>,
+    /// The first answer that gave each cache rows of a table from a shard.
+    first_reads: BTreeMap<(CacheId, ShardId, TableId), LogIndex>,
+    /// Each writer's first push to a table that came after an outside write since that answer.
+    late_pushes: BTreeMap<(ShardId, WriterId), BTreeMap<TableId, Sequence>>,
+    /// The caches that have had the acknowledgement of such a push.
+    must_warn: BTreeSet<(CacheId, TableId)>,
+}
+
+/// Those whose writes are no outside writes to each other.
+#[derive(Clone, Copy, PartialEq)]
+enum Party {
+    Solo(CacheId),
+    Job(u64),
+    Stranger,
+}
+
+impl Party {
+    fn of(cache: CacheId, plan: &Plan) -> Self {
+        match plan.training {
+            Training::Undeclared | Training::OneHostJobs => Self::Solo(cache),
+            Training::Synchronous => Self::Job(cache.attempt),
+            Training::FreeRunning => Self::Job(0),
+        }
+    }
+
+    /// The latest of these `writes` by someone else, `up_to` some entry.
+    fn outside_write(self, writes: Option<&Vec<(LogIndex, Self)>>, up_to: LogIndex) -> LogIndex {
+        let mut writes = writes.into_iter().flatten();
+        writes.rfind(|&&(index, by)| index <= up_to && by != self).map_or(LogIndex(0), |it| it.0)
+    }
+}
+
+impl Authors {
+    pub fn apply(&mut self, committed: &Committed, plan: &Plan, counters: &mut Counters) {
+        let Committed { shard, index, .. } = *committed;
+        for (table, ids, _) in committed.entry.removals() {
+            ids.iter().for_each(|&id| self.note_row_write(table, id, index, Party::Stranger));
+        }
+        for (cache, push) in committed.pushes() {
+            let party = cache.map_or(Party::Stranger, |cache| Party::of(cache, plan));
+            for block in push.tables.iter().filter(|block| block.rows.ids().len() > 0) {
+                let table = block.table;
+                if let Some(&first) = cache.and_then(|cache| self.first_reads.get(&(cache, shard, table)))
+                    && party.outside_write(self.writes.get(&(shard, table)), index) > first
+                {
+                    self.late_pushes
+                        .entry((shard, push.writer))
+                        .or_default()
+                        .entry(table)
+                        .or_insert(push.sequence);
+                }
+                self.writes.entry((shard, table)).or_default().push((index, party));
+                for id in block.rows.ids() {
+                    if let Some(cache) = cache.filter(|_| block.rows.has_whole_rows()) {
+                        count(counters, "whole rows applied", 1);
+                        let written = party.outside_write(self.row_writes.get(&(table, id)), index);
+                        let read = self.row_reads.get(&(cache, table, id)).copied().unwrap_or_default();
+                        assert!(
+                            written <= read,
+                            "replaced: {cache:?} read row {id} at entry {read}, and entry {index} undoes {written}"
+                        );
+                    }
+                    self.note_row_write(table, id, index, party);
+                }
+            }
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        cache: CacheId,
+        reply: &Reply,
+        read: Option<&Read>,
+        plan: &Plan,
+        counters: &mut Counters,
+    ) {
+        let (shard, at) = (reply.shard, reply.at.position);
+        match (&reply.body, read) {
+            (ReplyBody::Refused { refusal: Refusal::NotAlone(_), .. }, _) => {
+                count(counters, "pushes of whole rows refused", 1);
+            }
+            (ReplyBody::Acknowledged { writer, applied }, _) => {
+                let late = self.late_pushes.get(&(shard, *writer)).into_iter().flatten();
+                self.must_warn
+                    .extend(late.filter(|(_, first)| *first <= applied).map(|(&table, _)| (cache, table)));
+            }
+            (ReplyBody::Rows(answer), Some(read)) => {
+                let found = read.tables.iter().zip(&answer.tables);
+                for (wanted, _) in found.filter(|(_, found)| matches!(found, TableRows::Found { .. })) {
+                    let table = wanted.table;
+                    let truth = Party::of(cache, plan).outside_write(self.writes.get(&(shard, table)), at);
+                    let told = reply.news.outside_writes.get(table);
+                    assert!(
+                        told >= truth,
+                        "unwarned: {cache:?} hears of an outside write at {told}, not {truth}"
+                    );
+                    assert!(
+                        told <= truth,
+                        "blamed: {cache:?} hears of an outside write at {told}, not {truth}"
+                    );
+                    count(counters, "answers that tell of an outside write", (truth.0 > 0).into());
+                    for row in wanted.rows.iter() {
+                        self.first_reads.entry((cache, shard, table)).or_insert(at);
+                        if !plan.has_rounds() {
+                            let read = self.row_reads.entry((cache, table, row.id)).or_default();
+                            *read = at.max(*read);
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn check_warnings(
+        &self,
+        cache: CacheId,
+        table: TableId,
+        stats: &Stats,
+        has_flushed: bool,
+        env: &Env,
+    ) {
+        let (party, has_warned) = (Party::of(cache, &env.plan), stats.foreign_writes > 0);
+        if !has_flushed || stats.updates_pending() > 0 {
+            return;
+        }
+        let mut writes = (0..env.plan.settings.shards).map(|shard| self.writes.get(&(ShardId(shard), table)));
+        let has_cause = writes.any(|writes| party.outside_write(writes, LogIndex(u64::MAX)).0 > 0);
+        assert!(has_cause || !has_warned, "blamed: {cache:?} counts an outside write, and there is none");
+        // A table that is opened anew starts from nothing, and a free-running job does not count these.
+        let counts =
+            !env.oracle.expects_drops && !env.transcript.is_cut && env.plan.training != Training::FreeRunning;
+        assert!(
+            has_warned || !counts || !self.must_warn.contains(&(cache, table)),
+            "unwarned: {cache:?} has trained table {table} after an outside write, and counts none"
+        );
+    }
+
+    fn note_row_write(&mut self, table: TableId, id: RowId, index: LogIndex, party: Party) {
+        let writes = self.row_writes.entry((table, id)).or_default();
+        writes.retain(|&(_, by)| by != party);
+        writes.drain(..writes.len().saturating_sub(1));
+        writes.push((index, party));
+    }
+}

@@ -1,0 +1,124 @@
+//! The checks on expiry, loads, outside writes and vouching.
+//!
+//! They are written from the promises, and go by what really happened: the true time of each call, who sent each push,
+//! and the order of the committed log. None takes a date, a generation or an author on the wire for true.
+
+mod authors;
+mod expiry;
+mod generations;
+mod log;
+mod moments;
+mod vouching;
+
+use std::collections::BTreeMap;
+
+use embank_cache::Stats;
+use embank_replica::ConnectionId;
+use embank_rows::{RowId, ShardId, TableId};
+use embank_shard::Shard;
+use embank_wire::{Read, Reply, Request, RequestBody, TableInfo, Time, WriterId};
+
+use self::authors::Authors;
+pub(crate) use self::expiry::Expiry;
+pub(crate) use self::generations::Generations;
+use self::log::CommittedLogs;
+pub(crate) use self::log::Epochs;
+use self::moments::Moments;
+pub(crate) use self::moments::Resets;
+use self::vouching::Vouching;
+use crate::env::Env;
+use crate::transcript::Caller;
+
+#[derive(Default)]
+pub(crate) struct Rules {
+    pub logs: CommittedLogs,
+    /// Whose each writer is. Those of other callers than the workers are missing.
+    senders: BTreeMap<(ShardId, WriterId), CacheId>,
+    authors: Authors,
+    moments: Moments,
+    pub vouching: Vouching,
+    /// These three need a run that keeps to their assumptions.
+    pub expiry: Option<Expiry>,
+    pub generations: Option<Generations>,
+    pub resets: Option<Resets>,
+}
+
+/// One life of one worker's cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CacheId {
+    pub worker: usize,
+    pub attempt: u64,
+}
+
+/// Notes a step that a cache has accepted. Its `caller` began when it first tried, however often it has timed out since.
+pub(crate) fn accept_step(cache: CacheId, caller: Caller, updates: &[(&TableInfo, &[RowId])], env: &mut Env) {
+    if let Some(expiry) = &mut env.rules.expiry {
+        expiry.accept_step(env.now, cache, caller, updates);
+    }
+    if let Some(generations) = &mut env.rules.generations {
+        generations.accept_step(env.now, cache, caller, updates);
+    }
+}
+
+/// Checks a request as it leaves its cache.
+pub(crate) fn send(cache: CacheId, via: ConnectionId, request: &Request, env: &mut Env) {
+    if env.oracle.expects_loss {
+        return;
+    }
+    if let RequestBody::Push(push, _) = &request.body {
+        env.rules.senders.insert((request.shard, push.writer), cache);
+    }
+    env.rules.vouching.send(cache, via, request);
+    if let Some(expiry) = &mut env.rules.expiry {
+        expiry.send(env.now, cache, via, request);
+    }
+}
+
+/// Checks a reply as it reaches its cache. The first answer to a read comes with that, and with when it was sent.
+pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<&(Time, Read)>, env: &mut Env) {
+    if env.oracle.expects_loss {
+        return;
+    }
+    let Env { rules, counters, now, plan, .. } = env;
+    rules.vouching.hear(cache, reply, read.map(|it| &it.1), counters);
+    rules.authors.hear(cache, reply, read.map(|it| &it.1), plan, counters);
+    if let Some(expiry) = &mut rules.expiry {
+        expiry.hear(*now, cache, reply, read);
+    }
+    if let Some(generations) = &mut rules.generations {
+        generations.hear(cache, reply, plan, counters);
+    }
+}
+
+/// Checks what a cache has counted for a table. After a flush that has succeeded, nothing may be missing from that.
+pub(crate) fn check_stats(cache: CacheId, table: TableId, stats: &Stats, flush: Option<Caller>, env: &Env) {
+    if env.oracle.expects_loss {
+        return;
+    }
+    env.rules.authors.check_warnings(cache, table, stats, flush.is_some(), env);
+    if let Some(expiry) = &env.rules.expiry {
+        expiry.check_reports(cache, table, stats.updates_overtaken, flush);
+    }
+}
+
+/// Checks a replica whose log has these `epochs`, and each entry that no other replica has applied before it.
+pub(crate) fn check_replica(shard: ShardId, state: &Shard, epochs: &Epochs, env: &mut Env) {
+    if env.oracle.expects_loss {
+        return;
+    }
+    let Env { rules, counters, now, plan, oracle, .. } = env;
+    while let Some(entry) = rules.logs.next(shard, state.applied(), epochs, &rules.senders) {
+        rules.authors.apply(&entry, plan, counters);
+        rules.moments.apply(&entry);
+        if let Some(expiry) = &mut rules.expiry {
+            expiry.apply(*now, &entry, counters);
+        }
+        if let Some(generations) = &mut rules.generations {
+            generations.apply(*now, &entry, oracle, plan, counters);
+        }
+        if let Some(resets) = &mut rules.resets {
+            resets.apply(&entry, oracle, plan, counters);
+        }
+    }
+    rules.moments.check(shard, state, counters);
+}
