@@ -13,6 +13,7 @@ import inspect
 import json
 import math
 import os
+import re
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -40,7 +41,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("address", help="the cluster's coordinator, HOST:PORT")
-    add("--data", type=Path, nargs="+", help="Criteo's TSV or Parquet files (default: generate clicks)")
+    add("--data", type=Path, nargs="+", help="Criteo's TSV, CSV or Parquet files (default: generate clicks)")
     add("--workload", choices=clicks.WORKLOADS, default="clicks", help="to generate: 26 ids, or 200 in bags")
     add("--heldout", type=Path, nargs="+", help="files to score the model on, with --data")
     add("--heldout-samples", type=int, default=1 << 18, help="at most (default: %(default)s)")
@@ -78,6 +79,8 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if options.data and has_bags(options):
         parser.error("--workload is for generated data, and cannot go with --data")
+    if re.match(r"\w+:/", str(options.checkpoints)):
+        parser.error("--checkpoints must be a folder. To keep the rows at a URL, add --tables-url")
     if options.steps is None and options.seconds is None and options.data is None:
         options.steps = 1000
     return options
@@ -273,6 +276,7 @@ def main() -> None:
         torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)))
     process_group.join("nccl" if options.device == "cuda" else "gloo")
     try:
+        clicks.check([*(options.data or []), *(options.heldout or [])])
         report = train(options, device)
     except (clicks.BadData, embank.Error) as error:
         sys.exit(f"error: {error}")

@@ -300,3 +300,16 @@ def test_the_hooks_of_both_optimizers_see_their_state_dicts(client):
         it.register_load_state_dict_pre_hook(lambda _, state, key=key: seen.update({key: state[key]}))
     optimizer.load_state_dict(optimizer.state_dict())
     assert seen == {"inner": 1, "outer": 2}
+
+
+@pytest.mark.parametrize(
+    "place", ["s3://models/ads", Path("s3://models/ads"), "gs://models/ads", "file:///ads"]
+)
+def test_a_url_does_not_pass_for_a_folder(client, tmp_path, monkeypatch, place):
+    monkeypatch.chdir(tmp_path)
+    state = state_of(client)
+    calls = [partial(save, place, state), partial(resume, place, state, tables="roll back")]
+    for call in *calls, partial(embank.torch.save_tables, state["model"], Path(place)):
+        with pytest.raises(ValueError, match="looks like a URL"):
+            call()
+    assert not list(tmp_path.iterdir())

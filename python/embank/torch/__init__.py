@@ -25,6 +25,7 @@ from embank.torch._fingerprint import RowsMismatch, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
+from embank.torch._saved import Saved
 from embank.torch._table_checkpoint import restore_tables, save_tables
 
 __all__ = [
@@ -34,6 +35,7 @@ __all__ = [
     "KeyedTensor",
     "Optimizer",
     "RowsMismatch",
+    "Saved",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",

@@ -8,11 +8,12 @@ A restored table gets a new id, so rolling back notes those ids in ``restored.js
 
 from __future__ import annotations
 
+import copy
 import io
 import json
 import os
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import asdict
 from functools import partial
@@ -24,12 +25,13 @@ import torch.distributed as dist
 from torch import nn
 
 from embank import Batch, CheckpointNotFound, Table, _native
-from embank.torch import _fingerprint, _save_folder, _sharded
+from embank.torch import _fingerprint, _per_rank, _save_folder, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others, refuse_declared_jobs
 from embank.torch._optimizer_state import Loaded, await_left_out, naming_save, noting_loads
 from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
+from embank.torch._saved import Saved
 from embank.torch._table_checkpoint import (
     between_jobs,
     find_checkpoint,
@@ -60,8 +62,8 @@ def save(
     Args:
         folder: Where rank 0 writes the dense state.
         state: Models, optimizers, schedulers and anything else with a ``state_dict``, and plain
-            values such as the step. Rank 0's are saved, and what FSDP2 or ZeRO has sharded is
-            gathered there whole.
+            values such as the step. What differs between ranks, such as a loader's place, is kept for
+            each. What FSDP2 or ZeRO has sharded is gathered whole.
         tables_url: Where the *servers* write the rows: ``s3://...``, or a folder that they all
             see. By default ``folder/tables``. Other folders' saves may need what is at a URL that
             you give, so old checkpoints stay there until you call :func:`embank.prune_checkpoints`.
@@ -71,7 +73,7 @@ def save(
 
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
-    ranks, path = Ranks(group), Path(folder) / _DENSE_FILE
+    ranks, path = Ranks(group), _save_folder.local_path(folder) / _DENSE_FILE
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
     states: dict[str, Any] = {}
     save_id = uuid.uuid4().hex
@@ -88,6 +90,7 @@ def save(
             "stateful": {key: whole[key] for key in stateful},
             "plain": {key: value for key, value in whole.items() if key not in stateful},
             "id": save_id,
+            "by_rank": differences,
             # Only rank 0's state dicts are saved, and they say nothing of another rank's own tables.
             "rows": {
                 name: asdict(_fingerprint.take_if_readable(_open(tables, name), Batch(ids)))
@@ -126,6 +129,10 @@ def save(
         elsewhere = [] if ranks.is_first else on_first
         ranks.on_all(collect)
         whole = _sharded.gather(dict(state) | states, keep=ranks.is_first)
+        own = {key: it for key, it in state.items() if key not in on_first and ranks.size > 1}
+        with _fingerprint.skipping_fingerprints():
+            own |= {key: it.state_dict() for key, it in own.items() if key in stateful}
+        differences = _per_rank.gather_differences(own, ranks)
         samples = _samples_on_any_rank(table_modules(models), ranks)
         ranks.on_first(write)
 
@@ -135,8 +142,9 @@ def resume(
     state: Mapping[str, Any],
     *,
     tables: Literal["roll back", "keep going"],
+    trains: Collection[str] | None = None,
     group: dist.ProcessGroup | None = None,
-) -> dict[str, Any] | None:
+) -> Saved | None:
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
 
     After a roll-back, a synchronous job on the same hosts and shards gives the same bits as the job that
@@ -150,6 +158,7 @@ def resume(
             worker of those tables, such as a survivor of the old job, gets an error.
             ``"keep going"`` leaves the tables as they are, which is instant; the steps since the
             save then reach the rows a second time.
+        trains: The names of the tables that this job trains, as for :func:`restore_tables`.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -169,12 +178,12 @@ def resume(
     if tables not in ("roll back", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
     with (ranks := Ranks(group)).in_step():
-        return _resume(folder, state, tables, ranks)
+        return _resume(_save_folder.local_path(folder), state, tables, trains, ranks)
 
 
 def _resume(
-    folder: str | os.PathLike[str], state: Mapping[str, Any], tables: str, ranks: Ranks
-) -> dict[str, Any] | None:
+    folder: Path, state: Mapping[str, Any], tables: str, trains: Collection[str] | None, ranks: Ranks
+) -> Saved | None:
     path, group = Path(folder) / _DENSE_FILE, ranks.group
     targets = {key: target for key, target in state.items() if hasattr(target, "load_state_dict")}
     _sharded.refuse_unsupported(nn.ModuleList(it for it in targets.values() if isinstance(it, nn.Module)))
@@ -195,6 +204,7 @@ def _resume(
     for key in targets:
         if key not in saved["stateful"]:
             raise ValueError(f"{path} holds no {key!r}, only {list(saved['stateful'])}")
+    plain = _take_own_part(saved, targets, ranks)
     with _fingerprint.skipping_fingerprints():
         states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
 
@@ -238,9 +248,8 @@ def _resume(
     models = _without_guests(models, targets)
     modules = table_modules(models)
     if tables == "roll back":
-        restore_tables(
-            models, saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}, group=group
-        )
+        reference = saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}
+        restore_tables(models, reference, trains=trains, group=group)
         ranks.on_first(lambda: restored.write(origins(modules[0].tables[0].client)))
     else:
         names = names_on_any_rank((it for module in modules for it in module.tables), ranks)
@@ -250,7 +259,28 @@ def _resume(
     _keep_samples(modules, saved.get("rows", {}))
     for table in (it for module in modules for it in module.tables):
         past_of(table).resumed = saved["id"]
-    return dict(saved["plain"])
+    return plain
+
+
+def _take_own_part(saved: dict[str, Any], targets: Mapping[str, Any], ranks: Ranks) -> Saved:
+    """Makes the state dicts in ``saved`` this rank's, and returns its plain values."""
+    plain, stateful, of_all = saved["plain"], saved["stateful"], {}
+    for key, by_rank in saved.get("by_rank", {}).items():
+        if key in plain:
+            first = plain.pop(key)
+            of_all[key] = [_per_rank.with_differences(copy.deepcopy(first), it) for it in by_rank]
+            if len(by_rank) == ranks.size:
+                plain[key] = of_all[key][ranks.rank]
+        elif len(by_rank) == ranks.size:
+            stateful[key] = _per_rank.with_differences(stateful[key], by_rank[ranks.rank])
+        elif key in targets:
+            is_replica = isinstance(targets[key], nn.Module | torch.optim.Optimizer)
+            if not (is_replica or _per_rank.are_only_weights(by_rank)):
+                raise ValueError(
+                    f"each of {len(by_rank)} ranks saved its own {key!r}, which cannot be divided among "
+                    f"{ranks.size}. Resume with {len(by_rank)} ranks, or leave {key!r} out of `state`."
+                )
+    return Saved(plain, of_all)
 
 
 class _Restored:

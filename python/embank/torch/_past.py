@@ -43,6 +43,8 @@ class Past:
     """After the last step or load of rows, which moves dense weights too: ``changes``, and which table."""
     stepped: tuple[int, int] | None = None
     """Which table the ranks have stepped since the last restore, and so given a state of its rule."""
+    is_own: bool = False
+    """Whether this job has trained the table, in this process or before the save that it has resumed."""
     has_old_state: bool = False
     """Whether a load has replaced rows since that step. Their state stays."""
 
@@ -54,12 +56,13 @@ class Past:
         self.note_move(table)
         self.is_just_restored, self.last_loaded, self.resumed = False, None, None
         self.described.clear()
+        self.is_own = True
         self.stepped, self.has_old_state = table._open().identity(), False
 
     def note_load(self, table: Table, rows: int) -> None:
         if rows:
             self.changes += 1
-            self.has_old_state = self.stepped is not None
+            self.has_old_state, self.is_own = self.stepped is not None, True
             self.loaded[tuple(origins(table.client)[table.name])] += rows
 
     def overwritten(self, rows: Fingerprint) -> int:

@@ -6,6 +6,7 @@ import errno
 import fcntl
 import io
 import os
+import re
 import time
 import uuid
 import zipfile
@@ -23,6 +24,16 @@ _LOCK_FILE = "save.lock"
 _QUEUE_FILE = "queue.lock"
 _FOLDER_FLAG = 0x10
 _UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
+
+
+def local_path(place: str | os.PathLike[str]) -> Path:
+    """Refuses a URL, which would pass for a folder called ``s3:``. ``Path`` leaves one of its two slashes."""
+    if re.match(r"[A-Za-z][A-Za-z0-9+.-]*:/", text := os.fspath(place)):
+        raise ValueError(
+            f"{text!r} looks like a URL, where a folder is needed. A save's dense state goes to a folder "
+            "that outlives the job, such as a mounted volume. For its rows, give `tables_url` a string."
+        )
+    return Path(text)
 
 
 @contextmanager

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -11,9 +11,9 @@ from typing import Any
 import torch.distributed as dist
 from torch import nn
 
-from embank import Checkpoint, Table, TableInfo, _checkpoints, _native
+from embank import Checkpoint, Client, Table, TableInfo, _checkpoints, _native
 from embank.torch import _anchor, _handed_out
-from embank.torch._fingerprint import Fingerprint, RowsMismatch
+from embank.torch._fingerprint import Fingerprint, RowsMismatch, current_check
 from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import (
     drain_declared_jobs,
@@ -24,10 +24,12 @@ from embank.torch._job import (
 )
 from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
+from embank.torch._save_folder import local_path
 from embank.torch._shutting_out import refuse_if_shut_out
 from embank.torch._table_module import TableModule, table_modules
 
 _MOMENTS = "; at "
+_TRAINS = " ; trains "
 
 
 def save_tables(
@@ -59,7 +61,7 @@ def save_rows(
     tables = _tables_of(modules)
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
-        location = os.path.abspath(location)
+        location = os.path.abspath(local_path(location))
     # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
     own: set[tuple[str, int, int]] = set()
     with ranks.in_step():
@@ -77,11 +79,16 @@ def save_rows(
         details = (
             _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, [it[0] for it in needed], ranks))
         )
+        details += _TRAINS + " ".join(sorted(_own_names(modules, ranks)))
     return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": first_step_of(modules)}
 
 
 def restore_tables(
-    model: nn.Module, saved: Mapping[str, Any], *, group: dist.ProcessGroup | None = None
+    model: nn.Module,
+    saved: Mapping[str, Any],
+    *,
+    trains: Collection[str] | None = None,
+    group: dist.ProcessGroup | None = None,
 ) -> None:
     """Rolls the model's tables back to what :func:`save_tables` saved. Every rank must call it.
 
@@ -90,6 +97,9 @@ def restore_tables(
     tables, such as survivors of a crashed job, get an error. Other tables and their workers are left alone.
 
     A table's ``staleness``, ``retention`` and rate are the saved ones, unless this client has named others.
+
+    Only tables that the job trains are rolled back. If another has changed since the save, name the job's own
+    in ``trains``. The rest then stay as they are.
 
     Raises:
         RowsMismatch: The checkpoint lacks one of the tables, or another has taken its place. Or a table was
@@ -109,10 +119,11 @@ def restore_tables(
             changes[table.name] = _named_changes(table, now.get(table.name, table.info), found[table.name])
 
     def restore() -> None:
-        client._roll_back(url, wanted, sorted(names))
+        if names:
+            client._roll_back(url, wanted, sorted(names))
         # For all ranks, since a retention may need the operator's token too.
         for name, settings in named.items():
-            if settings:
+            if settings and name in names:
                 client.table(name, **settings)
 
     def keep_named_rates() -> None:
@@ -134,6 +145,8 @@ def restore_tables(
         for theirs in ranks.gather(changes):
             for name, settings in theirs.items():
                 named[name] |= settings
+        stepped = names_on_any_rank((it for it in tables if past_of(it).is_own), ranks)
+        names = ranks.on_first(lambda: _to_roll_back(client, names, stepped, saved, trains)) or set()
         with between_jobs(modules, rolls_back=True):
             ranks.on_first(restore)
             end_jobs_of_other_models(tables, ranks)
@@ -159,8 +172,49 @@ def reopen(modules: Sequence[TableModule], saved: Mapping[str, Any]) -> None:
         module._gradients.clear()
         for table in module.tables:
             table.reopen()
+            past_of(table).is_own |= table.name in saved["details"].partition(_TRAINS)[2].split()
     for module in modules:
         module._follow_rows()
+
+
+def _own_names(modules: Sequence[TableModule], ranks: Ranks) -> set[str]:
+    """The tables that the job has trained or, before its first step, is about to."""
+    tables = _tables_of(modules)
+    trainable = (it for it in modules if it.anchor.requires_grad)
+    return names_on_any_rank((it for it in tables if past_of(it).is_own), ranks) or names_on_any_rank(
+        (
+            table
+            for it in trainable
+            for table in it.tables
+            if it._gradients.has_optimizer or not table.client.table_stats(table.name)[1]
+        ),
+        ranks,
+    )
+
+
+def _to_roll_back(
+    client: Client,
+    names: set[str],
+    stepped: set[str],
+    saved: Mapping[str, Any],
+    trains: Collection[str] | None,
+) -> set[str]:
+    """A job may destroy only what it trains."""
+    own = stepped.union(saved["details"].partition(_TRAINS)[2].split()) if trains is None else set(trains)
+    origin = origins(client)
+    for name in sorted(names - own):
+        counts = list(client.table_stats(name))
+        if Fingerprint(name, 0, origin[name], counts).moment in saved["details"].split():
+            continue
+        if not counts[1]:
+            own.add(name)
+        elif trains is None and current_check():
+            raise RowsMismatch(
+                f"the table {name!r} has changed since the save, and this job is not known to train it, so "
+                "rolling it back could destroy another job's work. Name the tables that this job trains, as "
+                f"in trains={sorted(own & names)}. The others stay as they are."
+            )
+    return own & names
 
 
 def _refuse_changes(modules: Sequence[TableModule]) -> None:

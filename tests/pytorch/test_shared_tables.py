@@ -1,0 +1,110 @@
+"""A job may destroy only what it trains: an experiment that reads production's table never rolls it back."""
+
+from copy import deepcopy
+
+import pytest
+import torch
+from torch import nn
+
+import embank
+from embank.torch import Embedding, Optimizer, RowsMismatch, resume, save
+
+IDS = torch.arange(10)
+COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
+
+
+class Experiment(nn.Module):
+    """Each step adds one to the rows that it trains."""
+
+    def __init__(self, client, reads="frozen"):
+        super().__init__()
+        self.base, self.own = (Embedding(client.table(name, **COUNTING)) for name in ("ads", "trial"))
+        self.base.requires_grad_(reads != "frozen")
+        self.reads, self.optimizer = reads, Optimizer(self.own if reads == "in no optimizer" else self)
+
+    def step(self):
+        base = self.base(IDS)
+        (-(base.detach() if self.reads == "detached" else base) - self.own(IDS)).sum().backward()
+        self.optimizer.step()
+        self.zero_grad()
+
+
+def train_production(client):
+    client.table("ads", **COUNTING).update(IDS, -torch.ones(len(IDS), 1))
+    client.flush()
+
+
+def counts(client):
+    return [client.table(name).read([0])[0].item() for name in ("ads", "trial")]
+
+
+@pytest.mark.parametrize(
+    ("reads", "steps"),
+    [("frozen", 0), ("frozen", 1), ("in no optimizer", 0), ("in no optimizer", 1), ("detached", 1)],
+)
+def test_a_roll_back_spares_a_table_that_the_job_only_reads(client, tmp_path, reads, steps):
+    train_production(client)
+    with embank.connect(client.address) as attempt:
+        model = Experiment(attempt, reads)
+        for _ in range(steps):
+            model.step()
+        save(tmp_path, {"model": model})
+        model.step()
+    train_production(client)
+    with embank.connect(client.address) as attempt:
+        state = {"model": Experiment(attempt, reads)}
+        with pytest.raises(RowsMismatch, match=r"'ads'.*trains=\['trial'\]"):
+            resume(tmp_path, state, tables="roll back")
+        assert counts(client) == [2, steps + 1]
+        resume(tmp_path, state, tables="roll back", trains=["trial"])
+        assert counts(client) == [2, steps]
+        state["model"].step()
+    train_production(client)
+    assert counts(client) == [3, steps + 1]
+
+
+def test_one_that_has_not_changed_needs_no_word_and_keeps_its_other_workers(client, tmp_path):
+    train_production(client)
+    production = client.table("ads")
+    with embank.connect(client.address) as attempt:
+        save(tmp_path, state := {"model": Experiment(attempt)})
+        state["model"].step()
+        resume(tmp_path, state, tables="roll back")
+    production.update(IDS, -torch.ones(len(IDS), 1))
+    production.flush()
+    assert counts(client) == [2, 0]
+
+
+def test_a_table_that_was_trained_and_then_frozen_comes_back_in_every_later_attempt(client, tmp_path):
+    with embank.connect(client.address) as attempt:
+        (model := Experiment(attempt, reads="and trains")).step()
+        model.base.requires_grad_(False)
+        save(tmp_path, {"model": model})
+    for _ in range(2):
+        train_production(client)
+        with embank.connect(client.address) as attempt:
+            resume(tmp_path, state := {"model": Experiment(attempt)}, tables="roll back")
+            save(tmp_path, state)
+        assert counts(client) == [1, 1]
+
+
+def test_one_that_was_unfrozen_after_the_save_comes_back_once_it_is_named(client, tmp_path):
+    train_production(client)
+    with embank.connect(client.address) as attempt:
+        save(tmp_path, {"model": (model := Experiment(attempt))})
+        model.requires_grad_(True).step()
+    with embank.connect(client.address) as attempt:
+        with pytest.raises(RowsMismatch, match="'ads'"):
+            resume(tmp_path, state := {"model": Experiment(attempt)}, tables="roll back")
+        resume(tmp_path, state, tables="roll back", trains=["ads", "trial"])
+        assert counts(attempt) == [1, 0]
+
+
+def test_a_new_cluster_gets_the_tables_that_were_only_read_too(client, tmp_path):
+    train_production(client)
+    (model := Experiment(client)).step()
+    save(tmp_path, {"model": model})
+    with embank.local() as other:
+        resume(tmp_path, {"model": (later := Experiment(other))}, tables="roll back")
+        later.load_state_dict(deepcopy(model.state_dict()))
+        assert counts(other) == [1, 1]
