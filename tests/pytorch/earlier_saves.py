@@ -1,6 +1,7 @@
 """The job behind `saves-format-4.zip` and `saves-format-5.zip`, which the builds of those formats wrote.
 
-To add a release's own, run this with that release's Python: `python earlier_saves.py FOLDER`, and zip FOLDER.
+To add a release's own, run this with that release's Python: `python earlier_saves.py FOLDER`. Zip FOLDER
+without the clusters' logs, locks, `address`, `room` and `.spare`.
 """
 
 import os

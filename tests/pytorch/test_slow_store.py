@@ -62,7 +62,8 @@ def save_and_roll_back(folder, table, rank):
     state, group, times = {"model": Embedding(table)}, impatient_group(), [time.monotonic()]
     save(folder, state | {"step": 2}, tables_url=URL, group=group)
     times.append(time.monotonic())
-    assert resume(folder, state, tables="roll back", group=group) == {"step": 2}
+    table.overwrite([rank], np.zeros((1, 4), np.float32))  # Or there would be nothing to roll back.
+    assert resume(folder, state, tables="roll back", trains=["ads"], group=group) == {"step": 2}
     return np.diff([*times, time.monotonic()]).tolist()
 
 

@@ -146,6 +146,8 @@ def restore_tables(
             for name, settings in theirs.items():
                 named[name] |= settings
         stepped = names_on_any_rank((it for it in tables if past_of(it).is_own), ranks)
+        if _TRAINS not in saved["details"]:  # An earlier version's save.
+            stepped |= names_on_any_rank(_tables_of(it for it in modules if it.anchor.requires_grad), ranks)
         names = ranks.on_first(lambda: _to_roll_back(client, names, stepped, saved, trains)) or set()
         with between_jobs(modules, rolls_back=True):
             ranks.on_first(restore)
