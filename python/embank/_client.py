@@ -301,7 +301,7 @@ class Client:
         return stats.rows, stats.updates
 
     def moments(self, names: Sequence[str]) -> list[Moment]:
-        """Return the moment that each of these tables is at. Buffered updates do not count, so flush first."""
+        """Return the moment that each of these tables is at. Buffered updates do not count."""
         found = self._connect().moments(names)
         return [replace(Moment.parse(text), _restored_from=past) for text, past in found]
 

@@ -87,9 +87,9 @@ def check(table: "Table") -> None:
     own = table._open().generation()
     if own is not None and own < table.client._connect().enforced_generation(table._open()):
         raise Conflict(
-            f"another process has loaded a state dict into the table {table.name!r}, or reset or restored it, "
-            "since this one began to train it. So its rows no longer belong with this model. Load a state "
-            "dict here too, or make a new embank.torch.Optimizer to train on from those rows."
+            f"another process has loaded a state dict into the table {table.name!r}, or reset or restored "
+            "it, since this one began to train it. So its rows no longer belong with this model. Load a "
+            "state dict here too, or make a new embank.torch.Optimizer to train on from those rows."
         )
 
 

@@ -40,7 +40,9 @@ class Moment:
         A moment from `Client.moments` also knows the checkpoint that its table was last restored from.
         """
         past = (self._branch, self.updates), self._restored_from
-        return self == earlier or any(it and it[0] == earlier._branch and it[1] >= earlier.updates for it in past)
+        return self == earlier or any(
+            it and it[0] == earlier._branch and it[1] >= earlier.updates for it in past
+        )
 
     def __str__(self) -> str:
         return f"{self._name:016x}-{self._branch:016x}-{self.updates}-{self.steps}"

@@ -68,7 +68,9 @@ def test_untrained_tables_share_a_moment_only_if_their_rows_are_equal(client: em
     assert len({a, c, aa, cc}) == 4
 
 
-def test_a_restore_gives_the_moment_back_and_its_branch_has_its_own(client: embank.Client, tmp_path: Path) -> None:
+def test_a_restore_gives_the_moment_back_and_its_branch_has_its_own(
+    client: embank.Client, tmp_path: Path
+) -> None:
     table = create(client)
     first, saved = step(table), step(table)
     assert client.checkpoint(tmp_path).moments == {"ads": saved}
@@ -86,7 +88,9 @@ def test_a_restore_gives_the_moment_back_and_its_branch_has_its_own(client: emba
         assert not step(table).follows(saved)
 
 
-def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(client: embank.Client, tmp_path: Path) -> None:
+def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(
+    client: embank.Client, tmp_path: Path
+) -> None:
     step(create(client))
     saved, before = client.checkpoint(tmp_path), table_id(client)
     with embank.connect(client.address, cache=HOLDING) as survivor, embank.connect(client.address) as reader:

@@ -23,12 +23,16 @@ def worker(cluster: Cluster, name: str) -> Iterator[Worker]:
 
         def open_table() -> embank.Table:
             client = embank.connect(cluster.address, cache=embank.CacheConfig(flush_interval=3600))
-            return stack.enter_context(client).table(name, 2, optimizer=embank.Adagrad(1.0), init=embank.Zeros())
+            return stack.enter_context(client).table(
+                name, 2, optimizer=embank.Adagrad(1.0), init=embank.Zeros()
+            )
 
         yield open_table
 
 
-def load(table: embank.Table, value: float, *, trains: bool = True, before_writing: Callable[[], object] = int) -> int:
+def load(
+    table: embank.Table, value: float, *, trains: bool = True, before_writing: Callable[[], object] = int
+) -> int:
     looks = []
 
     def differences() -> tuple[np.ndarray, np.ndarray]:
@@ -107,7 +111,9 @@ def test_many_loads_of_the_same_rows_at_once_all_succeed(worker: Worker) -> None
 
 
 @pytest.mark.parametrize(
-    "optimizer", [embank.Adagrad(0.1), embank.RowwiseAdagrad(0.1), embank.Adam(0.1), embank.Ftrl(0.1)], ids=repr
+    "optimizer",
+    [embank.Adagrad(0.1), embank.RowwiseAdagrad(0.1), embank.Adam(0.1), embank.Ftrl(0.1)],
+    ids=repr,
 )
 def test_after_a_reset_rows_train_like_imported_ones_also_from_a_checkpoint(
     optimizer: embank.Adam, tmp_path

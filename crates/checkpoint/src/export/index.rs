@@ -111,7 +111,10 @@ impl ExportIndex {
             ));
         }
         if text.splitn(2, |&byte| byte == b'\n').nth(1).map(frame::checksum) != Some(checksum) {
-            return Err("it is corrupt and fails its checksum".into());
+            return Err(
+                "it is corrupt and fails its checksum, which even a change of layout or line endings breaks"
+                    .into(),
+            );
         }
         let index: Self = serde_json::from_slice(text).map_err(corrupt)?;
         index.spec.check().map_err(|why| why.0)?;
