@@ -40,7 +40,8 @@ impl Operator {
     ///
     /// The error is [`Cause::Conflict`] if a later generation has been enforced.
     pub fn fence(&self, fence: &Fence) -> Result<()> {
-        self.ask_all_shards(|cluster, shard| ServerCall::Fence { cluster, shard, fence: fence.clone() }).map(drop)
+        self.ask_all_shards(|cluster, shard| ServerCall::Fence { cluster, shard, fence: fence.clone() })
+            .map(drop)
     }
 
     /// The tables that now have these `names`. While one is being written, it gets a moment that it may never have had.

@@ -11,8 +11,8 @@ use embank_rows::{
     Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec, Version, largest_magnitude,
 };
 use embank_shard::{RowBlockBuilder, RowHeader};
-use embank_wire::{Moment, Staleness};
 use embank_wire::transfer::{Progress, ResumedTable, TransferRequest};
+use embank_wire::{Moment, Staleness};
 use zerocopy::IntoBytes;
 
 use crate::staging::{NewHistory, NewTable, SwapOptions};
@@ -171,8 +171,13 @@ impl Transfers {
     }
 
     /// Names the rows of the `staged` tables by their chunks' `checksums`, so that equal imports have equal moments.
-    fn set_first_moments(&self, staged: &[TableId], checksums: impl Iterator<Item = (usize, u64)>) -> Result<()> {
-        let mut tables = Vec::from_iter(staged.iter().map(|&table| ResumedTable { table, ..Default::default() }));
+    fn set_first_moments(
+        &self,
+        staged: &[TableId],
+        checksums: impl Iterator<Item = (usize, u64)>,
+    ) -> Result<()> {
+        let mut tables =
+            Vec::from_iter(staged.iter().map(|&table| ResumedTable { table, ..Default::default() }));
         for (owner, checksum) in checksums {
             tables[owner].moment = Moment(tables[owner].moment.0.wrapping_add(checksum));
         }

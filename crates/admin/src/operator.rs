@@ -105,7 +105,10 @@ impl Operator {
     }
 
     /// Makes a `call` on each shard in turn, up to the first error.
-    pub(crate) fn ask_all_shards(&self, call: impl Fn(ClusterId, ShardId) -> ServerCall) -> Result<Vec<ServerAnswer>> {
+    pub(crate) fn ask_all_shards(
+        &self,
+        call: impl Fn(ClusterId, ShardId) -> ServerCall,
+    ) -> Result<Vec<ServerAnswer>> {
         let routes = self.control.routes()?;
         let shards = (0..routes.primaries.len() as u32).map(ShardId);
         shards.map(|shard| self.control.call_primary(shard, call(routes.cluster, shard))).collect()

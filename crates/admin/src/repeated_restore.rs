@@ -18,7 +18,8 @@ impl Transfers {
         let ids = checkpoint.tables.iter().map(|saved| catalog.named(&saved.name).map(|it| it.id));
         let Some(tables) = ids.collect::<Option<Vec<_>>>() else { return Ok(false) };
         let (operator, history) = (self.operator(), catalog.history);
-        let are_as_saved = || self.all_tables_are(checkpoint, |saved, live| is_as_saved(checkpoint, saved, live));
+        let are_as_saved =
+            || self.all_tables_are(checkpoint, |saved, live| is_as_saved(checkpoint, saved, live));
         let keep = || {
             if !are_as_saved()? {
                 return Ok(false);
@@ -91,9 +92,11 @@ fn is_as_saved(checkpoint: &Checkpoint, saved: &SavedTable, live: &TableState) -
     let (TableState { info, stats, moment: now }, then) = (live, checkpoint.moment_of(saved));
     // The moment of a table that an earlier release trained follows from its counts, which another run may share.
     let is_related = now.branch == then.branch || stats.origin.branch == then.branch;
-    let has_settings = (info.spec, info.staleness, info.retention) == (saved.spec, saved.staleness, saved.retention);
+    let has_settings =
+        (info.spec, info.staleness, info.retention) == (saved.spec, saved.staleness, saved.retention);
     // Expiry and eviction leave the moment alone.
-    let has_rows = (stats.rows, stats.versions, stats.retention) == (saved.rows, saved.versions, saved.retention_counts);
+    let has_rows =
+        (stats.rows, stats.versions, stats.retention) == (saved.rows, saved.versions, saved.retention_counts);
     // A restore also gives rows their ages back, and ids their counts towards admission.
     let is_timeless = saved.retention.ttl.is_none() && !saved.retention.has_admission();
     now.moment == then.moment && is_related && has_settings && has_rows && is_timeless

@@ -81,7 +81,8 @@ impl Transfers {
             Some(_) if options.new_history_if_alone => NewHistory::IfAlone,
             Some(_) => NewHistory::Never,
         };
-        let swap = SwapOptions { overwrite: options.overwrite, new_history, source: Some(checkpoint.identity()) };
+        let swap =
+            SwapOptions { overwrite: options.overwrite, new_history, source: Some(checkpoint.identity()) };
         // A restore that is refused has nothing to repeat, and must leave no hold.
         let catalog = self.catalog()?;
         tables.iter().try_for_each(|table| check_free(&catalog, table.name, swap))?;
@@ -126,7 +127,10 @@ impl Transfers {
             }
             match self.load_tables(&tables, swap, fill) {
                 Err(Error::Refused(Cause::TableDropped { .. } | Cause::Conflict(_)))
-                    if self.is_restored_by_another(&checkpoint, &catalog)? => Ok(()),
+                    if self.is_restored_by_another(&checkpoint, &catalog)? =>
+                {
+                    Ok(())
+                }
                 outcome => outcome,
             }
         })?;
@@ -158,7 +162,8 @@ impl Transfers {
 /// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
 fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> Vec<ResumedTable> {
     let same = checkpoint.shards.get(shard.0 as usize).filter(|_| checkpoint.shards.len() == shards as usize);
-    let (identity, moments) = (checkpoint.identity(), checkpoint.tables.iter().map(|it| checkpoint.moment_of(it)));
+    let (identity, moments) =
+        (checkpoint.identity(), checkpoint.tables.iter().map(|it| checkpoint.moment_of(it)));
     let tables = checkpoint.tables.iter().zip(ids).zip(moments).map(|((saved, &table), then)| ResumedTable {
         table,
         updates: if shard == ShardId(0) { saved.updates } else { 0 },

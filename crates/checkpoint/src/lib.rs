@@ -18,5 +18,5 @@ use embank_wire::{Error, Result};
 pub use location::{CheckpointRoots, FileInfo, Location, Upload, interrupt};
 pub use lock::WriteLock;
 pub use manifest::Checkpoint;
-pub use service::{PrimaryReplica, TransferService};
 pub use moment::TableMoment;
+pub use service::{PrimaryReplica, TransferService};

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TableStats, TimeLags};
 use embank_wire::{
-    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, Staleness, TableInfo,
-    frame,
+    Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, Staleness,
+    TableInfo, frame,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -236,7 +236,11 @@ impl Checkpoint {
             shards: self.shards.len(),
             bytes: self.bytes(),
             bytes_written: self.bytes_written,
-            moments: self.tables.iter().map(|it| (it.name.clone(), self.moment_of(it).text(&it.spec))).collect(),
+            moments: self
+                .tables
+                .iter()
+                .map(|it| (it.name.clone(), self.moment_of(it).text(&it.spec)))
+                .collect(),
         }
     }
 
@@ -451,7 +455,7 @@ mod tests {
             retention: Retention::default(),
             retention_counts: RetentionCounts::default(),
             time_ms: 0,
-moment: None,
+            moment: None,
         };
         Checkpoint {
             id: 1,

@@ -134,7 +134,9 @@ impl Client {
 
     fn announce_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {
         let table = table.0.get()?;
-        Ok(self.operate(py, |operator| operator.announce_generation(table.history(), &[table.description().id]))?.0)
+        Ok(self
+            .operate(py, |operator| operator.announce_generation(table.history(), &[table.description().id]))?
+            .0)
     }
 
     fn enforce_generation(&self, py: Python<'_>, table: &Table, generation: u64) -> PyResult<()> {
@@ -185,14 +187,19 @@ impl Client {
 
 impl Client {
     /// Makes an operator's `call` with this client's address and token, and without the GIL.
-    fn operate<T: Send>(&self, py: Python<'_>, call: impl FnOnce(Operator) -> embank_admin::Result<T> + Send) -> PyResult<T> {
+    fn operate<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(Operator) -> embank_admin::Result<T> + Send,
+    ) -> PyResult<T> {
         let client = self.0.get()?;
         detached(py, || call(Operator::of(client)))
     }
 
     fn fence(&self, py: Python<'_>, table: &Table, generation: u64, stage: FenceStage) -> PyResult<()> {
         let (table, generation) = (table.0.get()?, Generation(generation));
-        let fence = Fence { history: table.history(), tables: vec![table.description().id], generation, stage };
+        let fence =
+            Fence { history: table.history(), tables: vec![table.description().id], generation, stage };
         self.operate(py, |operator| operator.fence(&fence))
     }
 }

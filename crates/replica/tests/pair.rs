@@ -25,6 +25,8 @@ struct Pair {
     replicas: [(Replica, Disk<SimFs>); 2],
     now: Time,
     answers: Vec<ReplyBody>,
+    /// That of the latest answer.
+    news: embank_wire::News,
     is_cut: bool,
     /// What the primary has sent while it was cut off.
     unread: Vec<PeerMessage>,
@@ -75,6 +77,7 @@ impl Pair {
             backup_bug: None,
             slow_to_save: None,
             map: ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2)),
+            news: Default::default(),
         };
 
         let mut map = pair.map.clone();
@@ -136,7 +139,10 @@ impl Pair {
                 self.sendings.push(self.now);
             }
             match output {
-                Output::Reply(_, reply) => self.answers.push(reply.body),
+                Output::Reply(_, reply) => {
+                    self.answers.push(reply.body);
+                    self.news = reply.news;
+                }
                 Output::Peer(_, message) if self.is_cut => self.unread.extend((at == 0).then_some(message)),
                 Output::Peer(_, message) => {
                     self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
@@ -967,17 +973,15 @@ fn a_wall_clock_that_keeps_pace_or_is_set_back_takes_no_new_mark() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A long silent trainer may miss that servers' memory and clocks were put back"
-)]
-fn a_worker_that_has_passed_no_milestone_notices_a_resumed_pair_even_after_a_restart() {
+fn a_worker_that_has_passed_no_milestone_is_told_that_a_resumed_and_restarted_pair_cannot_vouch_for_it() {
     let (seen, mut resumed, writer) = fork(10);
     (1..=500).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    let own = resumed.replicas[0].0.shard().unwrap().landmark();
     resumed.restart();
-    assert!(
-        resumed.notices(seen),
-        "known issue: A long silent trainer may miss that servers' memory and clocks were put back"
-    );
+    for (seen, unvouched) in [(seen, Some(seen.position)), (own, None)] {
+        assert!(!resumed.notices(seen));
+        assert_eq!(resumed.news.unvouched, unvouched);
+    }
 }
 
 #[test]

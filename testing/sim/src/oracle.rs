@@ -150,8 +150,9 @@ pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Vers
     let tables = vec![TableRead { table, revision: *revision, rows: wanted.finish(Format::F32) }];
     let (writer, after, kind) = (None, Sequence(0), ReadKind::Plain);
     let (author, progress) = (Default::default(), Default::default());
-    let answer =
-        state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables, author, progress }, None).ok()?;
+    let answer = state
+        .read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables, author, progress }, None)
+        .ok()?;
     let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
     decode(rows.iter(Format::F32, spec).next()?, rows, &mut rows.reader(Format::F32, spec), spec, id)
 }

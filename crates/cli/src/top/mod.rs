@@ -298,6 +298,7 @@ mod tests {
             committed: Default::default(),
             lag: 3,
             rebuild: None,
+            expiry_lag: Default::default(),
         };
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();

@@ -147,7 +147,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
     let mut parts = Vec::new();
     for job in (0..80).map(JobId) {
         let mut request = table.push(table.open_writer(&mut links[0]).await, 1, Format::F32, 0..16);
-        let RequestBody::Push(push) = &mut request.body else { unreachable!() };
+        let RequestBody::Push(push, _) = &mut request.body else { unreachable!() };
         push.tag = Some(RoundTag {
             job,
             step: Step(0),
@@ -158,10 +158,6 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
             is_exact: false,
             steps_to_drain: 0,
             forecast: None,
-            was_cut_off: false,
-            arrivals: Vec::new(),
-            has_met: false,
-            unsent: Vec::new(),
         });
         parts.push([request]);
     }
@@ -173,7 +169,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
 
     let [first, mut second] = links;
     // The first job's host comes again under a new writer, which its round refuses for as long as it has the old one.
-    let RequestBody::Push(push) = &mut parts[0][0].body else { unreachable!() };
+    let RequestBody::Push(push, _) = &mut parts[0][0].body else { unreachable!() };
     push.writer = table.open_writer(&mut second).await;
     let mut is_kept = async || matches!(exchange(&mut second, &parts[0]).await[0], ReplyBody::Waiting { .. });
     assert!(!is_kept().await);

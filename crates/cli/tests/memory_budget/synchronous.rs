@@ -16,7 +16,7 @@ fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2
     let forecast = Forecast { pushes, ..Forecast::default() };
     [(1, Part::First, None), (2, Part::Last, Some(forecast))].map(|(sequence, part, forecast)| {
         let mut request = table.push(writer, sequence, Format::F32, 0..0);
-        let RequestBody::Push(push) = &mut request.body else { unreachable!() };
+        let RequestBody::Push(push, _) = &mut request.body else { unreachable!() };
         let (step, rates) = (Step(0), Vec::new());
         push.tag = Some(RoundTag {
             job,
@@ -28,10 +28,6 @@ fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2
             is_exact: false,
             steps_to_drain: 0,
             forecast,
-            was_cut_off: false,
-            arrivals: Vec::new(),
-            has_met: false,
-            unsent: Vec::new(),
         });
         request
     })
@@ -82,12 +78,12 @@ async fn the_sums_of_all_rounds_that_are_peeked_at_share_one_bound() {
     for job in (0..12).map(JobId) {
         let mut link = connect(table.primary()).await;
         let host = table.open_writer(&mut link).await;
-        let [Request { body: RequestBody::Push(empty), .. }, _] = parts(&table, host, job, 1) else {
+        let [Request { body: RequestBody::Push(empty, _), .. }, _] = parts(&table, host, job, 1) else {
             unreachable!()
         };
         // Equal rows take a few bytes each in a part, and 4 KiB in its sums.
         let (mut part, mut peek) = (table.push(host, 1, Format::Compact, 0..10_000), table.read(1, host, 1));
-        let (RequestBody::Push(push), RequestBody::Read(read)) = (&mut part.body, &mut peek.body) else {
+        let (RequestBody::Push(push, _), RequestBody::Read(read)) = (&mut part.body, &mut peek.body) else {
             unreachable!()
         };
         (push.tag, read.kind) = (empty.tag, ReadKind::Peek { step: Step(1) });
@@ -104,7 +100,7 @@ async fn short_names_that_nothing_will_expand_are_not_kept_uncounted() {
     let (table, mut link, writer) = wide_table(&cluster).await;
     let mut parts = parts(&table, WriterId(0), JobId(0), 2);
     let set_compact = |part: &mut Request, is_compact| {
-        let RequestBody::Push(push) = &mut part.body else { unreachable!() };
+        let RequestBody::Push(push, _) = &mut part.body else { unreachable!() };
         push.tag.as_mut().unwrap().forecast.as_mut().unwrap().is_compact = is_compact;
     };
     set_compact(&mut parts[1], true);
@@ -113,7 +109,7 @@ async fn short_names_that_nothing_will_expand_are_not_kept_uncounted() {
     for job in (0..40).map(JobId) {
         let writer = table.open_writer(&mut connect(table.primary()).await).await;
         for part in &mut parts {
-            let RequestBody::Push(push) = &mut part.body else { unreachable!() };
+            let RequestBody::Push(push, _) = &mut part.body else { unreachable!() };
             (push.writer, push.tag.as_mut().unwrap().job) = (writer, job);
         }
         link.sender.send(&parts[..]).await.unwrap();

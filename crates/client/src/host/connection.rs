@@ -292,15 +292,17 @@ mod tests {
             is_exact: true,
             steps_to_drain: 62,
             forecast: None,
-            was_cut_off: false,
-            arrivals: Vec::new(),
-            has_met: false,
-            unsent: Vec::new(),
         };
         let tables = tables().map(|table| TablePush { table, rows: rows.clone() }).collect();
-        let push = Push { writer: WriterId(1 << 40), sequence: Sequence(1 << 40), tag: Some(tag), tables };
-        assert_frames_fit(RequestBody::Push(Push { tables: Vec::new(), ..push.clone() }));
-        assert_frames_fit(RequestBody::Push(push));
+        let push = Push {
+            writer: WriterId(1 << 40),
+            sequence: Sequence(1 << 40),
+            tag: Some(tag),
+            tables,
+            author: Default::default(),
+        };
+        assert_frames_fit(RequestBody::Push(Push { tables: Vec::new(), ..push.clone() }, Default::default()));
+        assert_frames_fit(RequestBody::Push(push, Default::default()));
     }
 
     #[test]
@@ -317,6 +319,8 @@ mod tests {
             tables: tables()
                 .map(|table| TableRead { table, revision: 1 << 20, rows: rows.clone() })
                 .collect(),
+            author: Default::default(),
+            progress: Default::default(),
         }));
     }
 }
