@@ -51,6 +51,9 @@ timeout of 1 s, and a running checkpoint would have to copy them all. Rows alrea
 reset stores one position, and each use of a row's state compares with it. The cost is that a solo cache gets such a row again
 when it checks its copy, until the row next changes.
 
+One guess was wrong: that it is enough to put every row into the next incremental checkpoint. A restore keeps the higher version of
+a row, and a reset raises none, so a test got the old state back. Such a checkpoint now builds on no earlier file.
+
 ## Payload and attempt
 
 Six fields of a block of gradients could change between retries, and all reached the log. They are now gone or in `Attempt`,

@@ -136,6 +136,7 @@ impl Shard {
             enforced: table.push_stats.generations.enforced,
             steps: table.push_stats.history.rounds.saturating_add(table.push_stats.plain_steps),
             origin: table.push_stats.origin,
+            state_reset_at: table.push_stats.state_reset_at,
         })
     }
 

@@ -211,6 +211,9 @@ pub struct TableStats {
     pub steps: u64,
     /// Where its rows came from.
     pub origin: Origin,
+    /// The shard's latest reset of the optimizer's state. That raises no version, so the rows of a snapshot from before
+    /// it must not be restored together with later ones.
+    pub state_reset_at: LogIndex,
 }
 
 /// What a restore has said about a table's source. Shards only keep it.

@@ -181,8 +181,8 @@ impl Table {
             writer,
             sequence: Sequence(sequence),
             tag: None,
-            tables: vec![TablePush { table: self.info.id, rows: rows.finish() }], author: Default::default() author: D, Default::default()efault::default()
-        }, Default::default()))
+            tables: vec![TablePush { table: self.info.id, rows: rows.finish() }],
+        }))
     }
 
     /// A read of row 0, `times` over, that waits for a writer's push number `after`.
@@ -198,8 +198,8 @@ impl Table {
             tables: vec![TableRead {
                 table: self.info.id,
                 revision: self.info.revision,
-                 author: Default::default(), progress: Default::default()rows: rows.finish(Format::F32),
-            }], author: Default::default(), progress: Default::default()
+                rows: rows.finish(Format::F32),
+            }],
         }))
     }
 }
