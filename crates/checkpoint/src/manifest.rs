@@ -186,7 +186,10 @@ impl Checkpoint {
             ));
         }
         if frame::checksum(envelope.checkpoint.get().as_bytes()) != envelope.checksum {
-            return Err("it is corrupt and fails its checksum".into());
+            return Err(
+                "it is corrupt and fails its checksum, which even a change of layout or line endings breaks"
+                    .into(),
+            );
         }
         let checkpoint: Self =
             serde_json::from_str(envelope.checkpoint.get()).map_err(|why| why.to_string())?;
