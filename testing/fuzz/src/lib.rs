@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo, TablePush,
+    Author, Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo, TablePush,
     WriterId,
 };
 use serde::de::DeserializeOwned;
@@ -89,7 +89,7 @@ pub fn push(
     let mut rows = PushedRowsBuilder::new(Format::F32, 1, lr, 1);
     rows.add(PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences }, &[gradient], 0);
     let tables = vec![TablePush { table: TableId(u32::from(table % 4)), rows: rows.finish() }];
-    Push { writer, sequence, tag: None, tables }
+    Push { writer, sequence, tag: None, tables, author: Author(writer.0) }
 }
 
 /// A round of these pushes, at one rate for all tables.

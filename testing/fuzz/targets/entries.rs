@@ -19,9 +19,12 @@ enum Step {
     Load([[u8; 20]; 2]),
     Write(LogEntry),
     Read(Read),
-    Sweep,
+    /// With a cut that is so many entries behind.
+    Sweep(u8),
     /// A round of last parts with these forecasts, and a read ahead that this host makes at this place.
     Forecasts(Vec<Forecast>, (u8, u8), Row),
+    /// A lone writer's row, with this value and this in all of its state.
+    WholeRow(Row, f32, f32),
 }
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
@@ -82,10 +85,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         is_exact: false,
                         steps_to_drain: 0,
                         forecast: Some(forecast),
-                        was_cut_off: false,
-                        arrivals: Vec::new(),
-                        has_met: false,
-                        unsent: Vec::new(),
                     };
                     Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
                 });
@@ -100,11 +99,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 );
             }
             Step::Write(entry) => write(&mut shard, &entry),
-            Step::Sweep => {
+            Step::Sweep(behind) => {
+let cut = LogIndex(shard.applied().0.saturating_sub(behind.into()));
                 for table in Vec::from_iter(shard.swept_tables()) {
-                    let mut sweep = shard.begin_sweep(table);
+                    let mut sweep = shard.begin_sweep(table, cut);
                     while shard.advance_sweep(&mut sweep) != SweepState::Done {
-                        shard.take_victims(&mut sweep).iter().for_each(|entry| write(&mut shard, entry));
+                        shard.take_victims(&mut sweep, cut).iter().for_each(|entry| write(&mut shard, entry));
                     }
                 }
             }

@@ -9,7 +9,7 @@ use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
 use embank_fuzz::{Host, catalog, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_shard::{LogEntry, Round, Shard};
-use embank_wire::{History, Marks, Reply, ReplyBody, RequestBody, TableRows};
+use embank_wire::{Claim, History, Landmark, Marks, News, Reply, ReplyBody, RequestBody, TableRows};
 
 /// Raw bytes almost never get a host far, so a real shard answers in between.
 #[derive(serde::Deserialize)]
@@ -26,13 +26,15 @@ enum Input {
     Call(u8),
     /// The honest answer to a read, but with these marks.
     Peeked(Marks),
+    /// The honest answer, as of this entry and with this news.
+    News(Landmark, News),
 }
 
 /// The first three make a training loop.
 fn call(kind: u8, step: u64) -> Call {
     let batch = |step: u64| Arc::new(Batch::new(&[RowId(0), RowId(1 + step % 3)]));
     let batches = |step| vec![(Handle(0), batch(step))];
-    match kind % 8 {
+    match kind % 9 {
         0 => Call::Prefetch { batches: batches(step + 2), steps_ahead: 2 },
         1 => Call::Lookup(batches(step)),
         2 => Call::Step(vec![Gradients::new(Handle(0), batch(step), vec![1.0; 2], 0.1).unwrap()]),
@@ -40,7 +42,8 @@ fn call(kind: u8, step: u64) -> Call {
         4 => Call::Flush(None),
         5 => Call::Settle,
         6 => Call::Evict(vec![Handle(0)]),
-        _ => Call::Leave,
+        7 => Call::Leave,
+        _ => Call::Claim(vec![(Handle(0), Claim::None)]),
     }
 }
 
@@ -51,7 +54,7 @@ fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
         RequestBody::Read(read) => return shard.read(&read, None).ok().map(ReplyBody::Rows),
         RequestBody::Open(_) => LogEntry::Open,
         RequestBody::Close(writer) => LogEntry::Close { writer },
-        RequestBody::Push(push) => match push.tag.as_ref().map(|tag| tag.step) {
+        RequestBody::Push(push, _) => match push.tag.as_ref().map(|tag| tag.step) {
             Some(step) => LogEntry::Round(Round::new(Some(step), 1, vec![push])),
             None => LogEntry::Push(push),
         },
@@ -81,7 +84,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         }
         let mut honest =
             || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0).1))?;
-        let mut reply = None;
+        let (mut reply, mut at, mut news) = (None, Landmark::default(), News::default());
         match input {
             Input::Honest => reply = honest(),
             Input::Rows(tables) => {
@@ -104,6 +107,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                     *clock = wrong;
                 }
             }
+            Input::News(landmark, told) => (reply, at, news) = (honest(), landmark, told),
             Input::Raw(body) => reply = Some(body),
             Input::Wait(time) => host.now = host.now + Duration::from_millis(time.into()) * u32::from(time),
             Input::Reconnect => host.partition.handle_link(ShardId(0), true),
@@ -112,9 +116,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 host.group.cancel(std::mem::replace(&mut pending, other));
             }
         }
-        reply
-            .into_iter()
-            .for_each(|body| host.partition.handle_reply(host.now, Reply::new(ShardId(0), body)));
+        if let Some(body) = reply {
+ host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
+}
         host.run();
     }
 });

@@ -12,9 +12,6 @@ use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
 use crate::{nemesis, old_map, operator, retention};
 
-/// A solo host adds up its steps in another order than a plain process, so the two agree only to rounding.
-const SOLO_TOLERANCE: f32 = 1e-4;
-
 /// What a random run simulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Mode {
@@ -164,8 +161,7 @@ impl Mode {
         }
         let is_exact = |table: &&_| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(table));
         for table in tables.iter().filter(is_exact).filter(|table| table.retention.keeps_all()) {
-            transcript
-                .compare_with_plain_training(table, if plan.has_rounds() { 0.0 } else { SOLO_TOLERANCE });
+            transcript.compare_with_plain_training(table);
             *counters.entry("tables compared with plain training").or_default() += 1;
         }
         for event in ["foreign writes noticed", "unrepeatable events", "updates lost"] {

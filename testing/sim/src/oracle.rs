@@ -33,6 +33,8 @@ pub(crate) struct Oracle {
     /// The tables whose rows a shard has told each worker to give up, and to send as merged updates.
     shut_out: BTreeSet<(usize, TableId)>,
     not_alone: BTreeSet<(usize, TableId)>,
+    /// The shards that have told each worker not to trust its copies, which goes for whole rows too.
+    pub unvouched: BTreeSet<(usize, ShardId)>,
     /// The tables whose rows may be removed at any time, and whose updates may not be admitted.
     pub forgetful_tables: BTreeSet<TableId>,
     /// Whether every update is an optimizer step of its own.
@@ -150,8 +152,9 @@ pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Vers
     let tables = vec![TableRead { table, revision: *revision, rows: wanted.finish(Format::F32) }];
     let (writer, after, kind) = (None, Sequence(0), ReadKind::Plain);
     let (author, progress) = (Default::default(), Default::default());
-    let answer =
-        state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables, author, progress }, None).ok()?;
+    let answer = state
+        .read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables, author, progress }, None)
+        .ok()?;
     let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
     decode(rows.iter(Format::F32, spec).next()?, rows, &mut rows.reader(Format::F32, spec), spec, id)
 }
@@ -257,7 +260,10 @@ impl Oracle {
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
             let first = pushes.sent.entry(push.sequence).or_insert_with(new);
             let may_lack = |table| self.expects_drops || self.shut_out.contains(&(worker, table));
-            first.check_retry(push, &rows, may_lack, |table| self.not_alone.contains(&(worker, table)));
+            let may_merge = |table| {
+                self.not_alone.contains(&(worker, table)) || self.unvouched.contains(&(worker, shard))
+            };
+            first.check_retry(push, &rows, may_lack, may_merge);
             is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
             first.was_plain |= push.tag.is_none();
         }

@@ -282,6 +282,8 @@ impl Plan {
         self.workers = self.workers.min(4);
         self.retention.ttl = Some(ttl);
         self.rows = ((ttl / self.think.as_secs_f64()) as u64 * self.most_ids as u64).clamp(24, 400);
+        // At the slowest rate, a copy of so many rows would take minutes.
+        self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(8192);
         // A writer that is forgotten leaves its updates in doubt.
         self.tombstones = 1024;
         self

@@ -50,6 +50,8 @@ struct Calling {
     batches: Vec<(OpenTable, Arc<Batch>)>,
     /// A trainer that leaves stops waiting for the others after half of its time.
     may_leave_now: bool,
+    /// It asks for a generation, and goes on with no news if the answer is late. So it is polled by time too.
+    is_first_update: bool,
 }
 
 impl Trainer {
@@ -107,7 +109,8 @@ impl Trainer {
 
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
     pub fn take_turn(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) {
-        let is_expected = std::mem::take(&mut self.has_news) || self.call.is_none();
+        let is_expected =
+            std::mem::take(&mut self.has_news) || self.call.as_ref().is_none_or(|it| it.is_first_update);
         let Some(mut call) = self.call.take().or_else(|| self.begin(now, attempt, env)) else { return };
         let is_stopping = matches!(self.actions[0], Action::Stop);
         let deadline = call.began + if is_stopping { PAUSE } else { env.plan.call_timeout };
@@ -121,7 +124,11 @@ impl Trainer {
                 }
             }
             if env.now < deadline {
-                (self.call, self.wakes_at) = (Some(call), if env.now < halfway { halfway } else { deadline });
+                self.wakes_at = if env.now < halfway { halfway } else { deadline };
+                if call.is_first_update {
+                    self.wakes_at = self.wakes_at.min(env.now + PAUSE);
+                }
+                self.call = Some(call);
             } else {
                 let outage = attempt.cache.group.cancel(call.pending);
                 self.trace(format_args!("times out: {outage:?}"), attempt, env);
@@ -195,7 +202,12 @@ impl Trainer {
         self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
         self.waits_since.get_or_insert(env.now);
         let may_leave_now = matches!(call, Call::Leave);
+        let is_taken = |table: &OpenTable| {
+            matches!(attempt.cache.group.claim(self.rank, table.handle), Claim::Settled(_))
+        };
         Some(Calling {
+            is_first_update: matches!(call, Call::Step(_))
+                && !batches.iter().all(|(table, _)| is_taken(table)),
             pending: PendingCall::new(now, self.rank, call),
             began: env.now,
             batches,
@@ -248,6 +260,7 @@ impl Trainer {
                 for ((table, batch), fetched) in call.batches.iter().zip(&fetched) {
                     let rows = copy_out(table, batch, fetched);
                     self.trace(format_args!("gets {rows:?}"), attempt, env);
+                    rules::show_rows(attempt.id(), &table.info, &rows.ids, env);
                     let promises = attempt.promises.of(table.info.id);
                     let kind = match action {
                         Action::Lookup(_) => Kind::Lookup,

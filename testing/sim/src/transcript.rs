@@ -80,8 +80,8 @@ impl Transcript {
         }
     }
 
-    /// Panics unless every lookup of a table, and its end, are within `tolerance` of plain synchronous training.
-    pub fn compare_with_plain_training(&self, table: &TableInfo, tolerance: f32) {
+    /// Panics unless every lookup of a table, and its end, are equal to those of plain synchronous training.
+    pub fn compare_with_plain_training(&self, table: &TableInfo) {
         let mut plain = PlainTable { table, rows: BTreeMap::new() };
         let calls = self.calls.iter().flat_map(|(key, calls)| calls.iter().map(move |call| (key, call)));
         let calls = Vec::from_iter(calls.filter(|(_, (_, rows))| rows.table == table.id));
@@ -91,7 +91,7 @@ impl Transcript {
                 let mut host_sums = BTreeMap::new();
                 for ((step, ..), (kind, rows)) in of_one_host {
                     match *kind {
-                        Kind::Lookup => plain.check(rows, tolerance, format_args!("in step {step}")),
+                        Kind::Lookup => plain.check(rows, format_args!("in step {step}")),
                         Kind::Read => {}
                         Kind::Gradients { lr } => {
                             rows.iter().for_each(|(id, _, gradient)| add(&mut host_sums, id, gradient));
@@ -112,7 +112,7 @@ impl Transcript {
             }
         }
         for rows in self.tables.iter().filter(|rows| rows.table == table.id && !self.is_cut) {
-            plain.check(rows, tolerance, format_args!("in the end"));
+            plain.check(rows, format_args!("in the end"));
         }
     }
 }
@@ -132,12 +132,11 @@ impl PlainTable<'_> {
         })
     }
 
-    fn check(&mut self, rows: &Rows, tolerance: f32, when: std::fmt::Arguments) {
+    fn check(&mut self, rows: &Rows, when: std::fmt::Arguments) {
         for (id, _, values) in rows.iter() {
             let plain = &self.row(id)[..values.len()];
-            let is_close = values.iter().zip(plain).all(|(a, b)| (a - b).abs() <= tolerance);
             assert!(
-                is_close,
+                values == plain,
                 "inexact: {when} row {id} of table {} is {values:?}, and not {plain:?}",
                 rows.table
             );

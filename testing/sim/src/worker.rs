@@ -314,6 +314,7 @@ impl Worker {
             }
         };
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
+        env.oracle.unvouched.extend(reply.news.unvouched.map(|_| (self.attempt.worker, reply.shard)));
         let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
         if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
             reply.body

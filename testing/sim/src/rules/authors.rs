@@ -19,7 +19,8 @@ pub(super) struct Authors {
     row_writes: BTreeMap<(TableId, RowId), Vec<(LogIndex, Party)>>,
     /// The latest answer about each row that each solo cache has had.
     row_reads: BTreeMap<(CacheId, TableId, RowId), LogIndex>,
-    /// The first answer that gave each cache rows of a table from a shard.
+    /// The latest answer that each cache has had from a shard, and the latest when it first used that shard's rows of a table.
+    last_answers: BTreeMap<(CacheId, ShardId), LogIndex>,
     first_reads: BTreeMap<(CacheId, ShardId, TableId), LogIndex>,
     /// Each writer's first push to a table that came after an outside write since that answer.
     late_pushes: BTreeMap<(ShardId, WriterId), BTreeMap<TableId, Sequence>>,
@@ -106,6 +107,8 @@ impl Authors {
                     .extend(late.filter(|(_, first)| *first <= applied).map(|(&table, _)| (cache, table)));
             }
             (ReplyBody::Rows(answer), Some(read)) => {
+                let last = self.last_answers.entry((cache, shard)).or_default();
+                *last = at.max(*last);
                 let found = read.tables.iter().zip(&answer.tables);
                 for (wanted, _) in found.filter(|(_, found)| matches!(found, TableRows::Found { .. })) {
                     let table = wanted.table;
@@ -121,7 +124,6 @@ impl Authors {
                     );
                     count(counters, "answers that tell of an outside write", (truth.0 > 0).into());
                     for row in wanted.rows.iter() {
-                        self.first_reads.entry((cache, shard, table)).or_insert(at);
                         if !plan.has_rounds() {
                             let read = self.row_reads.entry((cache, table, row.id)).or_default();
                             *read = at.max(*read);
@@ -130,6 +132,12 @@ impl Authors {
                 }
             }
             _ => {}
+        }
+    }
+
+    pub fn note_use(&mut self, cache: CacheId, shard: ShardId, table: TableId) {
+        if let Some(&answer) = self.last_answers.get(&(cache, shard)) {
+            self.first_reads.entry((cache, shard, table)).or_insert(answer);
         }
     }
 

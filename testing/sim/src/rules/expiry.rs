@@ -44,9 +44,10 @@ pub(crate) struct Expiry {
 /// What goes on between one cache and one shard.
 #[derive(Default)]
 struct Link {
-    /// The shard's time in service when it last heard from the host, and at the host's last step.
+    /// The shard's time in service when it last heard from the host, and at the host's last two steps. It has made a call
+    /// between those.
     heard: Duration,
-    stepped: Duration,
+    stepped: [Duration; 2],
     serial: u64,
     /// The tables for which the host is waited for.
     waits: BTreeMap<TableId, Wait>,
@@ -123,16 +124,21 @@ impl Expiry {
         caller: Caller,
         updates: &[(&TableInfo, &[RowId])],
     ) {
-        for shard in (0..self.shards).map(ShardId) {
-            let in_service = self.service.of(shard);
-            self.link(cache, shard).stepped = in_service;
-        }
         let update = Update { made: caller.began, accepted: now, step: caller.step };
         for &(table, ids) in updates {
             for &id in ids {
                 let link = self.link(cache, id.shard(table.shard_salt(), self.shards));
                 link.unapplied.entry((table.id, id)).or_default().push_back(update);
             }
+        }
+    }
+
+    /// Notes that all of a host's trainers have handed a step over.
+    pub(super) fn take_step(&mut self, cache: CacheId) {
+        for shard in (0..self.shards).map(ShardId) {
+            let in_service = self.service.of(shard);
+            let link = self.link(cache, shard);
+            link.stepped = [link.stepped[1], in_service];
         }
     }
 
@@ -273,7 +279,7 @@ impl Expiry {
         let (link, in_service) = (self.links.entry((cache, shard)).or_default(), self.service.of(shard));
         let is_silent = !link.waits.is_empty() && in_service - link.heard > self.patience;
         assert!(!(is_silent && self.is_calm), "silent: shard {shard} has not heard from {cache:?} in time");
-        if is_silent || in_service - link.stepped > self.ttl {
+        if is_silent || in_service - link.stepped[0] > self.ttl {
             link.waits.clear();
         }
         link

@@ -25,8 +25,8 @@ const ANSWERED_WITHIN: Duration = Duration::from_millis(900);
 pub(crate) struct Generations {
     loads: BTreeMap<(TableId, Generation), Load>,
     enforced: BTreeMap<(ShardId, TableId), Generation>,
-    /// How many of each host's trainers have handed each step over, and when the last did.
-    steps: BTreeMap<(CacheId, u64), (u32, Time)>,
+    /// When all of a host's trainers had handed each step over.
+    steps: BTreeMap<(CacheId, u64), Time>,
     trainings: BTreeMap<(CacheId, TableId), Vec<Training>>,
     /// The highest load after which each cache has written to a table, and the lowest that has shut it out.
     passed: BTreeMap<(CacheId, TableId), Generation>,
@@ -64,8 +64,6 @@ impl Generations {
         caller: Caller,
         updates: &[(&TableInfo, &[RowId])],
     ) {
-        let (trainers, last) = self.steps.entry((cache, caller.step)).or_default();
-        (*trainers, *last) = (*trainers + 1, now);
         for &(table, ids) in updates {
             let trainings = self.trainings.entry((cache, table.id)).or_default();
             if trainings.last().is_none_or(|it| it.is_over) {
@@ -79,6 +77,10 @@ impl Generations {
             }
             ids.iter().for_each(|&id| *training.updates.entry(id).or_default() += 1);
         }
+    }
+
+    pub(super) fn take_step(&mut self, now: Time, cache: CacheId, step: u64) {
+        self.steps.insert((cache, step), now);
     }
 
     pub(super) fn apply(
@@ -193,7 +195,7 @@ impl Generations {
     fn began(&self, cache: CacheId, table: TableId, place: usize, plan: &Plan) -> Option<Time> {
         let taken = |cache: CacheId, steps_later: u64| {
             let step = self.trainings.get(&(cache, table))?.get(place)?.first_step + steps_later;
-            self.steps.get(&(cache, step)).filter(|it| it.0 == plan.trainers(cache.worker)).map(|it| it.1)
+            self.steps.get(&(cache, step)).copied()
         };
         let by_all = hosts(cache, plan).try_fold(Time(0), |last, host| Some(last.max(taken(host, 0)?)));
         // Some hosts may have had no gradient for the table yet. But no host gets two steps beyond an open round.

@@ -34,6 +34,8 @@ pub(crate) struct Rules {
     pub logs: CommittedLogs,
     /// Whose each writer is. Those of other callers than the workers are missing.
     senders: BTreeMap<(ShardId, WriterId), CacheId>,
+    /// How many of each host's trainers have handed its current step over.
+    handed_over: BTreeMap<CacheId, u32>,
     authors: Authors,
     moments: Moments,
     pub vouching: Vouching,
@@ -52,11 +54,27 @@ pub(crate) struct CacheId {
 
 /// Notes a step that a cache has accepted. Its `caller` began when it first tried, however often it has timed out since.
 pub(crate) fn accept_step(cache: CacheId, caller: Caller, updates: &[(&TableInfo, &[RowId])], env: &mut Env) {
+    let trainers = env.rules.handed_over.entry(cache).or_default();
+    *trainers = (*trainers + 1) % env.plan.trainers(cache.worker);
+    let is_last = *trainers == 0;
     if let Some(expiry) = &mut env.rules.expiry {
         expiry.accept_step(env.now, cache, caller, updates);
+        if is_last {
+            expiry.take_step(cache);
+        }
     }
     if let Some(generations) = &mut env.rules.generations {
         generations.accept_step(env.now, cache, caller, updates);
+        if is_last {
+            generations.take_step(env.now, cache, caller.step);
+        }
+    }
+}
+
+/// Notes rows that a trainer has been given.
+pub(crate) fn show_rows(cache: CacheId, table: &TableInfo, ids: &[RowId], env: &mut Env) {
+    for id in ids {
+        env.rules.authors.note_use(cache, id.shard(table.shard_salt(), env.plan.settings.shards), table.id);
     }
 }
 
