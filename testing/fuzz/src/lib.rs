@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Author, Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo, TablePush,
-    WriterId,
+    Author, Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo,
+    TablePush, WriterId,
 };
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -37,7 +37,8 @@ pub fn catalog() -> Catalog {
             beta2: 0.999,
             eps: 1e-8,
             weight_decay: 0.0,
-            corrects_eps: false, decays_first: false,
+            corrects_eps: false,
+            decays_first: false,
         },
         Optimizer::sgd(0.1),
         Optimizer::sgd(0.1),
@@ -52,7 +53,7 @@ pub fn catalog() -> Catalog {
         loading: id == 4,
         retention: if id < 3 { Retention::default() } else { bounded },
         is_imported: false,
-starts_with_short_leases: false,
+        starts_with_short_leases: false,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

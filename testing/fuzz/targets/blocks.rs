@@ -24,7 +24,12 @@ static BLOCKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     }
     shard.apply(
         shard.applied().next(),
-        &LogEntry::Remove { table: TableId(1), ids: vec![RowId(0)], cause: Default::default(), cut: Default::default() },
+        &LogEntry::Remove {
+            table: TableId(1),
+            ids: vec![RowId(0)],
+            cause: Default::default(),
+            cut: Default::default(),
+        },
     );
     let mut blocks = Vec::from_iter(shard.next_block(&mut shard.scan(), 0).map(Vec::from));
     let mut saver = Saver::new(CONFIG, &shard);

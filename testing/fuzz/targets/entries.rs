@@ -2,11 +2,11 @@
 #![no_main]
 
 use embank_fuzz::{Row, catalog, push, round, settings, values};
-use embank_rows::{Format, RowId, TableId};
+use embank_rows::{Format, Precision, RowId, RowUpdate, TableId};
 use embank_shard::{Admission, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
 use embank_wire::{
-    Forecast, InForecast, JobId, LogIndex, Part, Push, Read, ReadKind, RequestId, RoundTag, Sequence,
-    TableRead, TableRows, WantedRowsBuilder,
+    Forecast, InForecast, JobId, LogIndex, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind,
+    RequestId, RoundTag, Sequence, TableRead, TableRows, WantedRowsBuilder,
 };
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
@@ -44,6 +44,8 @@ fn read_ahead(shard: &Shard, forecast: InForecast) {
         writer: None,
         after: Sequence(0),
         confirm: false,
+        author: Default::default(),
+        progress: Default::default(),
         kind: ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) },
         tables: vec![TableRead { table: TableId(0), revision: 0, rows: rows.finish(Format::F32) }],
     };
@@ -92,6 +94,21 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 write(&mut shard, &entry);
                 read_ahead(&shard, InForecast { job, host: host.into(), place: place.into() });
             }
+            Step::WholeRow(row @ (_, id, updates, occurrences), value, state) => {
+                let mut whole = push(&shard, 0, row, 0.0, 0.1);
+                let Some(table) = shard.catalog().table(whole.tables[0].table) else { continue };
+                let (value, state) = ([value], vec![state; table.spec.state_floats()]);
+                let mut rows = PushedRowsBuilder::new(Format::F32, 1, 0.1, 1);
+                let update = RowUpdate { state: &state, ..RowUpdate::plain(&value, 0.1) };
+                rows.add_update(
+                    PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences },
+                    update,
+                    Precision::FINEST,
+                    0,
+                );
+                whole.tables[0].rows = rows.finish().into_whole_rows();
+                write(&mut shard, &LogEntry::Push(whole));
+            }
             Step::Load(row) => {
                 write(
                     &mut shard,
@@ -100,7 +117,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             }
             Step::Write(entry) => write(&mut shard, &entry),
             Step::Sweep(behind) => {
-let cut = LogIndex(shard.applied().0.saturating_sub(behind.into()));
+                let cut = LogIndex(shard.applied().0.saturating_sub(behind.into()));
                 for table in Vec::from_iter(shard.swept_tables()) {
                     let mut sweep = shard.begin_sweep(table, cut);
                     while shard.advance_sweep(&mut sweep) != SweepState::Done {

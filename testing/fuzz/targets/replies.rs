@@ -117,8 +117,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             }
         }
         if let Some(body) = reply {
- host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
-}
+            host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
+        }
         host.run();
     }
 });

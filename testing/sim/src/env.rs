@@ -38,8 +38,8 @@ pub(crate) fn count(counters: &mut Counters, what: &'static str, times: u64) {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
-    Request(ConnectionId, Request),
-    Reply(ConnectionId, Reply),
+    Request(ConnectionId, Box<Request>),
+    Reply(ConnectionId, Box<Reply>),
     Peer {
         from: ServerId,
         to: ServerId,

@@ -67,6 +67,7 @@ pub(crate) fn attack_with_table_changes(world: &mut World) {
 /// Attacks while evaluators load state dicts, which changes no row.
 pub(crate) fn attack_with_fences(world: &mut World) {
     let is_killing = world.env.plan.training != Training::Undeclared && world.env.plan.script.is_none();
+    world.watch_loads();
     let evaluate: Attack = |world, _| load(world, LoadKind::Evaluate);
     attack_with(world, &[[evaluate; 8].as_slice(), if is_killing { &[kill_trainer] } else { &[] }].concat());
 }

@@ -227,6 +227,10 @@ impl Oracle {
         versions.extend(versions.last().is_none_or(|it| it.1 < version).then_some((now, version)));
     }
 
+    pub fn has_shut_out(&self, worker: usize) -> bool {
+        self.shut_out.iter().any(|it| it.0 == worker)
+    }
+
     pub fn rows_of(&self, push: &Push) -> Vec<SentRow> {
         Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {

@@ -316,7 +316,7 @@ impl Process {
                         if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| replica.is_serving()) {
                             expiry.receive(env.now, via, &request);
                         }
-                        replica.handle_request(now, via, request)
+                        replica.handle_request(now, via, *request)
                     }
                     None => {
                         send_reply(host, via, request.refuse(Refusal::NotPrimary), self.map.as_ref(), env)
@@ -452,7 +452,7 @@ fn send_reply(from: Host, via: ConnectionId, reply: Reply, map: Option<&Arc<Clus
     if let Some(map) = map.filter(|_| reply.is_not_primary()) {
         env.send(from, worker_of(via), Message::Map(map.clone()));
     }
-    env.send(from, worker_of(via), Message::Reply(via, reply));
+    env.send(from, worker_of(via), Message::Reply(via, reply.into()));
 }
 
 fn check_machines(map: &ClusterMap, shard: ShardId) {

@@ -342,9 +342,7 @@ impl Trainer {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
                     Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
-                    Error::Refused(Cause::Conflict(_)) => {
-                        env.rules.generations.is_none() && env.rules.expiry.is_none()
-                    }
+                    Error::Refused(Cause::Conflict(_)) => !env.oracle.has_shut_out(attempt.worker),
                     reason => matches!(reason, Error::Refused(Cause::Internal(_))),
                 };
                 assert!(!is_a_bug, "refused: worker {} lost updates, because {reason}", attempt.worker);

@@ -131,7 +131,7 @@ impl Worker {
                 self.check_reply(&reply, env);
                 let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
                 let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
-                self.attempt.cache.handle_reply(reply, env);
+                self.attempt.cache.handle_reply(*reply, env);
                 if let Some(shard) = refused {
                     self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
                 }
@@ -293,7 +293,7 @@ impl Worker {
                 ConnectionId(self.last_connection)
             });
             rules::send(self.attempt.id(), via, &request, env);
-            env.send(self.host(), server, Message::Request(via, request));
+            env.send(self.host(), server, Message::Request(via, request.into()));
         }
     }
 

@@ -189,6 +189,16 @@ impl World {
         all.fold((0, 0), |sum, (_, lost)| (sum.0 + lost.refused, sum.1 + lost.unknown))
     }
 
+    /// How many updates a worker's present cache has reported as overtaken by an expiry.
+    pub fn updates_overtaken(&self, worker: usize) -> u64 {
+        self.workers[worker].attempt.stats().map(|(_, stats)| stats.updates_overtaken).sum()
+    }
+
+    /// How many updates a worker holds or has in flight.
+    pub fn updates_pending(&self, worker: usize) -> u64 {
+        self.workers[worker].attempt.stats().map(|(_, stats)| stats.updates_pending()).sum()
+    }
+
     /// Tells the oracle that every copy of something was destroyed on purpose.
     pub fn expect_loss(&mut self) {
         self.env.oracle.expects_loss = true;

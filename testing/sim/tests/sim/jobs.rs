@@ -72,7 +72,7 @@ fn tables_that_are_dropped_restored_or_given_other_bounds_harm_no_other_rows() {
 #[test]
 fn fences_cost_a_job_that_trains_on_neither_an_update_nor_a_bit() {
     let counters = run_seeds(Mode::Fences, 100);
-    assert!(counters["fences logged"] > 500 && counters["pushes stopped by a fence"] > 100);
+    assert!(counters["loads"] > 500 && !counters.contains_key("pushes shut out"));
     assert!(counters["runs compared with a calm one to the end"] > 5);
 }
 
