@@ -2,11 +2,11 @@
 #![no_main]
 
 use embank_fuzz::{Row, catalog, push, round, settings, values};
-use embank_rows::{Format, RowId, TableId};
+use embank_rows::{Format, Precision, RowId, RowUpdate, TableId};
 use embank_shard::{Admission, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
 use embank_wire::{
-    Forecast, InForecast, JobId, LogIndex, Part, Push, Read, ReadKind, RequestId, RoundTag, Sequence,
-    TableRead, TableRows, WantedRowsBuilder,
+    Forecast, InForecast, JobId, LogIndex, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind,
+    RequestId, RoundTag, Sequence, TableRead, TableRows, WantedRowsBuilder,
 };
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
@@ -19,9 +19,12 @@ enum Step {
     Load([[u8; 20]; 2]),
     Write(LogEntry),
     Read(Read),
-    Sweep,
+    /// With a cut that is so many entries behind.
+    Sweep(u8),
     /// A round of last parts with these forecasts, and a read ahead that this host makes at this place.
     Forecasts(Vec<Forecast>, (u8, u8), Row),
+    /// A lone writer's row, with this value and this in all of its state.
+    WholeRow(Row, f32, f32),
 }
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
@@ -41,6 +44,8 @@ fn read_ahead(shard: &Shard, forecast: InForecast) {
         writer: None,
         after: Sequence(0),
         confirm: false,
+        author: Default::default(),
+        progress: Default::default(),
         kind: ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) },
         tables: vec![TableRead { table: TableId(0), revision: 0, rows: rows.finish(Format::F32) }],
     };
@@ -82,16 +87,27 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         is_exact: false,
                         steps_to_drain: 0,
                         forecast: Some(forecast),
-                        was_cut_off: false,
-                        arrivals: Vec::new(),
-                        has_met: false,
-                        unsent: Vec::new(),
                     };
                     Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
                 });
                 let entry = round(Some(step), parts.collect(), 0.1);
                 write(&mut shard, &entry);
                 read_ahead(&shard, InForecast { job, host: host.into(), place: place.into() });
+            }
+            Step::WholeRow(row @ (_, id, updates, occurrences), value, state) => {
+                let mut whole = push(&shard, 0, row, 0.0, 0.1);
+                let Some(table) = shard.catalog().table(whole.tables[0].table) else { continue };
+                let (value, state) = ([value], vec![state; table.spec.state_floats()]);
+                let mut rows = PushedRowsBuilder::new(Format::F32, 1, 0.1, 1);
+                let update = RowUpdate { state: &state, ..RowUpdate::plain(&value, 0.1) };
+                rows.add_update(
+                    PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences },
+                    update,
+                    Precision::FINEST,
+                    0,
+                );
+                whole.tables[0].rows = rows.finish().into_whole_rows();
+                write(&mut shard, &LogEntry::Push(whole));
             }
             Step::Load(row) => {
                 write(
@@ -100,11 +116,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 );
             }
             Step::Write(entry) => write(&mut shard, &entry),
-            Step::Sweep => {
+            Step::Sweep(behind) => {
+                let cut = LogIndex(shard.applied().0.saturating_sub(behind.into()));
                 for table in Vec::from_iter(shard.swept_tables()) {
-                    let mut sweep = shard.begin_sweep(table);
+                    let mut sweep = shard.begin_sweep(table, cut);
                     while shard.advance_sweep(&mut sweep) != SweepState::Done {
-                        shard.take_victims(&mut sweep).iter().for_each(|entry| write(&mut shard, entry));
+                        shard.take_victims(&mut sweep, cut).iter().for_each(|entry| write(&mut shard, entry));
                     }
                 }
             }

@@ -33,6 +33,8 @@ pub(crate) struct Oracle {
     /// The tables whose rows a shard has told each worker to give up, and to send as merged updates.
     shut_out: BTreeSet<(usize, TableId)>,
     not_alone: BTreeSet<(usize, TableId)>,
+    /// The shards that have told each worker not to trust its copies, which goes for whole rows too.
+    pub unvouched: BTreeSet<(usize, ShardId)>,
     /// The tables whose rows may be removed at any time, and whose updates may not be admitted.
     pub forgetful_tables: BTreeSet<TableId>,
     /// Whether every update is an optimizer step of its own.
@@ -225,6 +227,10 @@ impl Oracle {
         versions.extend(versions.last().is_none_or(|it| it.1 < version).then_some((now, version)));
     }
 
+    pub fn has_shut_out(&self, worker: usize) -> bool {
+        self.shut_out.iter().any(|it| it.0 == worker)
+    }
+
     pub fn rows_of(&self, push: &Push) -> Vec<SentRow> {
         Vec::from_iter(push.tables.iter().flat_map(|block| {
             block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
@@ -258,7 +264,10 @@ impl Oracle {
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
             let first = pushes.sent.entry(push.sequence).or_insert_with(new);
             let may_lack = |table| self.expects_drops || self.shut_out.contains(&(worker, table));
-            first.check_retry(push, &rows, may_lack, |table| self.not_alone.contains(&(worker, table)));
+            let may_merge = |table| {
+                self.not_alone.contains(&(worker, table)) || self.unvouched.contains(&(worker, shard))
+            };
+            first.check_retry(push, &rows, may_lack, may_merge);
             is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
             first.was_plain |= push.tag.is_none();
         }
