@@ -166,6 +166,7 @@ def test_calls_block_and_fail_at_the_bounds_while_nothing_answers(tmp_path: Path
         client = embank.connect(cluster.address, timeout=2.0, cache=cache)
         on_failure.callback(close_quietly, client)
         table = open_table(client, staleness)
+        table.read([2**40])  # A first update waits until its host has heard a generation.
         cluster.servers[0].pause()
         for _ in range(4):
             table.update(IDS, ones)

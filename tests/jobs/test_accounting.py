@@ -273,7 +273,7 @@ def test_close_waits_for_one_timeout_in_all_and_counts_every_caches_loss(tmp_pat
         client = embank.connect(cluster.address, timeout=timeout)
         tables = [declare_job(client, f"t{it}") for it in range(jobs)]
         own = client.table("own", 2)
-        client.lookup_many([(own, [1])])
+        client.lookup_many([(table, [1]) for table in (own, *tables)])
         cluster.servers[0].pause()
         own.update([1], ONE)
         for table in tables:
@@ -305,6 +305,7 @@ def test_a_signal_ends_the_wait_of_every_cache_that_is_closing(tmp_path):
         Trainer(cluster.address, "t", timeout=1e9) as trainer,
     ):
         trainer.run("globals().update(own=open_table(client, 'own'))")
+        trainer.run("own.read([0]), table.read([0])")  # So that their hosts have heard a generation.
         cluster.servers[0].pause()
         trainer.run("own.update(IDS, ONES) or job.step([(table, IDS, ONES)])")
         trainer.run("signal.signal(signal.SIGALRM, signal.default_int_handler) and None")

@@ -105,6 +105,7 @@ def test_another_trainers_close_that_fails_vouches_for_nothing(tmp_path, name):
         patient.job(name, [second], trainer=1, trainers=2)
         hasty.job(name, [first], trainer=0, trainers=2)
         agent = agent_of(second)
+        second.read([0])  # A first update waits until its host has heard a generation.
         cluster.servers[0].pause()
         for table in first, second:
             table.job.step([(table, IDS, -ONES)])

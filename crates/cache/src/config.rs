@@ -66,7 +66,9 @@ impl Default for CacheConfig {
 impl CacheConfig {
     /// Refuses settings that could not be kept on such a table.
     pub fn check(&self, spec: &TableSpec) -> Result<(), Invalid> {
-        let (bytes, row_bytes, interval) = (self.bytes, row_bytes(spec.row_floats()), self.flush_interval);
+        let is_exact = self.wire.is_none_or(|wire| wire == Format::F32);
+        let (bytes, row_bytes, interval) =
+            (self.bytes, row_bytes(spec.row_floats(), is_exact), self.flush_interval);
         require!(
             !(1..row_bytes.into()).contains(&bytes),
             "a cache with bytes={bytes} cannot hold one row, which takes {row_bytes} bytes with its buffer and \
@@ -238,11 +240,12 @@ impl Table {
         let most_held_steps = staleness.write_bound - staleness.write_bound / 8;
         let host = config.job.as_ref().map_or(config.seed, |job| job.host.into());
         let format = cache.wire.unwrap_or(if is_meant_to_be_exact { Format::F32 } else { Format::Compact });
+        let may_push_whole_rows = is_solo && format == Format::F32;
         Self {
             handle,
             history,
             format,
-            may_push_whole_rows: is_solo && format == Format::F32,
+            may_push_whole_rows,
             longest_lease: if cache.max_read_delay.is_zero() {
                 0
             } else {
@@ -253,7 +256,7 @@ impl Table {
             } else {
                 most_held_steps.min(1 << 15) as u16
             },
-            row_bytes: row_bytes(if is_solo { spec.row_floats() } else { spec.dim + 1 }),
+            row_bytes: row_bytes(if is_solo { spec.row_floats() } else { spec.dim + 1 }, may_push_whole_rows),
             noise: embank_rows::mix(Init::default_seed(&info.name) ^ embank_rows::mix(host)),
             info,
         }
@@ -271,7 +274,8 @@ impl Table {
 }
 
 /// The most memory that a cached row costs: a copy of so many `floats`, as many for what it holds back, and as many
-/// again for the push in which a flush sends that, since it sends all rows at once.
-fn row_bytes(floats: usize) -> u32 {
-    (ROW_OVERHEAD_BYTES + 3 * floats * size_of::<f32>()) as u32
+/// again for the push in which a flush sends that, since it sends all rows at once. A push that `has_whole_rows`
+/// also keeps the merged updates, in case it is refused.
+fn row_bytes(floats: usize, has_whole_rows: bool) -> u32 {
+    (ROW_OVERHEAD_BYTES + (3 + usize::from(has_whole_rows)) * floats * size_of::<f32>()) as u32
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::TableId;
-use embank_wire::{Claim, Generation, PerTable};
+use embank_wire::{Claim, PerTable};
 
 use super::state::State;
 use super::writing::push_held;
@@ -59,6 +59,5 @@ pub(super) fn close_round(state: &mut State) {
 
 fn publish(state: &mut State) {
     let claims = state.tables.values().map(|known| (known.table.info.id, known.claim));
-    // It writes to no other table, so it has nothing to agree on if other hosts of its job do.
-    state.claims = PerTable::new(Claim::Settled(Generation(0)), claims);
+    state.claims = PerTable::new(Claim::None, claims);
 }

@@ -236,7 +236,12 @@ impl Pushes {
                 self.queue.remove_table(table, Some(enforced), &reason, &mut self.events)
             }
             // The stranger may train hundreds of tables, and a refusal names only one.
-            Refusal::NotAlone(_) => self.merge_whole_rows(),
+            Refusal::NotAlone(_) => {
+                self.merge_whole_rows();
+                // Nothing is amiss with the shard, so there is no reason to pause.
+                self.handle_reset();
+                return true;
+            }
             Refusal::Full(_) => {
                 let is_overdue = now - *self.full_since.get_or_insert(now) >= full_timeout;
                 is_final = is_overdue && !self.has_only_empty_parts();
