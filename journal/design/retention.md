@@ -140,3 +140,17 @@ Keeping the values costs a job with a `min_count` 2% to 4% of its speed, 5% to 7
 The simulator used to exempt a table that loses rows from all but the count of updates. It now holds it to the read bound and to rising versions, and refuses any update from before a row's removal.
 Its mode `retention` adds limits that change, and chains of checkpoints across failovers. The audit has a table of its own for this.
 Both catch `checkpoint-keeps-removed-rows`, `copy-outlives-row` and `removed-row-loses-version`. Only the simulator was tried on `removed-row-returns`, which needs a flush to extents, and the audit's tables are too small for one.
+
+## The cost of `max_rows`, in full
+
+Four synchronous hosts train on ids that keep drifting, with rows of 64 floats, on a busy machine (`make bench CASE=bounded`). In the second half a server is killed, and a
+checkpoint is restored. Sizes are in MB for all three servers together, just after the middle of the run and at its end.
+
+| | Rows at the end | Tables in memory | Whole processes | Disk, with the logs |
+|---|--:|--:|--:|--:|
+| No limit | 6,043,050 | 2,170, then 3,641 | 2,429, then 4,123 | 1,719, then 4,796 |
+| `max_rows` of a tenth of that | 577,776 | 500, then 512 | 860, then 909 | 1,841, then 1,612 |
+
+In a run six times as long, the processes took 1,010 MB at the middle and 906 MB at the end. With no model to wait for, the bounded table trained at 96% of the other's speed, or
+more, in four pairs of runs without faults. Through the failover and the restore it was 90% to 100% in five pairs, and about 70% in two others. Its servers used up to 4% more
+processor time, and its hosts moved 3% more bytes.

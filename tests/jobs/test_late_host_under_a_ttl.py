@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import wait_until
+from harness import Cluster, wait_until
 
 LATE_STEP = 20
 OLD_IDS = 10**9 + np.arange(20)
@@ -24,8 +24,15 @@ def batch(host, step):
     return np.concatenate([young, OLD_IDS]) if (host, step) == (0, LATE_STEP) else young
 
 
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, servers=3, shards=3) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
 @pytest.mark.filterwarnings("ignore:.*someone else is writing:embank.StalenessWarning")
-def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(connect, name):
+def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(cluster, connect, name, fails_over):
     retention = embank.Retention(ttl=8)
     table = connect(bytes=0).table(name, dim=1, optimizer=embank.Adagrad(0.05), retention=retention)
     clients = [connect(), connect()]
@@ -53,7 +60,10 @@ def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(connect, nam
             table.flush()
         time.sleep(6)
         punctual = pool.submit(finish, 0)
-        time.sleep(5)  # Without the job, the rows would have gone by now.
+        time.sleep(1)
+        if fails_over:
+            cluster.servers[0].kill()
+        time.sleep(4)  # Without the job, the rows would have gone by now.
         finish(1)
         punctual.result()
     wait_until(lambda: ages(UNUSED_IDS) == {0}, "the rows that the job does not use have expired")
