@@ -89,11 +89,6 @@ impl Retention {
         self.longest_hold().map(|hold| (hold / 2).max(hold.min(Self::HITCH)))
     }
 
-    /// Whether that rest is so long that an ordinary delay costs no row its life. It is from a `ttl` of 64 s on.
-    pub fn outlasts_hitches(&self) -> bool {
-        self.longest_hold().is_none_or(|hold| hold / 2 >= Self::HITCH)
-    }
-
     /// Refuses settings under which a table would keep nothing.
     pub fn check(&self) -> Result<(), Invalid> {
         let (min_count, most) = (self.min_count.unwrap_or(1), Self::MAX_MIN_COUNT);
