@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_cache::{Call, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats};
 use embank_rows::{Batch, TableId};
-use embank_wire::{Catalog, Cause, Error, Step, TableInfo, Time};
+use embank_wire::{Catalog, Cause, Claim, Error, Step, TableInfo, Time};
 use rand::Rng;
 
 use crate::cache::Cache;
@@ -143,6 +143,17 @@ impl Attempt {
     /// How many updates the cache has given up on.
     pub fn lost(&self) -> u64 {
         self.stats().map(|(_, stats)| stats.updates_refused + stats.updates_unknown).sum()
+    }
+
+    /// Whether it counts updates as lost because an expiry has overtaken them.
+    pub fn has_lost_rows(&self) -> bool {
+        self.stats().any(|(_, stats)| stats.updates_overtaken > 0 && stats.updates_unknown > 0)
+    }
+
+    /// Whether a trainer has taken a generation of every table.
+    pub fn has_taken_generations(&self, rank: Rank) -> bool {
+        let mut handles = (0..).map(Handle).take(self.handles.len());
+        handles.all(|handle| matches!(self.cache.group.claim(rank, handle), Claim::Settled(_)))
     }
 
     /// Tells the checks of those.

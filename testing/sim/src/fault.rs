@@ -63,6 +63,8 @@ pub enum Fault {
     RepeatCall(usize),
     /// Has another process begin to load these tables.
     Load(LoadKind, Vec<TableId>),
+    /// The same, but it dies at some stage.
+    HalfLoad(LoadKind, Vec<TableId>),
     /// Freezes a worker's trainers, or wakes them, while its cache goes on.
     HangTrainers(usize, bool),
     /// Gives a server an advertised address at which nobody reaches it, or a right one.

@@ -28,6 +28,10 @@ pub(crate) fn host_of(id: ServerId) -> Host {
     Host::Server(host_number(id))
 }
 
+pub(crate) fn worker_number(connection: ConnectionId) -> usize {
+    (connection.0 % CONNECTION_STRIDE) as usize
+}
+
 pub(crate) fn worker_of(connection: ConnectionId) -> Host {
-    Host::Worker((connection.0 % CONNECTION_STRIDE) as usize)
+    Host::Worker(worker_number(connection))
 }

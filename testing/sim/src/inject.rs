@@ -84,7 +84,8 @@ impl World {
             Fault::Change(change) => {
                 self.coordinators.iter_mut().flatten().for_each(|process| process.ask(change.clone(), env));
             }
-            Fault::Load(kind, tables) => crate::loader::begin(kind, tables, env),
+            Fault::Load(kind, tables) => crate::loader::begin(kind, tables, false, env),
+            Fault::HalfLoad(kind, tables) => crate::loader::begin(kind, tables, true, env),
             Fault::HangTrainers(worker, are_hung) => self.workers[worker].hang_trainers(are_hung, env),
             Fault::Misaddress(server, true) => _ = env.undiallable.insert(Host::Server(server)),
             Fault::Misaddress(server, false) => _ = env.undiallable.remove(&Host::Server(server)),

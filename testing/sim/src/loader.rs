@@ -21,7 +21,8 @@ use crate::plan::pick;
 
 /// Each try has a ticket from here on, which is also the id of its connection.
 const FIRST_TICKET: u64 = 1 << 62;
-const TIMEOUT: Duration = Duration::from_millis(500);
+/// Longer than a slow shard takes to log all other loads' calls.
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// The id of a loaded row has its generation above so many bits.
 const ROW_BITS: u32 = 32;
 
@@ -69,7 +70,7 @@ pub(crate) fn generation_of(id: RowId) -> Generation {
     Generation(id.0 >> ROW_BITS)
 }
 
-pub(crate) fn begin(kind: LoadKind, tables: Vec<TableId>, env: &mut Env) {
+pub(crate) fn begin(kind: LoadKind, tables: Vec<TableId>, dies: bool, env: &mut Env) {
     use FenceStage::{Announce, Draw, Enforce, ResetState};
     let stages: &[Task] = match kind {
         LoadKind::Evaluate => &[Task::Fence(Announce)],
@@ -83,7 +84,7 @@ pub(crate) fn begin(kind: LoadKind, tables: Vec<TableId>, env: &mut Env) {
         shards.shuffle(&mut env.rng);
         tasks.extend(shards.iter().map(|&shard| (shard, stage)));
     }
-    if env.chance(0.2) {
+    if dies {
         env.count("loaders that died", 1);
         tasks.truncate(env.rng.random_range(1..tasks.len()));
     }

@@ -355,7 +355,8 @@ fn load(world: &mut World, kind: LoadKind) {
     if world.env.chance(0.5) {
         tables = vec![pick(&mut world.env.rng, &tables)];
     }
-    world.inject(Fault::Load(kind, tables));
+    let load = if world.env.chance(0.2) { Fault::HalfLoad } else { Fault::Load };
+    world.inject(load(kind, tables));
 }
 
 fn any_load(world: &mut World, _: usize) {

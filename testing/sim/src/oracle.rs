@@ -12,7 +12,7 @@ use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::Shard;
 use embank_wire::{
     Catalog, Epoch, Found, FoundRows, History, JobId, LogIndex, Part, Push, Read, ReadKind, Refusal, Reply,
-    ReplyBody, RequestId, Rows, Sequence, Step, Subject, TableInfo, TableRead, TableRows, Time, ValuesReader,
+    ReplyBody, RequestId, Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, ValuesReader,
     WantedRowsBuilder, WriterId,
 };
 
@@ -30,11 +30,10 @@ pub(crate) struct Oracle {
     specs: BTreeMap<TableId, TableSpec>,
     /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
     pub expects_drops: bool,
-    /// The tables whose rows a shard has told each worker to give up, and to send as merged updates.
+    /// The tables whose rows a shard has told each worker to give up.
     shut_out: BTreeSet<(usize, TableId)>,
-    not_alone: BTreeSet<(usize, TableId)>,
-    /// The shards that have told each worker not to trust its copies, which goes for whole rows too.
-    pub unvouched: BTreeSet<(usize, ShardId)>,
+    /// The shards that have given each worker cause to doubt its copies, and so the whole rows that it has sent.
+    doubts: BTreeSet<(usize, ShardId)>,
     /// The tables whose rows may be removed at any time, and whose updates may not be admitted.
     pub forgetful_tables: BTreeSet<TableId>,
     /// Whether every update is an optimizer step of its own.
@@ -110,7 +109,7 @@ impl SentPush {
         retry: &Push,
         rows: &[SentRow],
         may_lack: impl Fn(TableId) -> bool,
-        may_merge: impl Fn(TableId) -> bool,
+        may_merge: bool,
     ) {
         // Either copy may be the one that is applied, so only the rows of both are certain.
         let is_kept = |table| !may_lack(table) || retry.tables.iter().any(|block| block.table == table);
@@ -120,7 +119,10 @@ impl SentPush {
             tag.rates.retain(|rate| !may_lack(rate.0) || retried.rates.contains(rate));
         }
         for (block, retried) in self.push.tables.iter_mut().zip(&retry.tables) {
-            if may_merge(block.table) && block.rows.has_whole_rows() && !retried.rows.has_whole_rows() {
+            if (may_merge || may_lack(block.table))
+                && block.rows.has_whole_rows()
+                && !retried.rows.has_whole_rows()
+            {
                 *block = retried.clone();
             }
         }
@@ -264,10 +266,7 @@ impl Oracle {
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
             let first = pushes.sent.entry(push.sequence).or_insert_with(new);
             let may_lack = |table| self.expects_drops || self.shut_out.contains(&(worker, table));
-            let may_merge = |table| {
-                self.not_alone.contains(&(worker, table)) || self.unvouched.contains(&(worker, shard))
-            };
-            first.check_retry(push, &rows, may_lack, may_merge);
+            first.check_retry(push, &rows, may_lack, self.doubts.contains(&(worker, shard)));
             is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
             first.was_plain |= push.tag.is_none();
         }
@@ -278,16 +277,17 @@ impl Oracle {
     }
 
     /// Notes a reply as it leaves a replica with this `state`, whether or not it will arrive.
-    pub fn reply(&mut self, now: Time, reply: &Reply, state: Option<&Shard>) {
-        if let ReplyBody::Refused { subject: Subject::Push(writer, _), refusal } = &reply.body
-            && let Some(&WriterPushes { worker, .. }) = self.writers.get(&(reply.shard, *writer))
-        {
-            match *refusal {
-                Refusal::ShutOut { table, .. } => _ = self.shut_out.insert((worker, table)),
-                Refusal::NotAlone(table) => _ = self.not_alone.insert((worker, table)),
-                _ => {}
+    pub fn reply(&mut self, now: Time, worker: usize, reply: &Reply, state: Option<&Shard>) {
+        match reply.body {
+            ReplyBody::Refused { refusal: Refusal::ShutOut { table, .. }, .. } => {
+                _ = self.shut_out.insert((worker, table))
             }
+            ReplyBody::Refused { refusal: Refusal::NotAlone(_) | Refusal::Full(_), .. } => {
+                _ = self.doubts.insert((worker, reply.shard))
+            }
+            _ => {}
         }
+        self.doubts.extend(reply.news.unvouched.map(|_| (worker, reply.shard)));
         let (ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }) =
             reply.body
         else {

@@ -15,7 +15,7 @@ use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Stop;
-use crate::hosts::{Host, host_number, host_of, worker_of};
+use crate::hosts::{Host, host_number, host_of, worker_number, worker_of};
 use crate::oracle::Oracle;
 use crate::rules::Epochs;
 use crate::{loader, removals, rival, rules};
@@ -314,7 +314,7 @@ impl Process {
                 match self.mark_ready(request.shard) {
                     Some(replica) => {
                         if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| replica.is_serving()) {
-                            expiry.receive(env.now, via, &request);
+                            expiry.receive(replica.report().tip.index, via, &request);
                         }
                         replica.handle_request(now, via, *request)
                     }
@@ -496,7 +496,7 @@ impl Hosted {
                 }
                 Output::Reply(via, reply) => {
                     self.replica.shard().inspect(|state| env.rules.vouching.check_reply(via, &reply, state));
-                    env.oracle.reply(env.now, &reply, self.replica.shard());
+                    env.oracle.reply(env.now, worker_number(via), &reply, self.replica.shard());
                     send_reply(host, via, reply, map, env);
                 }
                 Output::Peer(to, message) => {

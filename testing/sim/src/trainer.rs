@@ -202,12 +202,8 @@ impl Trainer {
         self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
         self.waits_since.get_or_insert(env.now);
         let may_leave_now = matches!(call, Call::Leave);
-        let is_taken = |table: &OpenTable| {
-            matches!(attempt.cache.group.claim(self.rank, table.handle), Claim::Settled(_))
-        };
         Some(Calling {
-            is_first_update: matches!(call, Call::Step(_))
-                && !batches.iter().all(|(table, _)| is_taken(table)),
+            is_first_update: matches!(call, Call::Step(_)) && !attempt.has_taken_generations(self.rank),
             pending: PendingCall::new(now, self.rank, call),
             began: env.now,
             batches,
@@ -341,6 +337,7 @@ impl Trainer {
         match error {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
+                    Error::Refused(Cause::Other(why)) if why.contains("expired") => !attempt.has_lost_rows(),
                     Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
                     Error::Refused(Cause::Conflict(_)) => !env.oracle.has_shut_out(attempt.worker),
                     reason => matches!(reason, Error::Refused(Cause::Internal(_))),
@@ -354,7 +351,8 @@ impl Trainer {
             }
             Error::HistoryChanged | Error::Refused(Cause::JobEnded { .. }) if attempt.is_job => {
                 env.transcript.is_cut |= error == Error::HistoryChanged;
-                let has_reason = attempt.may_have_ended || error == Error::HistoryChanged;
+                let has_reason =
+                    attempt.may_have_ended || error == Error::HistoryChanged || attempt.has_lost_rows();
                 assert!(has_reason, "ended: worker {} hears that {error}", attempt.worker);
                 attempt.end_job(env);
                 // All but steps go on working, until the history ends too.

@@ -314,7 +314,6 @@ impl Worker {
             }
         };
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
-        env.oracle.unvouched.extend(reply.news.unvouched.map(|_| (self.attempt.worker, reply.shard)));
         let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
         if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
             reply.body
@@ -322,8 +321,11 @@ impl Worker {
             promises.note_applied(reply.shard, writer, applied);
         }
         let ReplyBody::Rows(rows) = &reply.body else { return rules::hear(cache, reply, None, env) };
-        let read = self.reads.remove(&(reply.shard, rows.id));
-        rules::hear(cache, reply, read.as_ref(), env);
+        // Heartbeats share one id, and each answer counts.
+        let key = (reply.shard, rows.id);
+        let read =
+            if rows.tables.is_empty() { self.reads.get(&key).cloned() } else { self.reads.remove(&key) };
+        rules::hear(cache, reply, read.as_ref().map(|it| &it.1), env);
         let Some((asked, read)) = read else { return };
         read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
         env.count("reads checked", 1);

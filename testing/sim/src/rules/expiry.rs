@@ -11,7 +11,8 @@ use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::LogEntry;
 use embank_wire::{
-    Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Sequence, TableInfo, Time, WriterId,
+    LogIndex, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Sequence, TableInfo, Time,
+    WriterId,
 };
 
 use super::CacheId;
@@ -58,8 +59,9 @@ struct Link {
 }
 
 struct Wait {
-    since: Time,
-    /// By then the host has had an answer from within the wait. An earlier update may bear a date from before it.
+    /// The end of the log when it began.
+    since: LogIndex,
+    /// By then the host has heard of that entry. An earlier update may bear a date from before it.
     covers_from: Option<Time>,
 }
 
@@ -161,8 +163,8 @@ impl Expiry {
         }
     }
 
-    /// Notes a request that reaches a primary in service.
-    pub fn receive(&mut self, now: Time, via: ConnectionId, request: &Request) {
+    /// Notes a request that reaches a primary in service, whose log has this `tip`.
+    pub fn receive(&mut self, tip: LogIndex, via: ConnectionId, request: &Request) {
         let progress = match &request.body {
             RequestBody::Push(_, attempt) => &attempt.progress,
             RequestBody::Read(Read { writer: Some(_), progress, .. }) => progress,
@@ -170,28 +172,26 @@ impl Expiry {
         };
         let trained =
             Vec::from_iter(self.tables.keys().copied().filter(|&it| progress.watermarks.get(it).is_some()));
+        let in_service = self.service.of(request.shard);
         let link = self.link(self.connections[&via], request.shard);
         if progress.serial >= link.serial.max(1) {
-            link.serial = progress.serial;
+            (link.serial, link.heard) = (progress.serial, in_service);
             for table in trained {
-                link.waits.entry(table).or_insert(Wait { since: now, covers_from: None });
+                link.waits.entry(table).or_insert(Wait { since: tip, covers_from: None });
             }
-            let link =
-                self.links.get_mut(&(self.connections[&via], request.shard)).expect("it was just used");
-            link.heard = self.service.of(request.shard);
         }
     }
 
-    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply, read: Option<&(Time, Read)>) {
+    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply, read: Option<&Read>) {
         let link = self.link(cache, reply.shard);
+        for wait in link.waits.values_mut().filter(|wait| wait.since <= reply.at.position) {
+            wait.covers_from.get_or_insert(now + SPREADING);
+        }
         let (writer, applied) = match (&reply.body, read) {
             (&(ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }), _) => {
                 (writer, applied)
             }
-            (ReplyBody::Rows(rows), Some((asked, read))) => {
-                for wait in link.waits.values_mut().filter(|wait| wait.since <= *asked) {
-                    wait.covers_from.get_or_insert(now + SPREADING);
-                }
+            (ReplyBody::Rows(rows), Some(read)) => {
                 let Some(writer) = read.writer else { return };
                 (writer, rows.applied)
             }

@@ -16,7 +16,7 @@ use embank_cache::Stats;
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::Shard;
-use embank_wire::{Read, Reply, Request, RequestBody, TableInfo, Time, WriterId};
+use embank_wire::{Read, Reply, Request, RequestBody, TableInfo, WriterId};
 
 use self::authors::Authors;
 pub(crate) use self::expiry::Expiry;
@@ -92,14 +92,14 @@ pub(crate) fn send(cache: CacheId, via: ConnectionId, request: &Request, env: &m
     }
 }
 
-/// Checks a reply as it reaches its cache. The first answer to a read comes with that, and with when it was sent.
-pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<&(Time, Read)>, env: &mut Env) {
+/// Checks a reply as it reaches its cache. The first answer to a read comes with that.
+pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<&Read>, env: &mut Env) {
     if env.oracle.expects_loss {
         return;
     }
     let Env { rules, counters, now, plan, .. } = env;
-    rules.vouching.hear(cache, reply, read.map(|it| &it.1), counters);
-    rules.authors.hear(cache, reply, read.map(|it| &it.1), plan, counters);
+    rules.vouching.hear(cache, reply, read, counters);
+    rules.authors.hear(cache, reply, read, plan, counters);
     if let Some(expiry) = &mut rules.expiry {
         expiry.hear(*now, cache, reply, read);
     }
