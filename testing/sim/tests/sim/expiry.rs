@@ -17,9 +17,8 @@ fn a_host_that_is_waited_for_loses_no_row_and_gets_no_alarm_and_any_other_is_tol
 
 #[test]
 fn a_shard_that_does_not_wait_for_a_host_is_caught() {
-    for bug in [Bug::ExpiryIgnoresWatermarks, Bug::NewPrimaryForgetsWriters] {
-        assert_caught_in(Mode::Watermarks, bug, &["expired:"]);
-    }
+    assert_caught_in(Mode::Watermarks, Bug::ExpiryIgnoresWatermarks, &["expired:"]);
+    assert_caught_in(Mode::Watermarks, Bug::NewPrimaryForgetsWriters, &["expired:", "false alarm:"]);
 }
 
 #[test]
