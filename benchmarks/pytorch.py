@@ -242,6 +242,8 @@ class Testbed:
         for it in machines:
             place = f"--listen={it.host.address}:7401", f"--machine={it.host.name}"
             start(it, "server", *place, f"--coordinator={address}", "--threads=2")
+        init = machines[0].host.command([*EMBANK, "init", address])
+        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
         return address
 
 

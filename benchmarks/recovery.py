@@ -194,7 +194,7 @@ def time_detection(fault, seconds, folder):
     address = start(0, "coordinator", "--servers", count).host.address + ":7400"
     flags = ["--coordinator", address, "--threads", 2, "--memory", "2GiB"]
     servers = {str(n): start(n, "server", "--machine", n, *flags) for n in range(1, count + 1)}
-    wait_until(lambda: status()["redundant"], "the cluster is up")
+    run_embank("init", address).check_returncode()
     stop, steps, longest_step = (
         multiprocessing.Event(),
         multiprocessing.Value("q"),
@@ -311,7 +311,7 @@ def time_rebuild(fate, args, folder):
     address = start("coordinator", "coordinator", *layout).host.address + ":7400"
     flags = ["--coordinator", address, "--threads", args.threads, *args.server_flags.split()]
     servers = [start(f"server-{n}", "server", "--machine", n, *flags) for n in range(args.servers)]
-    wait_until(lambda: ask("status")["redundant"], "the cluster is up")
+    run_embank("init", address).check_returncode()
 
     filled, stop = multiprocessing.Barrier(REBUILD_WORKERS + 1), multiprocessing.Event()
     updates = multiprocessing.Value("q")

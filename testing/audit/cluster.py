@@ -97,6 +97,7 @@ class Cluster:
             self._make_credentials()
         for node in self.nodes:
             node.start()
+        self.operator.init()
         self.operator.await_redundancy()
         if self.plan.retention:
             fleeting.create(self.operator.address, self.plan.bounds)

@@ -43,6 +43,10 @@ class Operator:
         """The checkpoints that were taken."""
         self._batches_born = self._markers = 0
 
+    def init(self) -> None:
+        command = [*EMBANK, "init", self.address]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=_COMMAND_S)
+
     def status(self) -> dict[str, Any]:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
             return client.status()

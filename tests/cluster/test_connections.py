@@ -98,8 +98,8 @@ def test_a_crowded_server_makes_room_for_the_files_of_new_shards(tmp_path: Path)
     limit_open_files(crowded, limit)
     with coordinator, crowded:
         cluster.id_of(crowded)
-        # The shards are placed once both servers are there.
         with crowd(crowded, WORKER, limit=limit), late:
+            cluster.run("init")
             cluster.wait_until_redundant()
             assert crowded.running and "Too many open files" not in crowded.log.read_text()
 
@@ -138,6 +138,7 @@ def test_a_server_without_the_files_for_its_shards_says_so_before_it_takes_any(t
         (advised,) = re.findall(r"raise the hard limit on open files to (\d+)", short.log.read_text())
         limit_open_files(short, int(advised))
         short.start()
+        cluster.run("init")
         cluster.wait_until_redundant()
 
 

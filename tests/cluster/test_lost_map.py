@@ -13,7 +13,6 @@ import pytest
 import embank
 from harness import NO_CACHE, Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
-from known_issues import expect, known_issue
 
 
 def open_table(client: embank.Client, name: str) -> embank.Table:
@@ -427,22 +426,21 @@ def test_an_empty_server_that_has_no_map_yet_when_the_old_ones_turn_up_exits(tmp
         assert read(cluster.address, "ads") == [1]
 
 
-def lose_map_to_a_new_cluster(cluster: Cluster) -> tuple[list[Node], list[Node]]:
+def lose_map_and_start_empty_servers(cluster: Cluster) -> tuple[list[Node], list[Node]]:
     """Returns the old servers, which are down, and the empty ones that have come first."""
     write(cluster.address, ads=222)
     old = list(cluster.servers)
     cut_power_and_restore_map(cluster, None)
     new = [cluster.new_server().start() for _ in old]
-    wait_until(lambda: cluster.status()["redundant"], "they have formed a cluster")
     for server in new:
-        wait_until(partial(has_saved, server, server.address), "it has saved the new map")
+        wait_until(partial(has_saved, server, server.address), "it has saved the blank map")
     return old, new
 
 
 @pytest.mark.parametrize("servers", [1, 2])
-def test_a_cluster_that_empty_servers_formed_gives_way_to_the_old_ones(tmp_path: Path, servers: int) -> None:
+def test_empty_servers_that_came_first_give_way_to_the_old_ones(tmp_path: Path, servers: int) -> None:
     with Cluster(tmp_path, servers=servers, shards=2) as cluster:
-        old, new = lose_map_to_a_new_cluster(cluster)
+        old, new = lose_map_and_start_empty_servers(cluster)
         for server in old:
             server.spawn()
         wait_until(
@@ -474,21 +472,22 @@ def test_a_server_that_never_had_a_table_is_not_taken_for_one_with_the_lost_map(
     with Cluster(tmp_path / "ours", 1, 1) as ours, Cluster(tmp_path / "theirs", 1, 1) as theirs:
         write(ours.address, ads=1)
         (stray,) = theirs.servers
-        wait_until(partial(has_saved, stray, stray.address), "it has saved its map")
         stray.kill()
         done = run_embank("server", "--coordinator", ours.address, "--data", stray.data)
-        assert "has no rows" in done.stderr
-        assert "A new cluster has formed" not in done.stderr + ours.run("status")
+        assert "belongs to another cluster" in done.stderr
+        assert ours.status()["trouble"] is None
+        assert read(ours.address, "ads") == [1]
 
 
-def test_the_old_rows_come_back_after_a_new_cluster_has_made_a_table(tmp_path: Path) -> None:
+def test_the_old_rows_come_back_after_a_mistaken_init(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=2) as cluster:
-        old, _ = lose_map_to_a_new_cluster(cluster)
+        old, _ = lose_map_and_start_empty_servers(cluster)
+        cluster.run("init")
         write(cluster.address, ads=1)
         assert old[0].start().wait() == 1
         for advice in old[0].log.read_text(), cluster.run("status"), refusal(cluster, "rewrite-map"):
             assert "keep the folder" in advice
-            assert "A new cluster has formed" in advice
+            assert "A server belongs to another cluster" in advice
             assert "empty folder" not in advice
 
         cut_power_and_restore_map(cluster, None)
@@ -498,14 +497,14 @@ def test_the_old_rows_come_back_after_a_new_cluster_has_made_a_table(tmp_path: P
         assert read(cluster.address, "ads") == [222]
 
 
-@known_issue(
-    "After a lost map, empty servers and a trainer that all come before the old servers begin a new cluster"
-)
 def test_a_trainer_that_comes_before_the_old_servers_gets_no_first_values(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=2) as cluster:
-        lose_map_to_a_new_cluster(cluster)
-        with contextlib.suppress(embank.Unavailable), embank.connect(cluster.address, timeout=20) as client:
-            expect(open_table(client, "ads").read([7])[0].item() == 222, "the table began anew")
+        lose_map_and_start_empty_servers(cluster)
+        with (
+            embank.connect(cluster.address, timeout=20) as client,
+            pytest.raises(embank.Unavailable, match="embank init"),
+        ):
+            open_table(client, "ads").read([7])
 
 
 @pytest.mark.parametrize("call", ["lookup", "update", "delete", "open"])
@@ -575,20 +574,8 @@ def test_a_server_that_cannot_save_its_map_is_relieved_and_named(tmp_path: Path,
         assert read(cluster.address, "ads", "new") == [2, 5]
 
 
-@pytest.mark.parametrize(
-    "store",
-    [
-        "etcd",
-        pytest.param(
-            "folder",
-            marks=known_issue(
-                "After a lost map, empty servers and a trainer that all come before the old servers "
-                "begin a new cluster"
-            ),
-        ),
-    ],
-)
-def test_a_new_cluster_under_another_leader_gives_way_to_the_old_servers(tmp_path: Path, store: str) -> None:
+@pytest.mark.parametrize("store", ["etcd", "folder"])
+def test_empty_servers_under_another_leader_give_way_to_the_old_servers(tmp_path: Path, store: str) -> None:
     with Etcd(tmp_path / "etcd") as etcd, contextlib.ExitStack() as stack:
         cluster = Cluster(tmp_path / "cluster", 2, 2, coordinators=2, etcd=etcd if store == "etcd" else ())
         stack.push(cluster)
@@ -600,9 +587,8 @@ def test_a_new_cluster_under_another_leader_gives_way_to_the_old_servers(tmp_pat
         etcd.ctl("del", "/embank/map")
         second.start()
         new = [cluster.new_server().start() for _ in old]
-        cluster.wait_until_redundant()
         for server in new:
-            wait_until(partial(has_saved, server, server.address), "it has saved the new map")
+            wait_until(partial(has_saved, server, server.address), "it has saved the blank map")
         if store == "etcd":
             first.start()  # It stands by.
 
@@ -611,7 +597,7 @@ def test_a_new_cluster_under_another_leader_gives_way_to_the_old_servers(tmp_pat
         wait_until(
             lambda: not all(it.running for it in old) or not any(it.running for it in new), "some exit"
         )
-        expect(all(server.running for server in old), "the old servers were refused")
+        assert all(server.running for server in old), "the old servers were refused"
         wait_until(lambda: run_embank("rewrite-map", cluster.address).returncode == 0, "the map is back")
         for server in new:
             server.start()

@@ -17,7 +17,7 @@ import embank
 from harness import Cluster, Load, Node, run_embank, wait_until
 from harness.certificates import Authority
 from harness.process import PATIENCE_S, free_port
-from known_issues import STEADY, expect, known_issue, within
+from known_issues import STEADY, within
 
 OPERATOR, WORKER = "operator-secret", "worker-secret"
 
@@ -227,7 +227,6 @@ def passing_only_pings(outside: int, inside: int) -> Iterator[None]:
             thread.join()
 
 
-@known_issue("A server that others cannot dial looks healthy, and can stall writes after another's crash")
 def test_a_backup_whose_port_is_open_only_to_pings_is_soon_replaced(tmp_path: Path) -> None:
     outside, inside = free_port(), free_port()
     with (
@@ -241,4 +240,4 @@ def test_a_backup_whose_port_is_open_only_to_pings_is_soon_replaced(tmp_path: Pa
         backup.kill()
         wait_until(lambda: f"127.0.0.1:{outside}" in primary.log.read_text(), "it is tried as the backup")
         wanted = cluster.id_of(good.start())
-        expect(within(20, lambda: wanted in cluster.status()["shards"][0]["in_sync"]), cluster.run("status"))
+        assert within(20, lambda: wanted in cluster.status()["shards"][0]["in_sync"]), cluster.run("status")

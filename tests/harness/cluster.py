@@ -72,8 +72,12 @@ class Cluster:
         return self.servers[-1]
 
     def start_all(self) -> None:
+        """Start every node and, if no server has run before, create the cluster."""
+        is_new = not any((server.data / "identity").exists() for server in self.servers)
         for node in [node.spawn() for node in self.coordinators + self.servers]:
             node.wait_until_ready()
+        if is_new:
+            self.run("init")
         self.wait_until_redundant()
 
     def kill_all(self) -> None:

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
+use embank_admin::{Operator, Options};
 use embank_cli::{Children, Flags, Respawn};
 use embank_link::SecurityArgs;
 use rustix::process::{Pid, Signal, kill_process};
@@ -57,7 +58,7 @@ impl Cluster {
     }
 
     /// Starts a coordinator and servers, each of which counts as a machine.
-    pub(crate) fn start_embank(&mut self, options: &ServerArgs) -> Result<()> {
+    pub(crate) fn start_embank(&mut self, options: &ServerArgs, security: &SecurityArgs) -> Result<()> {
         let Self { address, network, nodes, runtime, folder, .. } = self;
         let flags = |name: &str, host: String| {
             Flags::default().with("listen", format!("{host}:0")).with("data", folder.path().join(name))
@@ -85,7 +86,9 @@ impl Cluster {
                 nodes.spawn_command("server", &name, command)?;
             }
             nodes.addresses().await.map(drop)
-        })
+        })?;
+        let options = Options { security: security.load()?, ..Options::default() };
+        Ok(Operator::new(address, options)?.init()?)
     }
 
     /// Starts the PyTorch RPC peer's servers, which serve only once its workers have come too.

@@ -130,7 +130,7 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
     let network = Network::build(servers, job.training.hosts)?;
     let mut cluster = Cluster::new(servers, network, &launcher.embank, &options.security)?;
     match servers.peer {
-        None => cluster.start_embank(servers)?,
+        None => cluster.start_embank(servers, &options.security)?,
         Some(_) => cluster.start_torch_rpc(servers, job.training.workers, &launcher.python())?,
     }
     job.address.clone_from(&cluster.address);

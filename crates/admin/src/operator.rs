@@ -136,6 +136,17 @@ impl Operator {
         })
     }
 
+    /// Creates the cluster, once the servers that the coordinator expects have joined. Fails if it exists.
+    pub fn init(&self) -> Result<()> {
+        let Status { cluster, initialized, trouble, .. } = self.status()?;
+        if initialized {
+            let trouble = trouble.map_or(String::new(), |why| format!(": {why}"));
+            let why = format!("cluster {cluster} exists already, so nothing was changed{trouble}");
+            return Err(embank_wire::Cause::Other(why).into());
+        }
+        self.control.call(Call::Init { cluster }).map(drop)
+    }
+
     /// Starts moving all shards off `server` or, if not `drained`, lets it hold shards again.
     pub fn drain(&self, server: ServerId, drained: bool) -> Result<()> {
         self.control.call(Call::Drain { server, drained }).map(drop)

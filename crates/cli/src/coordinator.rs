@@ -12,7 +12,7 @@ use crate::shutdown::{ShutdownArgs, print_ready};
 /// Run a coordinator, which watches the servers and keeps the cluster's map
 ///
 /// Workers and operators connect to it first. It is off the data path: training goes on while it is down,
-/// and only failover waits.
+/// and only failover waits. It never creates a cluster by itself: for a new one, run `embank init` once.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

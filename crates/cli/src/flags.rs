@@ -56,9 +56,10 @@ impl From<ListenArgs> for Addresses {
 #[command(next_help_heading = "A new cluster")]
 pub(crate) struct NewClusterArgs {
     /// How many servers it starts with; more can join later. With 1, it keeps a single copy of each shard
-    #[arg(long, env = "EMBANK_SERVERS", default_value_t = 2, value_name = "N")]
+    /// [default: 2]
+    #[arg(long, env = "EMBANK_SERVERS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=2048))]
-    pub servers: u32,
+    pub servers: Option<u32>,
     /// How many shards, for good. Each uses about one core at most [default: four for each server]
     #[arg(long, env = "EMBANK_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4096))]
     pub shards: Option<u32>,

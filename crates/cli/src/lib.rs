@@ -15,6 +15,7 @@ mod export;
 mod flags;
 mod forget;
 mod import;
+mod init;
 mod logs;
 mod restore;
 mod rewrite_map;
@@ -74,6 +75,7 @@ enum Command {
     Up(up::Args),
     Server(server::Args),
     Coordinator(coordinator::Args),
+    Init(init::Args),
     Status(status::Args),
     Top(top::Args),
     Tables(tables::Args),
@@ -104,6 +106,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Up(args) => up::run(args, &respawn, logs),
         Command::Server(args) => server::run(args),
         Command::Coordinator(args) => coordinator::run(args),
+        Command::Init(args) => init::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Tables(args) => tables::run(args),

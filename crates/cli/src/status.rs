@@ -113,16 +113,15 @@ fn advice(status: &Status, address: &str) -> Vec<String> {
         lines.push(format!("  To go on without what they held:  embank accept-loss {address} {id}"));
     }
     let running = || status.servers.iter().filter(|server| server.state == ServerCondition::Up);
-    if status.shards.iter().any(|shard| shard.state == ShardCondition::Waiting) {
-        if running().all(|one| running().all(|other| one.machine == other.machine)) {
-            lines.push(
-                "Shards need servers on two machines: start more, or name them apart with --machine.".into(),
-            );
-        } else if status.shards.iter().all(|shard| shard.epoch.0 == 0) {
-            lines.push(
-                "Shards are placed once as many servers have joined as the coordinator's --servers.".into(),
-            );
-        }
+    let is_one_machine = running().all(|one| running().all(|other| one.machine == other.machine));
+    if !status.initialized {
+        lines.push("No shard is placed: the cluster is new, or the coordinator has lost its map.".into());
+        lines.push(format!("  If it is new, start its servers and run:  embank init {address}"));
+        lines.push("  If it has had rows, start its old servers instead: they have the map.".into());
+    } else if is_one_machine && status.shards.iter().any(|shard| shard.state == ShardCondition::Waiting) {
+        lines.push(
+            "Shards need servers on two machines: start more, or name them apart with --machine.".into(),
+        );
     }
     lines
 }

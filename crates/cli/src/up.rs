@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
+use embank_node::coordinator::NewClusterConfig;
 use embank_node::{LockedDir, RunState, RunStateReceiver, run_state_reaches};
 use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 
@@ -103,7 +104,8 @@ impl Args {
 
         // Any server of an earlier run may hold shards, whatever the flags say now.
         let has_run = |number: &u32| folder.path().join(format!("server-{number}")).exists();
-        let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(self.new_cluster.servers);
+        let asked_for = NewClusterConfig::from(&self.new_cluster).servers();
+        let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(asked_for);
         for name in (0..servers).map(|number| format!("server-{number}")) {
             let flags = Flags::default()
                 .with("data", folder.path().join(&name))
@@ -140,6 +142,7 @@ impl Args {
         let options =
             Options { timeout: NOTICE_INTERVAL, security: self.security.load()?, ..Options::default() };
         let (mut last_notice, mut last_hope) = (Instant::now(), Instant::now());
+        let mut is_new = false;
         loop {
             if let Some(exit) = children.next_exit() {
                 bail!(exit);
@@ -149,6 +152,9 @@ impl Args {
             let check = move || {
                 let operator = Operator::new(&coordinators, options)?;
                 let status = operator.status()?;
+                if is_new && !status.initialized {
+                    operator.init()?;
+                }
                 // The map's one store and all the servers are in our folder, so there is nothing to ask a person.
                 if owns_store && status.trouble.is_some() && operator.rewrite_map(Vec::new()).unwrap_or(false)
                 {
@@ -159,10 +165,15 @@ impl Args {
                 Ok(status)
             };
             let status = match tokio::task::spawn_blocking(check).await? {
-                Err(embank_admin::Error::Unavailable(_)) => continue,
+                Err(error @ embank_admin::Error::Unavailable(_)) => {
+                    tracing::info!(%error, "still waiting for the cluster");
+                    continue;
+                }
                 answer => answer?,
             };
             let have_reported = have_reported(&status, own_folders, children);
+            // A server that has a cluster's map never reports under a blank one.
+            is_new = have_reported && !status.initialized;
             let waiting = Vec::from_iter(status.shards.iter().filter(|shard| !serves(&status, shard)));
             if have_reported && waiting.is_empty() {
                 return Ok(());
@@ -192,7 +203,7 @@ impl Args {
         let (new_cluster, etcd) = (&self.new_cluster, &self.etcd);
         Flags::default()
             .with("listen", listen)
-            .with("servers", new_cluster.servers.to_string())
+            .with("servers", NewClusterConfig::from(new_cluster).servers().to_string())
             .with_any("shards", new_cluster.shards.map(|shards| shards.to_string()))
             .with_any("durability", &new_cluster.durability)
             .with_any("failure-timeout", new_cluster.failure_timeout.map(|it| it.as_secs_f64().to_string()))

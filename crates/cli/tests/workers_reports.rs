@@ -42,6 +42,7 @@ fn a_host_names_its_job_to_a_coordinator_while_it_holds_updates() {
     let address = &coordinator.address;
     let _server = Node::start(&format!("server --coordinator {address} --threads 1"));
     let operator = Operator::new(address, Options::default()).unwrap();
+    operator.init().unwrap();
     let await_jobs = |jobs: &[JobId]| {
         let deadline = Instant::now() + Duration::from_secs(60);
         while operator.workers().unwrap().jobs != jobs {

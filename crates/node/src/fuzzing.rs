@@ -40,7 +40,7 @@ impl MapInEtcd {
             Ok(ureq::http::Response::builder().status(status).body(ureq::Body::builder().data(body))?)
         };
         register.set_agent(ureq::Agent::config_builder().middleware(reply).build().into());
-        let new = NewClusterConfig { servers: 2, shards: None, durability: None, failure_timeout: None };
+        let new = NewClusterConfig { servers: None, shards: None, durability: None, failure_timeout: None };
         Ok(Self(MapStore::open(Box::new(register), new)?))
     }
 

@@ -5,15 +5,11 @@
 
 use std::sync::Arc;
 
-use embank_placement::{ClusterMap, HeartbeatAck, Incarnation, Mark, Report};
+use embank_placement::{ClusterMap, CoordinatorId, HeartbeatAck, Incarnation, Mark, Report};
 use embank_rows::ShardId;
 use embank_wire::status::Usage;
 use embank_wire::{ClusterId, RoundTimes, ServerId};
 use serde::{Deserialize, Serialize};
-
-/// The refusal that stops a running server: its cluster only [stood in](ClusterMap::stands_in_for) for the coordinator's.
-pub(crate) const STOOD_IN: &str = "the coordinator no longer takes this server, whose cluster never had a table, as when a lost \
-    map has been found again: start this server again on the same folder, and it joins as a new one";
 
 /// Whose a data folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,9 +29,9 @@ pub(crate) struct Join {
     /// If there are any, this asks for nothing. It says that the server is still reading its copies of these shards,
     /// and is repeated for as long as it is answered with `true`.
     pub opening: Vec<ShardId>,
-    /// It has just started, with a map that never had a table, or with no map and no replica. If its cluster is not the
-    /// coordinator's, it takes a new identity, provided that its own is blank or stood in for that one's lost map.
-    pub is_unused: bool,
+    /// It has just started, with no replica and no map but a blank one. If its cluster is not the coordinator's, it
+    /// takes a new identity.
+    pub is_empty: bool,
     /// With `opening`: the marks that it has saved.
     pub marks: Vec<Mark>,
 }
@@ -70,6 +66,8 @@ pub(crate) enum CoordinatorMessage {
     HeartbeatAck(HeartbeatAck),
     /// Sent after joining, and at every change.
     Map(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
+    /// Sent after each [`Purpose::Probe`], with why it failed if it did.
+    Dialled { by: CoordinatorId, failure: Option<String> },
 }
 
 /// The first message on a link that another node has opened to a server.
@@ -85,6 +83,8 @@ pub(crate) struct PeerHello {
 pub(crate) enum Purpose {
     /// The messages of one replica follow.
     Replicate { from: ServerId, shard: ShardId },
+    /// A coordinator checks that the server can be dialled. The answer is `true`.
+    Probe,
     /// Passes a map on: a coordinator may have failed before it had told both servers.
     RelayMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
     /// Hands marks to a witness.

@@ -30,7 +30,12 @@ fn security(folder: &TempDir) -> Security {
 async fn start_coordinator(folder: &TempDir) -> String {
     let settings = CoordinatorConfig {
         map_location: MapLocation::Folder(folder.path().join("map")),
-        new_cluster: NewClusterConfig { servers: 2, shards: None, durability: None, failure_timeout: None },
+        new_cluster: NewClusterConfig {
+            servers: None,
+            shards: None,
+            durability: None,
+            failure_timeout: None,
+        },
         addresses: Addresses { listen: "127.0.0.1:0".into(), advertise: None, metrics_listen: None },
         security: security(folder),
     };
@@ -81,6 +86,7 @@ async fn a_worker_that_makes_an_operators_call_is_denied() {
     for call in [
         Call::DropTable { table: TableId(1) },
         Call::Drain { server: ServerId(1), drained: true },
+        Call::Init { cluster: ClusterId(1) },
         Call::Forget { server: ServerId(1) },
         Call::AcceptLoss { shard: ShardId(0), token: 1, without: Vec::new() },
     ] {

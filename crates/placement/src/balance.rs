@@ -1,4 +1,4 @@
-//! What can wait: the first placement, drains, slow disks, and spreading copies and primaries evenly.
+//! What can wait: drains, slow disks, and spreading copies and primaries evenly.
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
 //! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
@@ -10,7 +10,7 @@ use embank_wire::ServerId;
 
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
-use crate::monitor::Monitor;
+use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
 use crate::slow_disks::SlowDisk;
 
@@ -75,33 +75,6 @@ impl Load {
 
     fn get(&self, server: ServerId) -> Counts {
         self.servers.get(&server).copied().unwrap_or_default()
-    }
-}
-
-/// Places every shard of a new cluster, once enough servers have reported.
-pub(crate) fn place_initial_shards(map: &mut ClusterMap, monitor: &Monitor) {
-    let servers: Vec<Member> = monitor.reports().filter(|r| !r.leaving).map(|report| report.member).collect();
-    let Some(first) = servers.first() else { return };
-    let has_two_machines = servers.iter().any(|other| map.are_apart(first.server, other.server));
-    if map.shards.iter().any(|placement| placement.newest().is_some())
-        || servers.len() < map.settings.initial_servers as usize
-        || (map.settings.min_copies > 1 && !has_two_machines)
-    {
-        return;
-    }
-    let (shards, count) = (map.shards.len(), servers.len());
-    let mut copies: Vec<usize> = (0..count).map(|at| (at..shards).step_by(count).len()).collect();
-    for shard in 0..shards {
-        let primary = servers[shard % count];
-        // Each round starts its search further on, so that a dead server's load falls on many.
-        let backup = (0..count)
-            .map(|step| (shard + shard / count % (count - 1).max(1) + 1 + step) % count)
-            .filter(|&at| map.are_apart(primary.server, servers[at].server))
-            .min_by_key(|&at| copies[at]);
-        if let Some(at) = backup {
-            copies[at] += 1;
-        }
-        map.shards[shard].form(primary, backup.map(|at| servers[at]));
     }
 }
 
@@ -191,7 +164,9 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     targets.retain(|&member| monitor.is_steady(member) && !is_drained(member) && is_free(member));
-    targets.sort_by_key(|&member| (monitor.is_avoided(member), load.copies(member.server)));
+    targets.sort_by_key(|&member| {
+        (monitor.dial(member), monitor.is_avoided(member), load.copies(member.server))
+    });
 
     let target_for = |shard, leaves: Member, stays: Member| {
         let fits = |target: &Member| {
@@ -216,7 +191,8 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
             let Some(member) = target_for(shard, leaves, stays) else { continue };
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
             let is_slow = monitor.slow_disk(leaves) == Some(SlowDisk::Relieved);
-            if is_drained(leaves) || ((is_slow || gain >= 2) && !monitor.is_avoided(member)) {
+            let is_welcome = monitor.dial(member) == Dial::Reached && !monitor.is_avoided(member);
+            if is_drained(leaves) || ((is_slow || gain >= 2) && is_welcome) {
                 let learner = Learner::new(member, leaves.server);
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
@@ -237,7 +213,10 @@ fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, P
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
     for (shard, pair, backup) in stable_shards(map, monitor) {
-        if monitor.is_steady(backup) && !map.servers[&backup.server].drained {
+        if monitor.is_steady(backup)
+            && monitor.dial(backup) == Dial::Reached
+            && !map.servers[&backup.server].drained
+        {
             edges.entry(pair.primary.server).or_default().push((shard, pair, backup.server));
         }
     }

@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
+use crate::init::init;
 use crate::map::{
     ClusterMap, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
 };
@@ -26,6 +27,8 @@ const SETTINGS_BYTES: usize = 32 << 10;
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Change {
+    /// Places the shards of the blank map of this `cluster`. Nothing else does.
+    Init { cluster: ClusterId },
     /// Creates the table, or checks its spec and sets whichever other settings are given.
     OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness>, retention: Option<Retention> },
     /// Drops the table if it exists.
@@ -44,6 +47,7 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
     let changes_tables = matches!(change, Change::OpenTable { .. } | Change::ReplaceCatalog(_));
     let before = changes_tables.then(|| map.catalog.clone());
     let made = match change {
+        Change::Init { cluster } => return init(map, monitor, *cluster),
         Change::OpenTable { name, spec, staleness, retention } => {
             let before = map.catalog.named(name).map(|table| table.retention);
             open_table(&mut map.catalog, name, spec, *staleness, *retention)?;

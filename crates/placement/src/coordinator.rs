@@ -22,7 +22,7 @@ use crate::intents::{Intent, KnownIntents};
 use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Incarnation, Member, Pair, Placement, ServerState};
 use crate::marks::Mark;
-use crate::monitor::Monitor;
+use crate::monitor::{Dial, Monitor};
 use crate::report::{HeartbeatAck, ReplicaReport, Report, SomeTables};
 use crate::slow_disks::SlowDisk;
 use crate::spare_copies::SpareCopies;
@@ -150,6 +150,13 @@ impl Coordinator {
         self.monitor.handle_refused(member);
     }
 
+    /// Notes whether a run that has reported answered at its advertised address.
+    ///
+    /// Until it has, it is the last choice for a new copy. It keeps those that it has, so congestion causes no failover.
+    pub fn handle_dialled(&mut self, member: Member, is_reached: bool) {
+        self.monitor.handle_dialled(member, if is_reached { Dial::Reached } else { Dial::Failed });
+    }
+
     /// Notes that the operating system says that this run's process has ended.
     pub fn handle_exited(&mut self, member: Member) {
         self.monitor.handle_exited(&self.map, member);
@@ -162,7 +169,10 @@ impl Coordinator {
 
     /// Takes the result of every load or swap that succeeded. An older map than ours is ignored.
     pub fn handle_stored(&mut self, now: Time, map: Arc<ClusterMap>) {
-        if map == self.map || self.handle_offered(now, map) {
+        if self.map.is_blank() && map.cluster != self.map.cluster {
+            // Another coordinator was started with other settings for the new cluster.
+            *self = Self::new(self.id, self.run, map, now);
+        } else if map == self.map || self.handle_offered(now, map) {
             self.store_reached = now;
         }
     }
@@ -214,7 +224,6 @@ impl Coordinator {
         next.leader = Some(self.id);
         next.intents.retain(|noted| !self.intents.is_abandoned(now, noted));
         self.monitor.update_servers(&mut next);
-        balance::place_initial_shards(&mut next, &self.monitor);
         // Workers follow only rising revisions, and may have outlived maps that neither the store nor a server has.
         let mut may_have_lost_maps = lost_epochs::recall(&mut next, &self.monitor);
         if self.confirm(&next) {
@@ -239,15 +248,18 @@ impl Coordinator {
         self.tick(now);
         let mut next = ClusterMap::clone(&self.map);
         change::apply(&mut next, &self.monitor, change)?;
-        let is_creation =
-            matches!(change, Change::OpenTable { name, .. } if self.map.catalog.named(name).is_none());
+        let is_creation = match change {
+            Change::Init { .. } => true,
+            Change::OpenTable { name, .. } => self.map.catalog.named(name).is_none(),
+            _ => false,
+        };
         if next != *self.map && !is_creation {
             next.amended = self.map.revision + 1;
         }
         next.intents.retain(|noted| !noted.intent.is_settled_by(change, &self.map));
         if next.changes_shards_or_tables_of(&self.map) {
-            // A loss is accepted exactly when the servers that could confirm the map are gone.
-            let is_forced = matches!(change, Change::AcceptLoss { .. });
+            // These are asked for exactly when there are no holders to confirm the map.
+            let is_forced = matches!(change, Change::Init { .. } | Change::AcceptLoss { .. });
             self.check_not_behind()?;
             if !is_forced {
                 self.check_confirmed()?;
@@ -450,6 +462,10 @@ impl Coordinator {
     pub fn check_confirmed(&mut self) -> Result<(), Error> {
         match self.confirm(&self.map.clone()) {
             true => Ok(()),
+            false if self.map.is_blank() => Err(Error::unavailable(
+                "no shard is placed, since the coordinator cannot tell whether its map was lost or the cluster is new: \
+                 start the cluster's servers and, only if it is new, run `embank init`",
+            )),
             false => Err(Error::unavailable(
                 "no shard has its servers yet, so the coordinator cannot tell whether its map is the newest",
             )),

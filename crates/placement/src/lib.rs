@@ -15,6 +15,7 @@ mod cold_starts;
 mod coordinator;
 pub mod eligibility;
 mod free_space;
+mod init;
 mod intents;
 mod lineage;
 mod lost_epochs;

@@ -89,7 +89,7 @@ pub struct RetentionChange {
 pub struct ClusterSettings {
     /// How many shards there are.
     pub shards: u32,
-    /// How many servers to wait for before placing the shards.
+    /// How many servers must have joined before the shards can be placed.
     pub initial_servers: u32,
     /// 2, or 1 to let a primary go on alone until its shard has had two whole copies.
     pub min_copies: u8,
@@ -427,31 +427,16 @@ impl ClusterMap {
         self.lineage.version(self.revision)
     }
 
-    /// Whether no shard was ever placed, so that nothing is lost by replacing this map.
+    /// Whether the cluster has yet to be [created](crate::Change::Init), so that nothing is lost by replacing this map.
     pub fn is_blank(&self) -> bool {
         self.shards.iter().all(|placement| placement.newest().is_none())
     }
 
-    /// Whether no table was ever made, so that the shards have no rows.
-    pub fn is_unused(&self) -> bool {
-        self.catalog.last_table.0 == 0
-    }
-
-    /// Whether this map is taken for what a coordinator created when the store had lost `other`, of another cluster.
-    ///
-    /// Empty servers may have got its shards placed. Then only the leader or the store tells `other` from a stray server's map.
-    pub fn stands_in_for(&self, other: &ClusterMap) -> bool {
-        let has_same_leader = self.leader.is_some() && self.leader == other.leader;
-        let has_its_place = has_same_leader || self.cluster.shares_store_with(other.cluster);
-        self.cluster != other.cluster
-            && !other.is_blank()
-            && (self.is_blank() || (self.is_unused() && !other.is_unused() && has_its_place))
-    }
-
-    /// How this map stands to `other`. It is older than one that it [stands in for](Self::stands_in_for).
+    /// How this map stands to `other`. A blank one, as a coordinator has after its store was lost, is older than
+    /// that of any cluster that was created.
     pub fn relation_to(&self, other: &ClusterMap) -> Relation {
         if self.cluster != other.cluster {
-            return match (self.stands_in_for(other), other.stands_in_for(self)) {
+            return match (self.is_blank(), other.is_blank()) {
                 (true, false) => Relation::Older,
                 (false, true) => Relation::Newer,
                 _ => Relation::Conflicting,

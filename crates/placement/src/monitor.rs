@@ -60,9 +60,18 @@ pub(crate) struct Monitor {
     now: Time,
 }
 
+/// How the last attempt to dial a server's advertised address went, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Dial {
+    Reached,
+    Untried,
+    Failed,
+}
+
 #[derive(Debug)]
 struct LastReport {
     report: Report,
+    dial: Dial,
     at: Time,
     /// When it last pinged us, and had heard our answers.
     pinged: Time,
@@ -142,6 +151,7 @@ impl Monitor {
             };
             self.last_words.add(&Vec::from_iter(marks.filter(held)));
         }
+        let dial = previous.map_or(Dial::Untried, |heard| heard.dial);
         let pinged = previous.map(|heard| heard.pinged).unwrap_or_default();
         let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
         let is_stuck =
@@ -166,6 +176,7 @@ impl Monitor {
             report.member.server,
             LastReport {
                 report,
+                dial,
                 at: self.now,
                 pinged,
                 refused: None,
@@ -193,6 +204,17 @@ impl Monitor {
         if let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) {
             heard.refused.get_or_insert(self.now);
         }
+    }
+
+    pub fn handle_dialled(&mut self, member: Member, dial: Dial) {
+        if let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) {
+            heard.dial = dial;
+        }
+    }
+
+    pub fn dial(&self, member: Member) -> Dial {
+        let heard = self.servers.get(&member.server).filter(|it| it.report.member == member);
+        heard.map_or(Dial::Untried, |heard| heard.dial)
     }
 
     pub fn handle_exited(&mut self, map: &ClusterMap, member: Member) {

@@ -9,7 +9,7 @@ use crate::balance::Load;
 use crate::cold_starts;
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Member, Pair, Placement};
-use crate::monitor::Monitor;
+use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
 
 /// Takes the next urgent step, if any, for every shard.
@@ -85,7 +85,14 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair)
     pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
         || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
+        || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
         || monitor.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Missing)
+}
+
+/// Whether `backup` cannot be dialled, and is no holder. A holder has shown that its partner can reach it.
+fn is_unreachable_newcomer(map: &ClusterMap, monitor: &Monitor, shard: ShardId, backup: Member) -> bool {
+    let is_holder = map.placement(shard).active.iter().flat_map(Pair::members).any(|holder| holder == backup);
+    !is_holder && monitor.dial(backup) == Dial::Failed
 }
 
 /// What is wrong with a pair, worst first. The lowest wins.
@@ -96,6 +103,7 @@ struct Cost {
     primary_lacks_rows: bool,
     primary_failing: bool,
     backup_failing: bool,
+    backup_unreachable: bool,
     /// It would not even serve reads, since a log that waits for room does not take a new epoch's first entry.
     cannot_open: bool,
     /// It would take the log, so that writes go on, but no rows.
@@ -112,6 +120,8 @@ struct Cost {
     backup_needs: Needs,
     moves_primary: bool,
     moves_backup: bool,
+    /// It has only just joined. That counts for little, or a holder that restarts would lose its place.
+    backup_untried: bool,
     /// A server that was emptied because of its slow disk would otherwise win by its load.
     backup_avoided: bool,
     backup_load: usize,
@@ -174,6 +184,8 @@ fn cheapest_pair(
             primary_lacks_rows: rows == RowsHeld::Missing,
             primary_failing: monitor.is_failing(primary),
             backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
+            backup_unreachable: backup
+                .is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup)),
             cannot_open: !is_open && [primary].into_iter().chain(backup).any(|it| monitor.waits_for_room(it)),
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
             full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
@@ -185,6 +197,7 @@ fn cheapest_pair(
             backup_drained: backup.is_some_and(|backup| map.servers[&backup.server].drained),
             moves_primary: primary != current.primary,
             moves_backup: backup != current.backup,
+            backup_untried: backup.is_some_and(|backup| monitor.dial(backup) == Dial::Untried),
             backup_avoided: backup.is_some_and(|backup| monitor.is_avoided(backup)),
             backup_load: backup.map_or(0, |backup| load.copies(backup.server)),
             backup_machine_load: backup.map_or(0, |backup| load.on_machine(backup.server)),

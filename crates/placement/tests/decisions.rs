@@ -13,6 +13,7 @@ use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
 
 const SHARD_BYTES: u64 = 1000;
+const INIT: Change = Change::Init { cluster: ClusterId(1) };
 
 struct Cluster {
     coordinator: Coordinator,
@@ -29,6 +30,8 @@ struct Cluster {
     max_replicas: BTreeMap<u32, u32>,
     /// The replicas that a server has yet to close, though the map has no more use for them.
     closing: BTreeMap<u32, Vec<ReplicaReport>>,
+    /// Those that the coordinator cannot dial.
+    unreachable: BTreeSet<u32>,
 }
 
 fn member(server: u32) -> Member {
@@ -37,9 +40,17 @@ fn member(server: u32) -> Member {
 
 impl Cluster {
     fn new(shards: u32, servers: u32, per_machine: u32) -> Self {
+        let mut cluster = Self::blank(shards, servers, per_machine);
+        cluster.tick();
+        assert_eq!(cluster.change(INIT), Ok(true));
+        (1..50).for_each(|_| cluster.tick());
+        cluster
+    }
+
+    fn blank(shards: u32, servers: u32, per_machine: u32) -> Self {
         let map = Arc::new(ClusterMap::new(ClusterId(1), ClusterSettings::new(shards, servers)));
         let servers = (0..servers).map(|server| (server, server / per_machine)).collect();
-        let mut cluster = Self {
+        Self {
             coordinator: Coordinator::new(CoordinatorId(1), Incarnation(1), map, Time(0)),
             servers,
             now: Time(0),
@@ -49,9 +60,8 @@ impl Cluster {
             disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
             closing: BTreeMap::new(),
-        };
-        cluster.run(5);
-        cluster
+            unreachable: BTreeSet::new(),
+        }
     }
 
     fn map(&self) -> &ClusterMap {
@@ -66,6 +76,9 @@ impl Cluster {
         self.now = self.now + Duration::from_millis(100);
         let reports: Vec<Report> = self.servers.keys().map(|&server| self.report(server)).collect();
         reports.into_iter().for_each(|report| self.coordinator.handle_report(self.now, report));
+        for server in self.servers.keys() {
+            self.coordinator.handle_dialled(member(*server), !self.unreachable.contains(server));
+        }
         if let Some(next) = self.coordinator.decide(self.now) {
             let pairs = next.shards.iter().zip(&self.map().shards);
             self.learners +=
@@ -145,6 +158,64 @@ impl Cluster {
             assert_ne!(self.servers[&pair.primary.server.0], self.servers[&pair.backup.unwrap().server.0]);
         }
     }
+}
+
+#[test]
+fn only_init_places_shards_and_only_once() {
+    let mut cluster = Cluster::blank(4, 2, 1);
+    cluster.run(60);
+    assert!(cluster.change(Change::Init { cluster: ClusterId(2) }).is_err());
+    assert!(cluster.map().is_blank());
+    assert_eq!((cluster.change(INIT), cluster.change(INIT)), (Ok(true), Ok(false)));
+    cluster.run(1);
+    assert!(cluster.map().is_redundant());
+}
+
+#[test]
+fn init_says_what_it_waits_for() {
+    let mut cluster = Cluster::blank(4, 3, 3);
+    cluster.unreachable.insert(2);
+    cluster.tick();
+    let why = cluster.change(INIT).unwrap_err();
+    assert!(why.contains("2 of the 3 servers") && why.contains("server 2 cannot be dialled"), "{why}");
+    cluster.unreachable.clear();
+    cluster.tick();
+    assert!(cluster.change(INIT).unwrap_err().contains("two machines"));
+}
+
+#[test]
+fn a_server_that_cannot_be_dialled_keeps_its_shards() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    let before = cluster.map().shards.clone();
+    cluster.unreachable.insert(0);
+    cluster.run(60);
+    assert_eq!(cluster.map().shards, before);
+}
+
+#[test]
+fn a_server_that_cannot_be_dialled_gets_copies_only_if_there_is_no_other() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    cluster.servers.insert(3, 3);
+    cluster.unreachable.insert(3);
+    cluster.run(10);
+    assert_eq!(cluster.learners, 0);
+    for (dead, copies) in [(0, 0), (1, 6)] {
+        cluster.servers.remove(&dead);
+        cluster.run(10);
+        assert!(cluster.map().is_redundant());
+        assert_eq!(cluster.copies_on(3), copies);
+    }
+}
+
+#[test]
+fn a_server_gets_its_share_once_it_can_be_dialled() {
+    let mut cluster = Cluster::new(6, 2, 1);
+    cluster.servers.insert(2, 2);
+    cluster.unreachable.insert(2);
+    cluster.run(10);
+    cluster.unreachable.clear();
+    cluster.run(10);
+    assert_eq!((cluster.spread(2), cluster.spread(1)), ((4, 4), (2, 2)));
 }
 
 #[test]

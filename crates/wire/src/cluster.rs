@@ -14,24 +14,13 @@ number! {
 }
 
 number! {
-    /// Drawn [mostly](ClusterId::in_store) at random when a cluster is created, so that disks and workers cannot stray into another.
+    /// Drawn at random when a cluster is created, so that disks and workers cannot stray into another.
     ClusterId(u64)
 }
 
 impl ClusterId {
     /// Few enough to survive every reader of JSON.
     pub const BITS: u32 = 53;
-
-    /// This id, with its upper bits made from the name of the `store` that has the cluster's map.
-    pub fn in_store(self, store: &str) -> Self {
-        let upper = (u64::from(frame::checksum(store.as_bytes())) << 32) | (1 << (Self::BITS - 1));
-        Self((upper % (1 << Self::BITS)) | u64::from(self.0 as u32))
-    }
-
-    /// Whether both were made [in one store](Self::in_store). Of other pairs, about one in a million seem so.
-    pub fn shares_store_with(self, other: Self) -> bool {
-        self.0 >> 32 == other.0 >> 32 && self.0 >> (Self::BITS - 1) == 1
-    }
 }
 
 number! {

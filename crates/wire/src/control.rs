@@ -63,6 +63,8 @@ pub enum Call {
     RewriteMap { without: Vec<ServerId>, token: u64 },
     /// For the [`Answer::Table`] of this name. That there is none is said only once servers have confirmed the map.
     FindTable { name: String },
+    /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
+    Init { cluster: ClusterId },
 }
 
 impl Call {

@@ -30,6 +30,8 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// In order of id.
     pub tables: Vec<TableInfo>,
+    /// Whether `embank init` has placed the shards. Until then nothing is served.
+    pub initialized: bool,
 }
 
 /// One server.
@@ -57,6 +59,8 @@ pub struct ServerStatus {
     pub usage: Option<Usage>,
     /// Where the rounds of its primaries have spent their time since it started, if it has reported.
     pub round_times: Option<RoundTimes>,
+    /// Whether this coordinator last succeeded in dialling its address. `None` if it is dead or has just joined.
+    pub reachable: Option<bool>,
 }
 
 /// How full a server is.

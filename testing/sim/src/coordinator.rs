@@ -70,7 +70,9 @@ impl Process {
                 if core.map().cluster != env.cluster() {
                     return;
                 }
+                let member = report.member;
                 core.handle_report(now, *report);
+                core.handle_dialled(member, !env.cuts.contains(&(host, from)));
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }
@@ -142,7 +144,10 @@ impl Process {
             }
             decision.next
         });
-        let Some(next) = requested.or_else(|| core.decide(now)) else {
+        // The operator's call is repeated for ever, and must never create a cluster over a map that was lost.
+        let init = Change::Init { cluster: env.cluster() };
+        let created = if core.map().is_blank() { core.change(now, &init).ok().flatten() } else { None };
+        let Some(next) = requested.or(created).or_else(|| core.decide(now)) else {
             return (now >= self.next_load).then_some(Message::Load);
         };
         for (shard, placement) in

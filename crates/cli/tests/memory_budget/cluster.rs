@@ -44,6 +44,9 @@ impl Cluster {
             let address = cluster.spawn(&args);
             cluster.server_addresses.push(address);
         }
+        let init =
+            Command::new(env!("CARGO_BIN_EXE_embank")).args(["init", &cluster.address]).output().unwrap();
+        assert!(init.status.success(), "{init:?}");
         cluster
     }
 

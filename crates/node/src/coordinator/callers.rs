@@ -104,7 +104,7 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
     let map = placement.map().clone();
     match find(&map) {
         Some(table) => Ok(Answer::Table(table.into(), map.routes())),
-        // A map that no server has confirmed may be an old one, or stand in for one that was lost.
+        // A map that no server has confirmed may be an old one, or blank because the store was lost.
         None => placement.check_confirmed().and(Err(Cause::TableNotFound { table: name }.into())),
     }
 }
@@ -218,6 +218,13 @@ async fn change(
             await_catalog(coordinator, "the loss is accepted", &without)
                 .await
                 .map(|()| Answer::LossAccepted(loss))
+        }
+        // The store is not asked, since it cannot be used once a server has brought the map that it lost.
+        Call::Init { cluster } if coordinator.map().cluster != cluster && !coordinator.map().is_blank() => {
+            Err(Cause::Other(
+                "the cluster exists already, so nothing was changed: see `embank status`".into(),
+            )
+            .into())
         }
         Call::RewriteMap { without, token } => {
             coordinator.jobs.rewrite(without, token).await.map(Answer::MapRewritten)
@@ -361,6 +368,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
             let table = map.catalog.table(table)?;
             Some(Change::DropTable { name: table.name.clone() })
         }
+        Call::Init { cluster } => Some(Change::Init { cluster }),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::Forget { server } => Some(Change::Forget { server }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),

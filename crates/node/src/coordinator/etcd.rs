@@ -41,7 +41,6 @@ pub(super) struct Unreachable(String, String);
 pub(crate) struct EtcdRegister {
     gateway: Gateway,
     key: String,
-    name: String,
     /// Some releases of etcd tell their status only to the root user.
     may_ask_status: bool,
 }
@@ -49,10 +48,7 @@ pub(crate) struct EtcdRegister {
 impl EtcdRegister {
     pub(crate) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
         let key = BASE64_STANDARD.encode(format!("{}/map", config.prefix.trim_end_matches('/')));
-        let mut urls = config.urls.clone();
-        urls.sort();
-        let name = format!("{} {key}", urls.join(","));
-        Ok(EtcdRegister { gateway: Gateway::new(config)?, key, name, may_ask_status: true })
+        Ok(EtcdRegister { gateway: Gateway::new(config)?, key, may_ask_status: true })
     }
 
     #[cfg(feature = "fuzzing")]
@@ -62,10 +58,6 @@ impl EtcdRegister {
 }
 
 impl Register for EtcdRegister {
-    fn name(&self) -> Option<&str> {
-        Some(&self.name)
-    }
-
     fn read(&mut self, known: Revision) -> Result<Found> {
         let metadata = self.gateway.call("kv/range", &json!({"key": self.key, "keys_only": true}))?;
         if known != 0 && number(&metadata["kvs"][0]["mod_revision"]) == known {

@@ -1,4 +1,4 @@
-//! The map as the register holds it: its format, its creation, and the guard against going back in time.
+//! The map as the register holds it: its format, and the guard against going back in time.
 //!
 //! ```text
 //! "embank map 2\n" | CRC-32C of the body: u32 | body (protobuf)
@@ -21,6 +21,7 @@ const MAGIC: &[u8] = b"embank map 2\n";
 const UNKNOWN: Revision = i64::MAX as Revision;
 /// A copy is then an eighth of a server's rows, so one fits on a server that is at 80% of its memory.
 const SHARDS_PER_SERVER: u32 = 4;
+const DEFAULT_SERVERS: u32 = 2;
 const MAX_DEFAULT_SHARDS: u32 = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -47,10 +48,10 @@ pub(crate) struct MapStore {
 }
 
 impl MapStore {
-    /// Loads the map or creates the cluster, waiting as long as it takes for etcd to answer.
+    /// Loads the map or stores a blank one, waiting as long as it takes for etcd to answer.
     pub fn open(mut register: Box<dyn Register>, new_cluster: NewClusterConfig) -> Result<MapStore> {
         loop {
-            match load_or_create(&mut *register, new_cluster) {
+            match load_or_prepare(&mut *register, new_cluster) {
                 Ok(Some((revision, stored))) => return Ok(MapStore { register, revision, stored }),
                 Ok(None) => {}
                 Err(error) if error.is::<Unreachable>() => {
@@ -84,6 +85,7 @@ impl MapStore {
         let ours = self.map();
         match found.relation_to(ours) {
             Relation::Newer => Ok(()),
+            Relation::Conflicting if ours.is_blank() => Ok(()),
             Relation::Conflicting => {
                 bail!("the store now holds the map of another cluster, or another line of this one's")
             }
@@ -162,30 +164,37 @@ impl MapStore {
     }
 }
 
-/// `None` if another coordinator created the cluster meanwhile.
-fn load_or_create(
+/// A blank map lets servers join, and holds the settings for `embank init`. Until then they can still be changed.
+///
+/// `None` if another coordinator stored one meanwhile.
+fn load_or_prepare(
     register: &mut dyn Register,
     new_cluster: NewClusterConfig,
 ) -> Result<Option<(Revision, Stored)>> {
+    let mut replaced = 0;
     if let Found::Value(revision, bytes) = register.read(0)? {
         let stored = decode(&bytes)?;
         let has = stored.map.settings;
+        let awaits_others = stored.map.is_blank()
+            && new_cluster.servers.is_some_and(|servers| servers != has.initial_servers);
+        if new_cluster.over(has) == has && !awaits_others {
+            return Ok(Some((revision, stored)));
+        }
         ensure!(
-            new_cluster.over(has) == has,
+            stored.map.is_blank(),
             "this cluster was created with --shards {} --durability {} --failure-timeout {}, which cannot \
              be changed: leave them out, or checkpoint it and restore into a new cluster",
             has.shards,
             durability(&has),
             has.failure_timeout.as_secs_f64()
         );
-        return Ok(Some((revision, stored)));
+        replaced = revision;
     }
-    let shards = (SHARDS_PER_SERVER * new_cluster.servers).min(MAX_DEFAULT_SHARDS);
-    let settings = new_cluster.over(ClusterSettings::new(shards, new_cluster.servers));
+    let shards = (SHARDS_PER_SERVER * new_cluster.servers()).min(MAX_DEFAULT_SHARDS);
+    let settings = new_cluster.over(ClusterSettings::new(shards, new_cluster.servers()));
     let id = ClusterId(embank_link::random_range(1..1 << ClusterId::BITS));
-    let map = Arc::new(ClusterMap::new(register.name().map_or(id, |name| id.in_store(name)), settings));
-    let stored = Stored { map, last_server: ServerId(0) };
-    Ok(register.swap(0, &encode(&stored)?)?.map(|revision| (revision, stored)))
+    let stored = Stored { map: Arc::new(ClusterMap::new(id, settings)), last_server: ServerId(0) };
+    Ok(register.swap(replaced, &encode(&stored)?)?.map(|revision| (revision, stored)))
 }
 
 /// The cluster's durability, as its flag spells it.
@@ -194,6 +203,11 @@ pub(super) fn durability(settings: &ClusterSettings) -> String {
 }
 
 impl NewClusterConfig {
+    /// How many servers a new cluster starts with.
+    pub fn servers(self) -> u32 {
+        self.servers.unwrap_or(DEFAULT_SERVERS)
+    }
+
     fn over(self, base: ClusterSettings) -> ClusterSettings {
         ClusterSettings {
             shards: self.shards.unwrap_or(base.shards),
@@ -231,12 +245,13 @@ fn decode(bytes: &[u8]) -> Result<Stored> {
 mod tests {
     use std::collections::VecDeque;
 
+    use embank_placement::{Incarnation, Member};
     use parking_lot::Mutex;
 
     use super::*;
 
     const NEW_CLUSTER: NewClusterConfig =
-        NewClusterConfig { servers: 2, shards: None, durability: None, failure_timeout: None };
+        NewClusterConfig { servers: None, shards: None, durability: None, failure_timeout: None };
 
     /// Every value ever stored, and whether to lose the replies to the next swaps.
     #[derive(Clone, Default)]
@@ -302,8 +317,23 @@ mod tests {
     }
 
     #[test]
+    fn the_settings_can_be_changed_until_the_cluster_is_created() {
+        let register = Memory::default();
+        let mut first = open(&register);
+        MapStore::open(Box::new(register.clone()), NewClusterConfig { servers: Some(3), ..NEW_CLUSTER })
+            .unwrap();
+        first.refresh().unwrap();
+        assert_eq!(first.map().settings, ClusterSettings::new(12, 3));
+        assert_eq!(open(&register).map(), first.map());
+    }
+
+    #[test]
     fn a_cluster_keeps_the_shards_that_it_was_created_with() {
         let register = Memory::default();
+        let mut store = open(&register);
+        let mut created = successor(&store);
+        created.shards[0].form(Member { server: ServerId(1), incarnation: Incarnation(1) }, None);
+        assert!(store.replace(created).unwrap());
         assert_eq!(open(&register).map().settings.shards, 8);
         let refusal =
             MapStore::open(Box::new(register), NewClusterConfig { shards: Some(5), ..NEW_CLUSTER }).err();

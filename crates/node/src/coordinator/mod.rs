@@ -4,6 +4,7 @@
 //! of its own for that, so an outage of etcd stops changes to the map and nothing else.
 
 mod callers;
+mod dialling;
 pub(crate) mod etcd;
 pub(crate) mod map_store;
 mod map_sync;
@@ -38,7 +39,7 @@ use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 
 /// The most connections of workers and operators, whatever the limit on open files. It bounds their memory.
 const MAX_CALLERS: usize = 16_384;
-/// A server has a link for its reports, one while it starts, and is dialled when it seems to have stopped.
+/// A server has a link for its reports, one while it starts, and one while it is dialled.
 const FILES_A_SERVER: usize = 3;
 
 /// How to run a coordinator.
@@ -64,8 +65,8 @@ pub enum MapLocation {
 /// The settings for a new cluster. One that exists must agree with those that are given.
 #[derive(Clone, Copy, Debug)]
 pub struct NewClusterConfig {
-    /// How many servers to wait for before placing the shards. An existing cluster ignores it.
-    pub servers: u32,
+    /// How many servers `embank init` waits for, by default two. An existing cluster ignores it.
+    pub servers: Option<u32>,
     /// By default, four for each of those servers.
     pub shards: Option<u32>,
     /// What an acknowledgement waits for.
@@ -76,6 +77,7 @@ pub struct NewClusterConfig {
 
 /// What the tasks and the map-sync thread share.
 struct Coordinator {
+    id: CoordinatorId,
     placement: Mutex<embank_placement::Coordinator>,
     map: watch::Sender<Arc<ClusterMap>>,
     /// Changes less often than the map, and goes to many more.
@@ -131,6 +133,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     let run = Incarnation(embank_link::random());
     let (jobs, queue) = Jobs::new();
     let coordinator = Arc::new(Coordinator {
+        id,
         placement: Mutex::new(embank_placement::Coordinator::new(id, run, map.clone(), host::now())),
         routes: watch::Sender::new(Arc::new(map.routes())),
         map: watch::Sender::new(map.clone()),
@@ -159,6 +162,11 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         shards,
         "coordinating"
     );
+    if map.is_blank() {
+        tracing::info!(
+            "no cluster yet: waiting for `embank init`, or for a server that has an existing one's map"
+        );
+    }
     ready(&listeners.address);
 
     let seats = Seats::new(0);
@@ -168,7 +176,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         tokio::select! {
             () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
             link = listeners.links.accept() => {
-                let servers = coordinator.map().servers.len().max(settings.new_cluster.servers as usize);
+                let servers = coordinator.map().servers.len().max(settings.new_cluster.servers() as usize);
                 seats.set_room(listeners.open_files.for_callers(servers * FILES_A_SERVER).min(MAX_CALLERS));
                 let seat = match link.role {
                     Role::Node => None,

@@ -32,11 +32,6 @@ pub(crate) trait Register: Send {
     fn is_full(&mut self) -> bool {
         false
     }
-
-    /// What tells it from other clusters' registers, for any coordinator. A folder's path does not.
-    fn name(&self) -> Option<&str> {
-        None
-    }
 }
 
 /// The register of a cluster with one coordinator: a file in a folder that it has locked.

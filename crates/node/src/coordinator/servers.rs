@@ -13,11 +13,13 @@ use embank_wire::status::Usage;
 use embank_wire::{Cause, Error, RoundTimes};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Coordinator;
+use super::dialling::keep_dialling;
 use crate::host;
-use crate::messages::{CoordinatorMessage, Identity, Join, Joined, STOOD_IN, ServerMessage};
+use crate::messages::{CoordinatorMessage, Identity, Join, Joined, ServerMessage};
 
 /// A connection is closed after this many failure timeouts of silence, which frees its server's id.
 const SILENCE_TIMEOUTS: u32 = 3;
@@ -31,6 +33,8 @@ pub(super) struct Registration {
     connections: Weak<()>,
     pub usage: Usage,
     pub round_times: Option<RoundTimes>,
+    /// How the last attempt to dial it went, if there has been one.
+    pub dialled: Option<Result<(), String>>,
 }
 
 /// Why servers were lately turned away. Their data is out of use, which an operator must hear of.
@@ -63,9 +67,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         Ok(admitted) => admitted,
         Err(Error::Refused(why)) => {
             tracing::warn!(peer = %link.peer, %why, "refused a server");
-            let has_data = !join.newest_map.as_ref().is_some_and(|map| map.is_blank())
-                && !has_stood_in(&join, &coordinator.map())
-                && !has_no_rows_beside(&join, &coordinator.map());
+            let has_data = !join.newest_map.as_ref().is_some_and(|map| map.is_blank());
             join.identity.filter(|_| has_data).inspect(|&server| coordinator.refusals.add(server, &why));
             return Ok(link.sender.send(&CoordinatorMessage::Refused(why.to_string())).await?);
         }
@@ -129,10 +131,14 @@ async fn exchange_messages(
     let mut maps = coordinator.map.subscribe();
     maps.mark_changed();
     let (mut heard, mut asked_for_map) = (Instant::now(), None);
+    let (tell_dialled, mut dialled) = mpsc::channel(1);
+    // Taken by the first report, which has the address.
+    let mut tell_dialled = Some(tell_dialled);
     loop {
         let message = tokio::select! {
             biased;
             _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
+            Some(failure) = dialled.recv() => note_dialled(coordinator, member, failure),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
                 let (report, usage, round_times) = match received?? {
                     ServerMessage::Heartbeat(report, usage, round_times) => (*report, usage, round_times),
@@ -143,6 +149,10 @@ async fn exchange_messages(
                 };
                 ensure!(report.member == member, "a server reported under another's name");
                 heard = Instant::now();
+                if let Some(tell) = tell_dialled.take() {
+                    let (address, security) = (report.contact.address.clone(), coordinator.security.clone());
+                    tokio::spawn(keep_dialling(identity, address, security, tell));
+                }
                 if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
                     (registration.usage, registration.round_times) = (usage, round_times);
                 }
@@ -163,27 +173,33 @@ async fn exchange_messages(
     }
 }
 
+/// Records how an attempt to dial a server went, and returns what to tell that server.
+fn note_dialled(coordinator: &Coordinator, member: Member, failure: Option<String>) -> CoordinatorMessage {
+    coordinator.placement.lock().handle_dialled(member, failure.is_none());
+    if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
+        let had_failed = matches!(registration.dialled, Some(Err(_)));
+        match &failure {
+            Some(error) if !had_failed => {
+                tracing::warn!(server = member.server.0, error, "cannot dial a server")
+            }
+            None if had_failed => tracing::info!(server = member.server.0, "can dial a server again"),
+            _ => {}
+        }
+        registration.dialled = Some(failure.clone().map_or(Ok(()), Err));
+    }
+    CoordinatorMessage::Dialled { by: coordinator.id, failure }
+}
+
 async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<()>), Error> {
     let map = coordinator.map();
     join.newest_map.iter().try_for_each(|theirs| compare_maps(coordinator, &map, theirs))?;
     let identity = match join.identity {
         Some(identity) if identity.cluster == map.cluster => identity,
-        Some(_) if has_stood_in(join, &map) && !join.is_unused => {
-            return Err(Cause::Other(STOOD_IN.into()).into());
-        }
-        Some(Identity { cluster, .. }) if has_own_shards(join, &map) && has_no_rows_beside(join, &map) => {
-            return Err(Cause::Other(format!(
-                "the data folder belongs to another cluster ({cluster}) than the coordinator ({}), and has no rows, \
-                 since it never had a table: check --coordinator. If that is right, start this server on an empty folder",
-                map.cluster
-            ))
-            .into());
-        }
-        Some(Identity { cluster, .. }) if !join.is_unused || has_own_shards(join, &map) => {
+        Some(Identity { cluster, .. }) if !join.is_empty => {
             return Err(Cause::Other(format!(
                 "the data folder belongs to another cluster ({cluster}) than the coordinator ({}): \
-                 keep the folder, and check --coordinator. If that is right, the coordinator may have lost its map and \
-                 begun a new cluster: see \"A new cluster has formed\" in the runbook",
+                 keep the folder, and check --coordinator. If that is right, `embank init` may have been run after \
+                 the map was lost: see \"A server belongs to another cluster\" in the runbook",
                 map.cluster
             ))
             .into());
@@ -204,22 +220,6 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
         identity.server
     ))
     .into())
-}
-
-/// Whether the server's cluster only stood in for `ours`, while that map was lost.
-fn has_stood_in(join: &Join, ours: &ClusterMap) -> bool {
-    join.newest_map.as_ref().is_some_and(|theirs| theirs.stands_in_for(ours))
-}
-
-/// Whether the server's cluster has shards, and is not known to have ended.
-fn has_own_shards(join: &Join, ours: &ClusterMap) -> bool {
-    join.newest_map.as_ref().is_some_and(|theirs| !theirs.is_blank() && !theirs.stands_in_for(ours))
-}
-
-/// Whether the server is of another cluster and never had a table, while `ours` has. It may have stood in under an earlier leader.
-fn has_no_rows_beside(join: &Join, ours: &ClusterMap) -> bool {
-    let is_unused = |theirs: &Arc<ClusterMap>| theirs.cluster != ours.cluster && theirs.is_unused();
-    !ours.is_unused() && join.newest_map.as_ref().is_some_and(is_unused)
 }
 
 /// Takes a server's map if it is newer than `ours`, and fails if the server may not report under `ours`.
@@ -257,6 +257,7 @@ fn register_server(
         connections: Arc::downgrade(&connection),
         usage: Usage::default(),
         round_times: None,
+        dialled: None,
     };
     registrations.insert(identity.server, registration);
     Some(connection)

@@ -43,12 +43,14 @@ impl Coordinator {
                 Vec::from_iter(self.files_warning()),
                 self.disk_warnings(),
                 self.hang_warnings(&map),
+                self.dial_warnings(&map),
                 missed.collect(),
             ]
             .concat(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             shards,
             tables: map.catalog.tables.clone(),
+            initialized: !map.is_blank(),
         }
     }
 
@@ -116,6 +118,23 @@ impl Coordinator {
         runs.filter(|&run| placement.is_hung(run)).map(warning).collect()
     }
 
+    fn dial_warnings(&self, map: &ClusterMap) -> Vec<String> {
+        let warning = |(&server, entry): (&ServerId, &ServerEntry)| {
+            let why = self.dialled(server, entry)?.err()?;
+            Some(format!(
+                "Server {server} cannot be dialled at {}, so it is the last choice for new copies: {why}. Check its \
+                 --advertise, its certificate and the firewall.",
+                entry.contact.address
+            ))
+        };
+        map.servers.iter().filter_map(warning).collect()
+    }
+
+    /// How the last attempt to dial a server that is not dead went.
+    fn dialled(&self, id: ServerId, entry: &ServerEntry) -> Option<Result<(), String>> {
+        self.registrations.lock().get(&id).filter(|_| entry.state != ServerState::Dead)?.dialled.clone()
+    }
+
     fn server_status(&self, map: &ClusterMap, id: ServerId, entry: &ServerEntry) -> ServerStatus {
         let count = |holds: &dyn Fn(ShardId, &Placement) -> bool| {
             map.placements().filter(|(shard, placement)| holds(*shard, placement)).count() as u32
@@ -148,6 +167,7 @@ impl Coordinator {
             replicas,
             usage: usage.filter(|usage| entry.state != ServerState::Dead && usage.memory_budget_bytes > 0),
             round_times: round_times.flatten(),
+            reachable: self.dialled(id, entry).map(|outcome| outcome.is_ok()),
         }
     }
 }
@@ -218,6 +238,8 @@ impl Observable for Coordinator {
             .map(|state| (name(&state), status.shards.iter().filter(|it| it.state == state).count()));
         page.family(Gauge, ("embank_servers", "Servers in each state."), "state", servers)?;
         page.family(Gauge, ("embank_shards", "Shards in each state."), "state", shards)?;
+        let unreachable = status.servers.iter().filter(|it| it.reachable == Some(false)).count();
+        page.gauge("embank_unreachable_servers", "Servers that report, but cannot be dialled.", unreachable)?;
         page.gauge("embank_map_revision", "Rises with every change to the map.", status.revision)?;
         page.gauge(
             "embank_map_writable",

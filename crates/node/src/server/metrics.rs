@@ -1,11 +1,12 @@
 //! What a server tells Prometheus and its probes. All is counted by the frame or the sync, never by the row.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Member};
+use embank_placement::{ClusterMap, CoordinatorId, Member};
 use embank_wire::RoundTimes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
@@ -61,6 +62,8 @@ pub(super) struct ServerMetrics {
     connections_refused: AtomicU64,
     has_caught_up: AtomicBool,
     is_leaving: AtomicBool,
+    /// The coordinators that have dialled this server, each with why it last failed, if it did.
+    dials: Mutex<BTreeMap<CoordinatorId, Option<String>>>,
 }
 
 #[derive(Default)]
@@ -84,6 +87,7 @@ impl Default for ServerMetrics {
             connections_refused: 0.into(),
             has_caught_up,
             is_leaving,
+            dials: Mutex::default(),
         }
     }
 }
@@ -93,6 +97,10 @@ impl ServerMetrics {
     /// shard anywhere is short of a copy. After that, another's failure does not make it unready.
     pub fn note_map(&self, map: &ClusterMap, me: Member) {
         self.has_caught_up.fetch_or(map.is_running(me) && map.is_redundant(), Relaxed);
+    }
+
+    pub fn note_dialled(&self, by: CoordinatorId, failure: Option<String>) {
+        self.dials.lock().insert(by, failure);
     }
 
     pub fn count_rounds(&self, times: &RoundTimes) {
@@ -185,13 +193,14 @@ impl Observable for Server {
 
     fn readiness(&self) -> Result<(), String> {
         if self.metrics.is_leaving.load(Relaxed) {
-            Err("handing over".into())
-        } else if self.map().is_none() {
-            Err("not yet in the cluster's map".into())
-        } else if !self.metrics.has_caught_up.load(Relaxed) {
-            Err("waiting until every shard has all its copies".into())
-        } else {
-            Ok(())
+            return Err("handing over".into());
+        }
+        let leader = self.map().and_then(|map| map.leader).ok_or("not yet in the cluster's map")?;
+        match self.metrics.dials.lock().get(&leader) {
+            None => Err("not yet dialled by the leading coordinator".into()),
+            Some(Some(why)) => Err(format!("the leading coordinator cannot dial this server: {why}")),
+            Some(None) if self.metrics.has_caught_up.load(Relaxed) => Ok(()),
+            Some(None) => Err("waiting until every shard has all its copies".into()),
         }
     }
 }

@@ -170,7 +170,7 @@ pub async fn run(
         incarnation,
         newest_map: None,
         opening: data_dir.shards()?,
-        is_unused: false,
+        is_empty: false,
         marks: data_dir.saved_marks(),
     });
     reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, &starting).await;
@@ -184,7 +184,7 @@ pub async fn run(
     let join = Join {
         identity: data_dir.identity(),
         incarnation,
-        is_unused: newest_map.as_ref().map_or(!has_replicas, |map| map.is_unused()),
+        is_empty: !has_replicas && newest_map.as_ref().is_none_or(|map| map.is_blank()),
         newest_map,
         opening: Vec::new(),
         marks: Vec::new(),

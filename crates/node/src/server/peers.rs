@@ -157,6 +157,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
     }
     match purpose {
         Purpose::Replicate { from, shard } => take_messages(server, link, from, shard).await,
+        Purpose::Probe => link.sender.send(&true).await,
         Purpose::RelayMap(map) => {
             server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed)
         }

@@ -16,7 +16,7 @@ use super::Server;
 use super::map_file::MapFile;
 use super::marks_file::MarksFile;
 use super::peers::{dial, pass_on};
-use crate::messages::{CoordinatorMessage, Join, Joined, Purpose, STOOD_IN, ServerMessage};
+use crate::messages::{CoordinatorMessage, Join, Joined, Purpose, ServerMessage};
 use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
 
@@ -220,12 +220,17 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
         CoordinatorMessage::Map(map) if map.cluster == server.identity.cluster => {
             reporter.handle_map(host::now(), map)
         }
-        CoordinatorMessage::Refused(why) => {
+        CoordinatorMessage::Refused(_) => {
             let has_no_shard =
                 server.replicas.read().is_empty() && reporter.newest_map().is_none_or(|map| map.is_blank());
-            let has_stood_in = why == STOOD_IN && reporter.newest_map().is_some_and(|map| map.is_unused());
-            ensure!(!has_no_shard && !has_stood_in, STOOD_IN);
+            ensure!(
+                !has_no_shard,
+                "the coordinator no longer takes this server, which has no rows, as when a lost map has been found \
+                 again, or a new cluster's settings were changed: start this server again on the same folder, and \
+                 it joins as a new one"
+            );
         }
+        CoordinatorMessage::Dialled { by, failure } => server.metrics.note_dialled(by, failure),
         _ => {}
     }
     Ok(())
@@ -263,7 +268,7 @@ async fn exchange_messages(
         incarnation: server.member.incarnation,
         newest_map: newest(),
         opening: Vec::new(),
-        is_unused: false,
+        is_empty: false,
         marks: Vec::new(),
     };
     let (mut link, _) = match join_at(address, &server.security, &join).await? {
