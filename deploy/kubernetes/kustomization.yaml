@@ -13,7 +13,7 @@ configMapGenerator:
   - name: embank
     literals:
       - EMBANK_ETCD=https://etcd.etcd.svc:2379
-      # These two count only when the cluster is first started.
+      # These two count only for `embank init`. Run that once by hand, and never from a Job or a hook.
       - EMBANK_SERVERS=4
       - EMBANK_SHARDS=32
       - EMBANK_COORDINATOR=coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400

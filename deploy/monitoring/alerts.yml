@@ -43,6 +43,14 @@ groups:
           summary: "{{ $value }} servers are dead."
           runbook: docs/operate/runbook.md#a-server-died
 
+      - alert: EmbankServerUnreachable
+        expr: max(embank_unreachable_servers) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} servers report, but cannot be dialled at the address that they advertise."
+          runbook: docs/operate/runbook.md#a-server-cannot-be-dialled
+
       - alert: EmbankNoFailover
         expr: absent(embank_map_writable == 1)
         for: 1m

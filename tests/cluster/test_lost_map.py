@@ -242,6 +242,30 @@ def test_a_third_server_notices_two_disks_from_the_coordinators_outage(tmp_path:
         assert read(cluster.address, "ads") == [2 + rounds]
 
 
+def test_with_no_witness_a_trainer_that_stayed_up_notices_two_old_disks(tmp_path: Path) -> None:
+    with (
+        Cluster(tmp_path, servers=2, shards=1) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        table = open_table(client, "ads")
+        write(cluster.address, ads=1)
+        cluster.coordinators[0].kill()
+        for server in cluster.servers:
+            server.pause()
+            shutil.copytree(server.data, server.data.with_suffix(".old"))
+            server.resume()
+        table.update([7], -np.ones((1, 1), np.float32))
+        table.flush()
+
+        cluster.kill_all()
+        for server in cluster.servers:
+            shutil.rmtree(server.data)
+            server.data.with_suffix(".old").rename(server.data)
+        cluster.start_all()
+        with pytest.raises(embank.HistoryChanged):
+            table.read([7])
+
+
 def test_a_witness_that_moves_while_etcd_is_down_gets_its_marks(tmp_path: Path) -> None:
     """The coordinator admits it, but cannot put its new address into the map."""
     with Etcd(tmp_path / "etcd") as etcd, Cluster(tmp_path / "cluster", 3, 1, etcd=etcd) as cluster:

@@ -224,6 +224,10 @@ impl Coordinator {
         next.leader = Some(self.id);
         next.intents.retain(|noted| !self.intents.is_abandoned(now, noted));
         self.monitor.update_servers(&mut next);
+        planted!(
+            Bug::CreatesClusterUnasked,
+            drop(crate::init::init(&mut next, &self.monitor, self.map.cluster))
+        );
         // Workers follow only rising revisions, and may have outlived maps that neither the store nor a server has.
         let mut may_have_lost_maps = lost_epochs::recall(&mut next, &self.monitor);
         if self.confirm(&next) {

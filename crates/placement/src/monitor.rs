@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
@@ -213,6 +214,7 @@ impl Monitor {
     }
 
     pub fn dial(&self, member: Member) -> Dial {
+        planted!(Bug::ChoosesUndialledServer, return Dial::Reached);
         let heard = self.servers.get(&member.server).filter(|it| it.report.member == member);
         heard.map_or(Dial::Untried, |heard| heard.dial)
     }

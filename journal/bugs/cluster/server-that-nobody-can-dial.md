@@ -8,6 +8,6 @@
 Nor is a coordinator checked, since callers may know it by any name. For those other faults, a primary no longer counts the pings of a peer whose handshake was denied, until one succeeds.
 With three newcomers of another authority, the tester's case now stalls writes for 2 s. No format has changed.
 
-**What stays open.** The status does not name a server that peers cannot dial, which would take a new field in the reports. And a port that is blocked for TCP alone still has the 30 timeouts: a dial that times out, or that a router refuses, looks like the congestion for which pings exist.
+**What stayed open,** until [coordinators dialled each server](../../design/dialling-servers.md). The status does not name a server that peers cannot dial, which would take a new field in the reports. And a port that is blocked for TCP alone still has the 30 timeouts: a dial that times out, or that a router refuses, looks like the congestion for which pings exist.
 
-**The tests.** `test_a_server_whose_certificate_does_not_name_it_does_not_start` and `test_pings_do_not_excuse_a_backup_whose_certificate_is_refused`, in `tests/cluster/test_security.py`. The one after them is expected to fail.
+**The tests.** `test_a_server_whose_certificate_does_not_name_it_does_not_start` and `test_pings_do_not_excuse_a_backup_whose_certificate_is_refused`, in `tests/cluster/test_security.py`.

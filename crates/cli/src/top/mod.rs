@@ -303,6 +303,7 @@ mod tests {
             Default::default();
         let shards = (0..120).map(shard).collect();
         let status = Status {
+            initialized: true,
             warnings: Vec::new(),
             cluster,
             revision,
