@@ -262,7 +262,7 @@ def test_with_no_witness_a_trainer_that_stayed_up_notices_two_old_disks(tmp_path
             shutil.rmtree(server.data)
             server.data.with_suffix(".old").rename(server.data)
         cluster.start_all()
-        with pytest.raises(embank.HistoryChanged):
+        with pytest.raises(embank.Refused, match="has lost updates"):
             table.read([7])
 
 
@@ -606,6 +606,7 @@ def test_empty_servers_under_another_leader_give_way_to_the_old_servers(tmp_path
         (first, second), old = cluster.coordinators, list(cluster.servers)
         for node in first, *old:
             node.start()
+        cluster.run("init")
         write(cluster.address, ads=222)
         cluster.kill_all()
         etcd.ctl("del", "/embank/map")

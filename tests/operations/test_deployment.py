@@ -13,10 +13,10 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_every_setting_in_the_manifests_and_guides_exists():
-    commands = ["server", "coordinator", "restore", "rewrite-map"]
+    commands = ["server", "coordinator", "init", "restore", "rewrite-map"]
     known = "".join(run_embank(command, "--help").stdout for command in commands)
     texts = [path.read_text() for path in (ROOT / "deploy").rglob("*") if path.is_file()]
-    texts += [(ROOT / f"docs/{page}.md").read_text() for page in ["deployment", "runbook", "security"]]
+    texts += [page.read_text() for page in (ROOT / "docs/operate").iterdir()]
     used = set(re.findall(r"EMBANK_[A-Z_]+", "".join(texts)))
     used |= set(re.findall(r"`(--[a-z-]+)", "".join(texts)))
     for role in "coordinators", "servers":
