@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embank_rows::{Format, Init, Invalid, TableSpec, number, require};
-use embank_wire::{History, JobId, Step, TableInfo};
+use embank_wire::{Author, History, JobId, Step, TableInfo};
 use serde::{Deserialize, Serialize};
 
 /// Held gradients are sent by a timer, which cannot be trusted with less.
@@ -66,7 +66,9 @@ impl Default for CacheConfig {
 impl CacheConfig {
     /// Refuses settings that could not be kept on such a table.
     pub fn check(&self, spec: &TableSpec) -> Result<(), Invalid> {
-        let (bytes, row_bytes, interval) = (self.bytes, row_bytes(spec.row_floats()), self.flush_interval);
+        let is_exact = self.wire.is_none_or(|wire| wire == Format::F32);
+        let (bytes, row_bytes, interval) =
+            (self.bytes, row_bytes(spec.row_floats(), is_exact), self.flush_interval);
         require!(
             !(1..row_bytes.into()).contains(&bytes),
             "a cache with bytes={bytes} cannot hold one row, which takes {row_bytes} bytes with its buffer and \
@@ -187,6 +189,20 @@ impl HostConfig {
         }
     }
 
+    /// Only hosts that add up their gradients share one. Two solo jobs of one name are strangers to each other.
+    pub(crate) fn author(&self) -> Author {
+        let job = self.job.as_ref().filter(|job| job.hosts > 1);
+        Author(job.map_or(embank_rows::mix(self.seed), |job| job.id().0).max(1))
+    }
+
+    /// What the status calls the host while it holds up a table's expiry.
+    pub(crate) fn name(&self) -> String {
+        match &self.job {
+            Some(job) => format!("host {} of job {:.64}", job.host, job.name),
+            None => "a client with no job".into(),
+        }
+    }
+
     pub(crate) fn first_step(&self) -> u64 {
         self.job.as_ref().map_or(0, |job| job.first_step.0)
     }
@@ -203,6 +219,8 @@ pub(crate) struct Table {
     pub info: TableInfo,
     pub history: History,
     pub format: Format,
+    /// Whether its copies are exact, so that a lone writer can push them in place of merged updates.
+    pub may_push_whole_rows: bool,
     /// The most steps that a row lease covers. With 0, a job of several hosts trains the table exactly.
     pub longest_lease: u32,
     /// A solo host pushes a row once it holds so many steps of it.
@@ -221,10 +239,13 @@ impl Table {
         // The rest of the write bound lets a row take more updates while its push is on the way.
         let most_held_steps = staleness.write_bound - staleness.write_bound / 8;
         let host = config.job.as_ref().map_or(config.seed, |job| job.host.into());
+        let format = cache.wire.unwrap_or(if is_meant_to_be_exact { Format::F32 } else { Format::Compact });
+        let may_push_whole_rows = is_solo && format == Format::F32;
         Self {
             handle,
             history,
-            format: cache.wire.unwrap_or(if is_meant_to_be_exact { Format::F32 } else { Format::Compact }),
+            format,
+            may_push_whole_rows,
             longest_lease: if cache.max_read_delay.is_zero() {
                 0
             } else {
@@ -235,7 +256,7 @@ impl Table {
             } else {
                 most_held_steps.min(1 << 15) as u16
             },
-            row_bytes: row_bytes(if is_solo { spec.row_floats() } else { spec.dim + 1 }),
+            row_bytes: row_bytes(if is_solo { spec.row_floats() } else { spec.dim + 1 }, may_push_whole_rows),
             noise: embank_rows::mix(Init::default_seed(&info.name) ^ embank_rows::mix(host)),
             info,
         }
@@ -253,7 +274,8 @@ impl Table {
 }
 
 /// The most memory that a cached row costs: a copy of so many `floats`, as many for what it holds back, and as many
-/// again for the push in which a flush sends that, since it sends all rows at once.
-fn row_bytes(floats: usize) -> u32 {
-    (ROW_OVERHEAD_BYTES + 3 * floats * size_of::<f32>()) as u32
+/// again for the push in which a flush sends that, since it sends all rows at once. A push that `has_whole_rows`
+/// also keeps the merged updates, in case it is refused.
+fn row_bytes(floats: usize, has_whole_rows: bool) -> u32 {
+    (ROW_OVERHEAD_BYTES + (3 + usize::from(has_whole_rows)) * floats * size_of::<f32>()) as u32
 }

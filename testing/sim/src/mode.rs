@@ -12,9 +12,6 @@ use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
 use crate::{nemesis, old_map, operator, retention};
 
-/// A solo host adds up its steps in another order than a plain process, so the two agree only to rounding.
-const SOLO_TOLERANCE: f32 = 1e-4;
-
 /// What a random run simulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Mode {
@@ -54,12 +51,16 @@ pub enum Mode {
     LateRetention,
     /// As `old-map`, but the power goes after failovers whose maps no server has saved.
     LostEpochs,
-    /// Any kind of job, while its tables are fenced. One that trains to its end must not notice.
+    /// Any kind of job, while evaluators load its tables. It must not notice.
     Fences,
     /// As `repeatable`, `restarts` or `free-running`, beside another job, on shards with room for one open round.
     Rivals,
     /// Servers are drained and put back all the time, and faults strike at the last steps of the moves.
     Moves,
+    /// Any kind of job on tables with a `ttl`, whose hosts pause, hang and are cut off.
+    Watermarks,
+    /// Any kind of job, while other processes load its tables and reset their state.
+    Loads,
 }
 
 impl Mode {
@@ -100,7 +101,7 @@ impl Mode {
                     training => Plan::draw_scripted(seed, training).with_penalties(),
                 }
             }
-            Self::TableChanges | Self::RemovalsInUse | Self::LateRetention => {
+            Self::TableChanges | Self::RemovalsInUse | Self::LateRetention | Self::Loads => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
             Self::Fences => match one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]) {
@@ -122,6 +123,7 @@ impl Mode {
                 plan.replica.open_rounds_bytes = 0;
                 plan
             }
+            Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
@@ -145,6 +147,8 @@ impl Mode {
             Self::Operator => operator::attack(&mut world),
             Self::Rivals => nemesis::attack_with_rival(&mut world),
             Self::Moves => nemesis::attack_moves(&mut world),
+            Self::Watermarks => nemesis::attack_watermarks(&mut world),
+            Self::Loads => nemesis::attack_with_loads(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();
@@ -157,8 +161,7 @@ impl Mode {
         }
         let is_exact = |table: &&_| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(table));
         for table in tables.iter().filter(is_exact).filter(|table| table.retention.keeps_all()) {
-            transcript
-                .compare_with_plain_training(table, if plan.has_rounds() { 0.0 } else { SOLO_TOLERANCE });
+            transcript.compare_with_plain_training(table);
             *counters.entry("tables compared with plain training").or_default() += 1;
         }
         for event in ["foreign writes noticed", "unrepeatable events", "updates lost"] {

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use embank_cache::{Call, FetchedRows, Gradients, Outcome, PendingCall, Rank};
 use embank_rows::{Batch, Version};
-use embank_wire::{Cause, Error, Lost, Time};
+use embank_wire::{Cause, Claim, Error, Lost, Time};
 
 use crate::attempt::{Attempt, OpenTable};
 use crate::env::Env;
 use crate::plan::Trace;
+use crate::rules;
 use crate::transcript::{Caller, Kind, Rows};
 use crate::workload::{Action, Batches, Workload};
 
@@ -49,6 +50,8 @@ struct Calling {
     batches: Vec<(OpenTable, Arc<Batch>)>,
     /// A trainer that leaves stops waiting for the others after half of its time.
     may_leave_now: bool,
+    /// It asks for a generation, and goes on with no news if the answer is late. So it is polled by time too.
+    is_first_update: bool,
 }
 
 impl Trainer {
@@ -106,7 +109,8 @@ impl Trainer {
 
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
     pub fn take_turn(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) {
-        let is_expected = std::mem::take(&mut self.has_news) || self.call.is_none();
+        let is_expected =
+            std::mem::take(&mut self.has_news) || self.call.as_ref().is_none_or(|it| it.is_first_update);
         let Some(mut call) = self.call.take().or_else(|| self.begin(now, attempt, env)) else { return };
         let is_stopping = matches!(self.actions[0], Action::Stop);
         let deadline = call.began + if is_stopping { PAUSE } else { env.plan.call_timeout };
@@ -120,7 +124,11 @@ impl Trainer {
                 }
             }
             if env.now < deadline {
-                (self.call, self.wakes_at) = (Some(call), if env.now < halfway { halfway } else { deadline });
+                self.wakes_at = if env.now < halfway { halfway } else { deadline };
+                if call.is_first_update {
+                    self.wakes_at = self.wakes_at.min(env.now + PAUSE);
+                }
+                self.call = Some(call);
             } else {
                 let outage = attempt.cache.group.cancel(call.pending);
                 self.trace(format_args!("times out: {outage:?}"), attempt, env);
@@ -169,6 +177,9 @@ impl Trainer {
                     .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
             ),
             Action::Evict(table) => Call::Evict(attempt.tables[table].1.iter().map(|it| it.handle).collect()),
+            Action::Reopen => Call::Claim(
+                attempt.tables.iter().flat_map(|it| &it.1).map(|it| (it.handle, Claim::None)).collect(),
+            ),
             Action::Settle(_) => Call::Settle,
             Action::Leave => {
                 attempt.end_job(env);
@@ -191,7 +202,12 @@ impl Trainer {
         self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
         self.waits_since.get_or_insert(env.now);
         let may_leave_now = matches!(call, Call::Leave);
+        let is_taken = |table: &OpenTable| {
+            matches!(attempt.cache.group.claim(self.rank, table.handle), Claim::Settled(_))
+        };
         Some(Calling {
+            is_first_update: matches!(call, Call::Step(_))
+                && !batches.iter().all(|(table, _)| is_taken(table)),
             pending: PendingCall::new(now, self.rank, call),
             began: env.now,
             batches,
@@ -231,7 +247,9 @@ impl Trainer {
 
     fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut Attempt, env: &mut Env) {
         let action = self.actions.pop_front().expect("it was under way");
-        attempt.longest_wait = attempt.longest_wait.max(env.now - self.waits_since.take().unwrap_or(env.now));
+        let first_tried = self.waits_since.take().unwrap_or(env.now);
+        attempt.longest_wait = attempt.longest_wait.max(env.now - first_tried);
+        attempt.check_stats(None, env);
         let caller = Caller {
             rank: if self.is_reader { READER } else { self.rank },
             step: self.step,
@@ -242,6 +260,7 @@ impl Trainer {
                 for ((table, batch), fetched) in call.batches.iter().zip(&fetched) {
                     let rows = copy_out(table, batch, fetched);
                     self.trace(format_args!("gets {rows:?}"), attempt, env);
+                    rules::show_rows(attempt.id(), &table.info, &rows.ids, env);
                     let promises = attempt.promises.of(table.info.id);
                     let kind = match action {
                         Action::Lookup(_) => Kind::Lookup,
@@ -270,6 +289,9 @@ impl Trainer {
                     let rows = Rows { table: id, ids, values, versions: Vec::new() };
                     env.transcribe(attempt.worker, caller, Kind::Gradients { lr }, rows);
                 }
+                let updates =
+                    Vec::from_iter(call.batches.iter().map(|(table, batch)| (&table.info, batch.distinct())));
+                rules::accept_step(attempt.id(), Caller { began: first_tried, ..caller }, &updates, env);
                 attempt.promises.check_in_doubt(pending);
                 self.trace(format_args!("has handed its step over"), attempt, env);
                 (self.step, attempt.steps) = (self.step + 1, attempt.steps + 1);
@@ -285,6 +307,7 @@ impl Trainer {
                     caller.step = began;
                 }
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
+                attempt.check_stats(Some(caller), env);
                 assert_eq!(
                     self.told_lost,
                     attempt.lost(),
@@ -295,6 +318,13 @@ impl Trainer {
             (Action::Leave, _) if self.is_closer() => {
                 let caller = Caller { step: u64::MAX, ..caller };
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
+                attempt.check_stats(Some(caller), env);
+            }
+            (Action::Reopen, _) => {
+                env.count("tables reopened after a load", 1);
+                for table in attempt.tables.iter().flat_map(|it| &it.1) {
+                    env.rules.generations.iter_mut().for_each(|it| it.reopen(attempt.id(), table.info.id));
+                }
             }
             (Action::Flush(Some(tables)), _) => {
                 for table in tables.iter().flat_map(|&i| &attempt.tables[i].1) {
@@ -312,14 +342,15 @@ impl Trainer {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
                     Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
-                    Error::Refused(Cause::Conflict(_)) if env.oracle.expects_fences => {
-                        !attempt.may_have_ended && !attempt.is_finishing
-                    }
+                    Error::Refused(Cause::Conflict(_)) => !env.oracle.has_shut_out(attempt.worker),
                     reason => matches!(reason, Error::Refused(Cause::Internal(_))),
                 };
                 assert!(!is_a_bug, "refused: worker {} lost updates, because {reason}", attempt.worker);
                 env.transcript.is_cut |= *reason == Error::HistoryChanged;
                 self.told_lost += refused + unknown;
+                if matches!(*reason, Error::Refused(Cause::Conflict(_))) {
+                    self.handle_conflict(attempt, env);
+                }
             }
             Error::HistoryChanged | Error::Refused(Cause::JobEnded { .. }) if attempt.is_job => {
                 env.transcript.is_cut |= error == Error::HistoryChanged;
@@ -342,6 +373,15 @@ impl Trainer {
                 self.wakes_at = env.now + PAUSE;
             }
             _ => panic!("worker {} failed: {error}", attempt.worker),
+        }
+    }
+
+    /// A trainer that is shut out may try on for a while. Then it reopens its tables, or starts another job.
+    fn handle_conflict(&mut self, attempt: &mut Attempt, env: &mut Env) {
+        match (self.is_leaving || env.chance(0.5), attempt.is_job) {
+            (true, _) => {}
+            (false, true) => self.leave(),
+            (false, false) => self.actions.push_front(Action::Reopen),
         }
     }
 

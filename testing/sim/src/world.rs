@@ -13,6 +13,7 @@ use crate::env::{Counters, Env, Event, Input};
 use crate::hosts::{Host, host_number};
 use crate::plan::Plan;
 use crate::retention::RetentionWatch;
+use crate::rules::{Expiry, Generations, Resets};
 use crate::server::Server;
 use crate::worker::Worker;
 use crate::{Fault, coordinator};
@@ -57,6 +58,18 @@ impl World {
     pub fn watch_retention(&mut self) {
         self.env.oracle.forgetful_tables.extend(self.map.catalog.tables.iter().map(|table| table.id));
         self.env.retention = Some(RetentionWatch::default());
+    }
+
+    /// Holds expiry to the hosts' updates, under the plan's `ttl`. Call it before any time has passed.
+    /// In a run that `is_calm`, no host may fall silent.
+    pub fn watch_expiry(&mut self, is_calm: bool) {
+        self.env.rules.expiry = Some(Expiry::new(&self.env.plan, &self.map.catalog.tables, is_calm));
+    }
+
+    /// Checks whom each [`Fault::Load`] shuts out, and what it does to the rows. Call it before any time has passed.
+    pub fn watch_loads(&mut self) {
+        self.env.rules.generations = Some(Generations::default());
+        self.env.rules.resets = Some(Resets::default());
     }
 
     /// Lets `span` pass.
@@ -174,6 +187,16 @@ impl World {
     pub fn updates_lost(&self) -> (u64, u64) {
         let all = self.workers.iter().flat_map(Worker::lost);
         all.fold((0, 0), |sum, (_, lost)| (sum.0 + lost.refused, sum.1 + lost.unknown))
+    }
+
+    /// How many updates a worker's present cache has reported as overtaken by an expiry.
+    pub fn updates_overtaken(&self, worker: usize) -> u64 {
+        self.workers[worker].attempt.stats().map(|(_, stats)| stats.updates_overtaken).sum()
+    }
+
+    /// How many updates a worker holds or has in flight.
+    pub fn updates_pending(&self, worker: usize) -> u64 {
+        self.workers[worker].attempt.stats().map(|(_, stats)| stats.updates_pending()).sum()
     }
 
     /// Tells the oracle that every copy of something was destroyed on purpose.

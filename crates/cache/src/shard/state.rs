@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_rows::{RowId, ShardId, TypicalGradient, Version};
-use embank_wire::{FoundRows, LogIndex, Retention, Time};
+use embank_wire::{Claim, FoundRows, Generation, LogIndex, News, PerTable, Retention, Time};
 
 use super::copies::{Copies, Flags};
-use super::dating::Dating;
 use super::reports::Reports;
-use super::training::Training;
-use crate::command::Report;
+use super::solitude::Solitude;
+use super::watermark::{Cut, Watermark};
+use crate::command::{JointStep, Report};
 use crate::config::{Handle, HostConfig, Mode, Table};
 use crate::stream::{ReadNumber, Stream};
 
@@ -24,9 +25,9 @@ pub(super) struct State {
     /// The pushes that a host made before it left its job, of which no entry knows.
     pub left_after: u64,
     pub now: Time,
-    /// The latest entry of its log that the shard has named.
-    pub position: LogIndex,
-    pub dating: Dating,
+    pub watermark: Watermark,
+    /// Every table's [`TableState::claim`], as a push names them.
+    pub claims: PerTable<Claim>,
     pub tables: BTreeMap<Handle, TableState>,
     pub copies: Copies,
     pub stream: Stream,
@@ -44,9 +45,9 @@ pub(super) struct TableState {
     first_version: Version,
     /// As the shard last told it.
     pub retention: Retention,
+    /// The same, or as an acknowledgement has told it since.
+    pub ttl: Option<f64>,
     has_short_leases: bool,
-    /// From then until the first eviction, the job's other hosts send what they hold outside of its rounds.
-    awaits_eviction: bool,
     /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
     pub holds_too_much: bool,
     /// Whether any entry may be [`Flags::ROWLESS`].
@@ -73,7 +74,15 @@ pub(super) struct TableState {
     pub typical: Arc<TypicalGradient>,
     /// How many rows hold gradients.
     pub dirty_rows: usize,
-    pub training: Training,
+    /// The generation that the shard last named, and the one that the host's updates go under.
+    pub announced: Option<Generation>,
+    pub claim: Claim,
+    /// Whether the open round is known to train it.
+    pub is_in_round: bool,
+    pub solitude: Solitude,
+    pub cut: Cut,
+    /// How many of a solo host's steps have had gradients for it since its last push.
+    pub untold_steps: u32,
 }
 
 impl State {
@@ -84,8 +93,8 @@ impl State {
             step: config.first_step(),
             left_after: 0,
             now: Time::default(),
-            position: LogIndex::default(),
-            dating: Dating::default(),
+            watermark: Watermark::default(),
+            claims: PerTable::default(),
             tables: BTreeMap::new(),
             copies: Copies::new(config.cache.row_budget() / u64::from(config.shards), config.seed),
             stream: Stream::default(),
@@ -136,8 +145,6 @@ impl State {
             Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
         };
         known.has_short_leases |= rows.has_short_leases;
-        let was_awaiting = known.awaits_eviction || (is_eviction_due && self.mode == Mode::Synchronous);
-        known.awaits_eviction = was_awaiting && !has_lost_rows && rows.retention().max_rows.is_some();
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         // An acknowledgement does not say whether an update was admitted, but a later answer without a `min_count` does.
@@ -146,25 +153,55 @@ impl State {
                 self.copies[slot].flags -= Flags::ROWLESS;
             }
         }
-        let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
-            Mode::Solo => rise > 0,
-            // One round may have been open when the clock was last heard.
-            Mode::Synchronous => rise > self.step - then + 1,
-            Mode::FreeRunning => false,
-        });
-        if has_lost_rows || is_eviction_due || (is_foreign && was_awaiting) {
+        known.ttl = known.retention.ttl;
+        known.heard = Some((as_of, self.step));
+        if has_lost_rows || is_eviction_due {
             self.count_unrepeatable(table);
-        } else if is_foreign && self.mode == self.config.mode() {
-            // The other hosts of a job that this one has left are no strangers.
+        }
+        Some(clock)
+    }
+
+    /// Counts a solo host's `step`, even if it has none of this shard's rows. A shard counts rounds by itself.
+    pub fn count_step(&mut self, step: &JointStep) {
+        for gradients in step.tables.iter().filter(|_| self.config.mode() == Mode::Solo) {
+            if let Some(known) = self.tables.get_mut(&gradients.table.handle) {
+                known.untold_steps = known.untold_steps.saturating_add(1);
+            }
+        }
+    }
+
+    /// Takes the cut and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
+    pub fn hear_of_expiry(&mut self, news: &News) {
+        if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0) {
+            return;
+        }
+        for known in self.tables.values_mut() {
+            let ttl = Duration::from_millis(news.ttls_ms.get(known.table.info.id));
+            if !ttl.is_zero() {
+                known.cut = known.cut.renewed(news.cuts.get(known.table.info.id), ttl, self.now);
+                known.ttl = Some(ttl.as_secs_f64());
+            }
+        }
+    }
+
+    /// Takes the position of each table's `latest` write by somebody outside this host's job.
+    pub fn hear_of_outside_writes(&mut self, latest: &PerTable<LogIndex>) {
+        if latest.values().all(|position| position == LogIndex(0)) {
+            return;
+        }
+        for (&table, known) in &mut self.tables {
+            if !known.solitude.hear_of_write(latest.get(known.table.info.id)) {
+                continue;
+            }
             let staleness = known.table.info.staleness;
             // A client that only reads has nothing to hold back, and goes on caching.
             if staleness.adaptive && self.step > self.config.first_step() {
                 known.shared_until = self.step + u64::from(staleness.write_bound);
             }
-            self.reports.counts(table).foreign_writes += 1;
-            self.count_unrepeatable(table);
+            let counts = self.reports.counts(table);
+            counts.foreign_writes += 1;
+            counts.unrepeatable_events += u64::from(self.mode == Mode::Synchronous);
         }
-        Some(clock)
     }
 }
 
@@ -175,8 +212,8 @@ impl TableState {
             own_clock: 0,
             first_version: Version(0),
             retention: table.info.retention,
+            ttl: table.info.retention.ttl,
             has_short_leases: false,
-            awaits_eviction: false,
             holds_too_much: false,
             has_rowless: false,
             first_pushed: Vec::new(),
@@ -190,7 +227,12 @@ impl TableState {
             lr: table.spec().optimizer.lr(),
             typical: Arc::default(),
             dirty_rows: 0,
-            training: Training::default(),
+            announced: None,
+            claim: Claim::None,
+            is_in_round: false,
+            solitude: Solitude::default(),
+            cut: Cut::default(),
+            untold_steps: 0,
             table,
         }
     }
@@ -201,6 +243,11 @@ impl TableState {
     pub fn most_held_steps(&self, version: Version) -> u64 {
         let most = u64::from(self.table.most_held_steps);
         if self.retention.max_rows.is_some() { most.min(version.age()) } else { most }
+    }
+
+    /// If the host pushes its copies in place of merged updates: the position up to which they have all outside writes.
+    pub fn alone_since(&self) -> Option<LogIndex> {
+        self.solitude.alone_since().filter(|_| self.table.may_push_whole_rows && self.retention.keeps_all())
     }
 
     /// Whether an update that has been accepted by `now` comes before the return of any change that sets a `min_count`.

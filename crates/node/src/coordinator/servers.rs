@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use embank_link::Link;
 use embank_placement::{ClusterMap, Incarnation, Member, Relation};
-use embank_wire::status::Usage;
+use embank_rows::ShardId;
+use embank_wire::status::{ExpiryLag, Usage};
 use embank_wire::{Cause, Error, RoundTimes};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -35,6 +36,7 @@ pub(super) struct Registration {
     pub round_times: Option<RoundTimes>,
     /// How the last attempt to dial it went, if there has been one.
     pub dialled: Option<Result<(), String>>,
+    pub expiry_lags: Vec<(ShardId, ExpiryLag)>,
 }
 
 /// Why servers were lately turned away. Their data is out of use, which an operator must hear of.
@@ -140,8 +142,8 @@ async fn exchange_messages(
             _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
             Some(failure) = dialled.recv() => note_dialled(coordinator, member, failure),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
-                let (report, usage, round_times) = match received?? {
-                    ServerMessage::Heartbeat(report, usage, round_times) => (*report, usage, round_times),
+                let (report, usage, round_times, expiry_lags) = match received?? {
+                    ServerMessage::Heartbeat(report, usage, times, lags) => (*report, usage, times, lags),
                     ServerMessage::OwnMap(map) => {
                         compare_maps(coordinator, &coordinator.map(), &map)?;
                         continue;
@@ -155,6 +157,7 @@ async fn exchange_messages(
                 }
                 if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
                     (registration.usage, registration.round_times) = (usage, round_times);
+                    registration.expiry_lags = expiry_lags;
                 }
                 let mut placement = coordinator.placement.lock();
                 ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
@@ -258,6 +261,7 @@ fn register_server(
         usage: Usage::default(),
         round_times: None,
         dialled: None,
+        expiry_lags: Vec::new(),
     };
     registrations.insert(identity.server, registration);
     Some(connection)

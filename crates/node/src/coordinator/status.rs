@@ -5,7 +5,7 @@ use std::fmt;
 use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
-use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
+use embank_wire::status::{ExpiryLag, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 use prometheus_client::metrics::MetricType::Gauge;
 
 use super::{Coordinator, map_store};
@@ -18,7 +18,7 @@ pub(super) const STORE_IS_SILENT: &str = "the store that holds the map does not 
 
 impl Coordinator {
     pub(super) fn status(&self) -> Status {
-        let (map, shards, missed) = {
+        let (map, mut shards, missed) = {
             let placement = self.placement.lock();
             let map = placement.map().clone();
             let missed = placement.missed_servers(MISSED_TIMEOUTS);
@@ -26,6 +26,9 @@ impl Coordinator {
             let shards: Vec<_> = shards.collect();
             (map, shards, missed)
         };
+        for shard in &mut shards {
+            shard.expiry_lag = self.expiry_lag(&map, shard.id);
+        }
         let missed = missed.iter().map(|server| {
             format!("This coordinator does not hear server {server}, which has not been declared dead yet.")
         });
@@ -170,6 +173,12 @@ impl Coordinator {
             reachable: self.dialled(id, entry).map(|outcome| outcome.is_ok()),
         }
     }
+
+    fn expiry_lag(&self, map: &ClusterMap, shard: ShardId) -> Option<ExpiryLag> {
+        let registrations = self.registrations.lock();
+        let lags = &registrations.get(&map.primary(shard)?)?.expiry_lags;
+        lags.iter().find(|(its, _)| *its == shard).map(|(_, lag)| lag.clone())
+    }
 }
 
 fn loss_warnings(map: &ClusterMap) -> impl Iterator<Item = String> {
@@ -224,6 +233,7 @@ fn shard_status(
         committed: committed.unwrap_or_default(),
         lag: lag.unwrap_or(0),
         rebuild,
+        expiry_lag: None,
     }
 }
 
