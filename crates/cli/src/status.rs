@@ -1,10 +1,13 @@
 //! `embank status`.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 
 use anyhow::Result;
 use embank_wire::size;
-use embank_wire::status::{Rebuild, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
+use embank_wire::status::{
+    ExpiryLag, Rebuild, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status,
+};
 
 use crate::columns::columns;
 use crate::flags::ClusterArgs;
@@ -55,6 +58,7 @@ fn describe(status: &Status, address: &str) -> String {
 
     let mut parts = vec![summary, columns(server_titles, servers.iter().map(server_row))];
     parts.extend((!listed.is_empty()).then(|| columns(shard_titles, listed)));
+    parts.extend(describe_expiry(shards));
     parts.extend(Some(advice(status, address).join("\n")).filter(|advice| !advice.is_empty()));
     parts.join("\n\n")
 }
@@ -88,6 +92,22 @@ fn describe_rebuild(Rebuild { phase, percent, seconds_left }: Rebuild) -> String
         Some(seconds) => format!("{}: {percent}%, about {seconds} s left", name(phase)),
         None => name(phase),
     }
+}
+
+/// For each host that holds expiry back, the table that it delays the most.
+fn describe_expiry(shards: &[ShardStatus]) -> Option<String> {
+    let mut lags = Vec::from_iter(shards.iter().filter_map(|shard| shard.expiry_lag.as_ref()));
+    lags.sort_by_key(|lag| std::cmp::Reverse(lag.lag_ms));
+    let mut hosts = BTreeSet::new();
+    lags.retain(|lag| hosts.insert(&lag.host));
+    let row = |ExpiryLag { table, lag_ms, host }: &ExpiryLag| {
+        let host = match host.is_empty() {
+            true => "a host that has not called since a failover or restart".into(),
+            false => host.replace(char::is_control, " "),
+        };
+        [table.clone(), format!("{:.1} s", *lag_ms as f64 / 1e3), host]
+    };
+    (!lags.is_empty()).then(|| columns(["TABLE", "EXPIRY LAG", "WAITS FOR"], lags.into_iter().map(row)))
 }
 
 /// What an operator should know or do.

@@ -1,5 +1,6 @@
 //! What a coordinator tells of the cluster: its status, its metrics, and a log of the map's changes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
@@ -258,6 +259,7 @@ impl Observable for Coordinator {
         )?;
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
+        describe_expiry(&status, page)?;
         self.workers.describe(page)
     }
 
@@ -274,6 +276,23 @@ impl Observable for Coordinator {
             Ok(())
         }
     }
+}
+
+/// Tables are not named, since anyone may read the metrics.
+fn describe_expiry(status: &Status, page: &mut MetricsPage) -> fmt::Result {
+    let mut by_host = BTreeMap::<&str, f64>::new();
+    for lag in status.shards.iter().filter_map(|shard| shard.expiry_lag.as_ref()) {
+        let longest = by_host.entry(&lag.host).or_default();
+        *longest = longest.max(lag.lag_ms as f64 / 1e3);
+    }
+    let longest = by_host.values().copied().fold(0.0, f64::max);
+    page.gauge("embank_expiry_lag_seconds", "The most that any table's expiry waits for a host.", longest)?;
+    page.family(
+        Gauge,
+        ("embank_expiry_host_lag_seconds", "That wait, by the host that causes it."),
+        "host",
+        by_host,
+    )
 }
 
 /// Logs what an operator would want to find after an incident.
