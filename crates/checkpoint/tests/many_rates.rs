@@ -33,15 +33,12 @@ impl PrimaryReplica for Alone {
 fn every_block_of_a_copy_fits_a_frame_after_restores_of_tables_with_many_rates() {
     let ids = Vec::from_iter((1..=4096).map(TableId));
     let table = |&id: &TableId| TableInfo {
-        id,
-        name: format!("{id}"),
-        spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
-        staleness: Staleness::default(),
-        revision: 1,
         loading: true,
-        retention: Default::default(),
-        is_imported: false,
-        starts_with_short_leases: false,
+        ..TableInfo::new(
+            id,
+            format!("{id}"),
+            TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+        )
     };
     let primary = Arc::new(Alone(Mutex::new(Shard::new(ShardConfig::new(ShardId(0), 1, 0)))));
     let catalog = Catalog { revision: 1, tables: ids.iter().map(table).collect(), ..Catalog::default() };

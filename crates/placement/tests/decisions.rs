@@ -638,15 +638,9 @@ fn a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_fa
     };
     let retention = Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() };
     let table = |id: TableId| TableInfo {
-        id,
-        name: format!("{:x>128}", id.0),
-        spec,
         staleness: Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true },
-        revision: 1,
-        loading: false,
         retention,
-        is_imported: false,
-        starts_with_short_leases: false,
+        ..TableInfo::new(id, format!("{:x>128}", id.0), spec)
     };
     let edit = |cluster: &mut Cluster, edit: &dyn Fn(&mut Vec<TableInfo>, TableId)| {
         let mut next = cluster.map().catalog.clone();

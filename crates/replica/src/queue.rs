@@ -116,13 +116,7 @@ mod tests {
     use super::*;
 
     fn offer(queue: &mut WriteQueue, writer: u64, sequence: u64) -> Result<(), Refusal> {
-        let push = Push {
-            writer: WriterId(writer),
-            sequence: Sequence(sequence),
-            tag: None,
-            tables: Vec::new(),
-            author: Default::default(),
-        };
+        let push = Push { writer: WriterId(writer), sequence: Sequence(sequence), ..Push::default() };
         let entry = LogEntry::Push(push);
         queue.push(
             Write { caller: Caller::Operator { ticket: 0 }, entry, attempt: Attempt::default(), bytes: 100 },

@@ -167,9 +167,7 @@ impl WorkerService {
 
     /// Answers `caller` once the rows are known to hold all that was acknowledged before now.
     pub fn take_confirmation(&mut self, caller: Caller, core: &mut Core) {
-        let (id, after, tables, author, progress) = Default::default();
-        let read =
-            Read { id, writer: None, after, confirm: true, kind: ReadKind::Plain, tables, author, progress };
+        let read = Read { confirm: true, ..Read::default() };
         self.reads.hold(caller, REQUEST_OVERHEAD, read, Fingerprint(0), &self.writes.rounds, core);
     }
 

@@ -93,7 +93,7 @@ mod tests {
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0);
         }
         let tables = vec![TablePush { table: TableId(1), rows: rows.finish() }];
-        Push { writer: WriterId(1), sequence: Sequence(1), tag: None, tables, author: Default::default() }
+        Push { writer: WriterId(1), sequence: Sequence(1), tables, ..Push::default() }
     }
 
     #[test]

@@ -82,17 +82,7 @@ impl Pair {
 
         let mut map = pair.map.clone();
         let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
-        let table = TableInfo {
-            id: TABLE,
-            name: "t".into(),
-            spec,
-            staleness: Staleness::default(),
-            revision: 1,
-            loading: false,
-            retention: Default::default(),
-            is_imported: false,
-            starts_with_short_leases: false,
-        };
+        let table = TableInfo::new(TABLE, "t".into(), spec);
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {
             let contact = Contact { machine: machines[server.0 as usize].into(), ..Contact::default() };
@@ -206,25 +196,15 @@ impl Pair {
             Push {
                 writer,
                 sequence: Sequence(sequence),
-                tag: None,
                 tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-                author: Default::default(),
+                ..Push::default()
             },
             Default::default(),
         ))
     }
 
     fn read(&mut self, confirm: bool) -> Option<ReplyBody> {
-        self.ask(RequestBody::Read(Read {
-            id: RequestId(0),
-            writer: None,
-            after: Sequence(0),
-            confirm,
-            kind: ReadKind::Plain,
-            tables: Vec::new(),
-            author: Default::default(),
-            progress: Default::default(),
-        }))
+        self.ask(RequestBody::Read(Read { confirm, ..Read::default() }))
     }
 
     /// Pushes until the backup, whose arithmetic is wrong meanwhile, notices and throws its rows away.
@@ -350,9 +330,8 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
         let push = Push {
             writer,
             sequence: Sequence(sequence),
-            tag: None,
             tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-            author: Default::default(),
+            ..Push::default()
         };
         let request = Request {
             fingerprint: Default::default(),
@@ -404,13 +383,7 @@ fn pair_with_rows(rows: u64, reserve_bytes: u64, before_the_last_fifth: impl FnO
         (first..first + 100)
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        let push = Push {
-            writer,
-            sequence: Sequence(first / 100 + 1),
-            tag: None,
-            tables,
-            author: Default::default(),
-        };
+        let push = Push { writer, sequence: Sequence(first / 100 + 1), tables, ..Push::default() };
         assert!(matches!(
             pair.ask(RequestBody::Push(push, Default::default())),
             Some(ReplyBody::Acknowledged { .. })
@@ -472,8 +445,7 @@ fn push_rows(pair: &mut Pair, table: TableId, ids: Vec<u64>) {
         ids.iter()
             .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table, rows: rows.finish() }];
-        let push =
-            Push { writer, sequence: Sequence(sequence), tag: None, tables, author: Default::default() };
+        let push = Push { writer, sequence: Sequence(sequence), tables, ..Push::default() };
         assert!(matches!(
             pair.ask(RequestBody::Push(push, Default::default())),
             Some(ReplyBody::Acknowledged { .. })
@@ -650,7 +622,7 @@ fn a_replica_says_how_much_room_its_next_flush_will_keep() {
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         pair.ask(RequestBody::Push(
-            Push { writer, sequence: Sequence(sequence), tag: None, tables, author: Default::default() },
+            Push { writer, sequence: Sequence(sequence), tables, ..Push::default() },
             Default::default(),
         ));
         assert!(sequence > 1 || unsaved_bytes(&pair) == 100 * ROW_BYTES);
@@ -738,16 +710,7 @@ fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_o
     let mut pair = Pair::new();
     let writer = pair.open();
     let (id, after) = (RequestId(7), Sequence(1));
-    let read = Read {
-        id,
-        writer: Some(writer),
-        after,
-        confirm: true,
-        kind: ReadKind::Plain,
-        tables: Vec::new(),
-        author: Default::default(),
-        progress: Default::default(),
-    };
+    let read = Read { id, writer: Some(writer), after, confirm: true, ..Read::default() };
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
     assert!(matches!(pair.push(writer, 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
@@ -764,7 +727,7 @@ fn push_hundred(pair: &mut Pair, first: u64) -> Option<ReplyBody> {
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
     let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
     pair.ask(RequestBody::Push(
-        Push { writer, sequence: Sequence(1), tag: None, tables, author: Default::default() },
+        Push { writer, sequence: Sequence(1), tables, ..Push::default() },
         Default::default(),
     ))
 }

@@ -256,17 +256,8 @@ impl Server {
     fn add_table(&mut self) -> TableId {
         let id = TableId(self.map.catalog.last_table.0 + 1);
         let optimizer = [Optimizer::sgd(1.0), Optimizer::adam(1.0)][self.rng.random_range(0..2)];
-        let table = TableInfo {
-            id,
-            name: id.to_string(),
-            spec: TableSpec { dim: DIM as _, optimizer, init: Init::Zeros },
-            staleness: Default::default(),
-            revision: 1,
-            loading: false,
-            retention: Default::default(),
-            is_imported: false,
-            starts_with_short_leases: false,
-        };
+        let table =
+            TableInfo::new(id, id.to_string(), TableSpec { dim: DIM as _, optimizer, init: Init::Zeros });
         self.change_map(|map| {
             map.catalog.last_table = id;
             map.catalog.tables.push(table);
@@ -307,13 +298,8 @@ impl Server {
                 TablePush { table, rows: rows.finish() }
             }));
             let sequence = Sequence(push + 1);
-            let push = |at: usize| Push {
-                writer: writers[at],
-                sequence,
-                tag: None,
-                tables: tables.clone(),
-                author: Default::default(),
-            };
+            let push =
+                |at: usize| Push { writer: writers[at], sequence, tables: tables.clone(), ..Push::default() };
             let answers = self.ask(|at| RequestBody::Push(push(at), Default::default()));
             if !answers.iter().all(|it| matches!(it, ReplyBody::Acknowledged { .. })) {
                 return;

@@ -83,17 +83,7 @@ impl Run {
         let optimizer =
             Optimizer::RowwiseAdagrad { lr: 0.01, eps: 1e-8, initial_accumulator: 0.1, weight_decay: 0.0 };
         let (spec, staleness) = (TableSpec { dim: DIM, optimizer, init: Init::Zeros }, Default::default());
-        let tables = vec![TableInfo {
-            id: TABLE,
-            name: "t".into(),
-            spec,
-            staleness,
-            revision: 1,
-            loading: false,
-            retention: Default::default(),
-            is_imported: false,
-            starts_with_short_leases: false,
-        }];
+        let tables = vec![TableInfo { staleness, ..TableInfo::new(TABLE, "t".into(), spec) }];
         let catalog = Catalog { revision: 1, last_table: TABLE, tables, ..Catalog::default() };
         for entry in [LogEntry::Catalog(catalog), LogEntry::Open] {
             shard.apply(shard.applied().next(), &entry);
@@ -113,9 +103,8 @@ impl Run {
         let push = Push {
             writer: WriterId(2),
             sequence,
-            tag: None,
             tables: vec![TablePush { table: TABLE, rows }],
-            author: Default::default(),
+            ..Push::default()
         };
         self.shard.apply(self.shard.applied().next(), &LogEntry::Push(push));
     }

@@ -29,17 +29,7 @@ fn main() {
     let optimizer =
         Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
     let spec = TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.01, seed: 0 } };
-    let table = TableInfo {
-        id: TABLE,
-        name: "t".into(),
-        spec,
-        staleness: Staleness::default(),
-        revision: 1,
-        loading: false,
-        retention: Default::default(),
-        is_imported: false,
-        starts_with_short_leases: false,
-    };
+    let table = TableInfo::new(TABLE, "t".into(), spec);
     shard.apply(
         LogIndex(1),
         &LogEntry::Catalog(Catalog { revision: 1, tables: vec![table], ..Catalog::default() }),
@@ -121,9 +111,8 @@ fn push(format: Format, sequence: Sequence, numbers: Range<u64>, row: impl Fn(u6
     Push {
         writer: WRITER,
         sequence,
-        tag: None,
         tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-        author: Default::default(),
+        ..Push::default()
     }
 }
 
@@ -163,16 +152,7 @@ fn reads(
             rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false, is_kept: false })
         });
         let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
-        let read = Read {
-            id: RequestId(batch),
-            writer: None,
-            after: Sequence(0),
-            confirm: false,
-            kind,
-            tables,
-            author: Default::default(),
-            progress: Default::default(),
-        };
+        let read = Read { id: RequestId(batch), kind, tables, ..Read::default() };
         timed(&mut spent, || shard.read(&read, open.as_deref_mut())).expect("the read is sound");
     }
     println!("{name:36} {:6.1}", spent / (BATCHES * BATCH) as f64);

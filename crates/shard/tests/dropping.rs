@@ -20,17 +20,7 @@ fn resident_bytes() -> u64 {
 fn shard_of(tables: u32, rows: u64, dim: usize) -> Shard {
     let spec = TableSpec { dim, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
     let staleness = Staleness::default();
-    let table = |id| TableInfo {
-        id,
-        name: format!("{id}"),
-        spec,
-        staleness,
-        revision: 1,
-        loading: true,
-        retention: Default::default(),
-        is_imported: false,
-        starts_with_short_leases: false,
-    };
+    let table = |id| TableInfo { staleness, loading: true, ..TableInfo::new(id, format!("{id}"), spec) };
     let ids = || (1..=tables).map(TableId);
     let mut shard = Shard::new(ShardConfig::new(ShardId(0), 1, 0));
     let catalog = Catalog { revision: 1, tables: ids().map(table).collect(), ..Catalog::default() };

@@ -9,15 +9,12 @@ use embank_wire::{Catalog, Staleness, Step, TableInfo, frame};
 fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
     let ids = || (1..=4096).map(TableId);
     let table = |id| TableInfo {
-        id,
-        name: format!("{id}"),
-        spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
         staleness: Staleness { read_bound: 1024, write_bound: 2048, adaptive: false, ..Staleness::default() },
-        revision: 1,
-        loading: false,
-        retention: Default::default(),
-        is_imported: false,
-        starts_with_short_leases: false,
+        ..TableInfo::new(
+            id,
+            format!("{id}"),
+            TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+        )
     };
     let catalog = |revision, loading| {
         let tables = ids().map(|id| TableInfo { loading, ..table(id) }).collect();

@@ -85,6 +85,22 @@ pub struct TableInfo {
 }
 
 impl TableInfo {
+    /// A table of a catalog's first revision, with the default bounds, that keeps all rows.
+    pub fn new(id: TableId, name: String, spec: TableSpec) -> Self {
+        let (staleness, retention, loading, is_imported, starts_with_short_leases) = Default::default();
+        Self {
+            id,
+            name,
+            spec,
+            staleness,
+            revision: 1,
+            loading,
+            retention,
+            is_imported,
+            starts_with_short_leases,
+        }
+    }
+
     /// What decides, with a row's id, which shard holds the row.
     ///
     /// While a table is loading, its name is followed by a space and a token, which must make no difference.

@@ -69,7 +69,7 @@ pub enum RequestBody {
 }
 
 /// A read of any number of rows. A table that it names with no rows is only asked for its clock.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     /// Echoed in the answer.
     pub id: RequestId,
@@ -93,10 +93,11 @@ pub struct Read {
 /// What a read's rows are for, which decides when it is answered and with what leases.
 ///
 /// The answer to a synchronous job's read follows from the read and the log alone, so a retry gets the same bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ReadKind {
     /// The committed rows, with no leases.
+    #[default]
     Plain,
     /// For a synchronous job's `step`, once the round before it is applied.
     Current { step: Step },

@@ -193,16 +193,14 @@ impl Table {
         let mut rows = WantedRowsBuilder::new(times);
         (0..times).for_each(|_| rows.add_id(RowId(0)));
         self.request(RequestBody::Read(Read {
-            id: RequestId(0),
             writer: Some(writer),
             after: Sequence(after),
-            confirm: false,
-            kind: ReadKind::Plain,
             tables: vec![TableRead {
                 table: self.info.id,
                 revision: self.info.revision,
                 rows: rows.finish(Format::F32),
             }],
+            ..Read::default()
         }))
     }
 }

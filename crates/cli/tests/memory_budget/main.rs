@@ -148,17 +148,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
     for job in (0..80).map(JobId) {
         let mut request = table.push(table.open_writer(&mut links[0]).await, 1, Format::F32, 0..16);
         let RequestBody::Push(push, _) = &mut request.body else { unreachable!() };
-        push.tag = Some(RoundTag {
-            job,
-            step: Step(0),
-            host: 0,
-            hosts: 2,
-            part: Part::First,
-            rates: Vec::new(),
-            is_exact: false,
-            steps_to_drain: 0,
-            forecast: None,
-        });
+        push.tag = Some(RoundTag { job, hosts: 2, part: Part::First, ..RoundTag::default() });
         parts.push([request]);
     }
     for part in &parts {

@@ -18,17 +18,7 @@ fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2
         let mut request = table.push(writer, sequence, Format::F32, 0..0);
         let RequestBody::Push(push, _) = &mut request.body else { unreachable!() };
         let (step, rates) = (Step(0), Vec::new());
-        push.tag = Some(RoundTag {
-            job,
-            step,
-            host: 0,
-            hosts,
-            part,
-            rates,
-            is_exact: false,
-            steps_to_drain: 0,
-            forecast,
-        });
+        push.tag = Some(RoundTag { job, step, hosts, part, rates, forecast, ..RoundTag::default() });
         request
     })
 }

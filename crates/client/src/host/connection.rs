@@ -315,12 +315,10 @@ mod tests {
             writer: Some(WriterId(1 << 40)),
             after: Sequence(1 << 40),
             confirm: true,
-            kind: ReadKind::Plain,
             tables: tables()
                 .map(|table| TableRead { table, revision: 1 << 20, rows: rows.clone() })
                 .collect(),
-            author: Default::default(),
-            progress: Default::default(),
+            ..Read::default()
         }));
     }
 }

@@ -349,15 +349,15 @@ mod tests {
         let mut store = open(&register);
         let mut map = successor(&store);
         let table = |id: u32, name: String| TableInfo {
-            id: TableId(id),
             loading: name.contains(' '),
-            name,
-            spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
-            staleness: Staleness::default(),
             revision: id.into(),
-            retention: Retention::default(),
             is_imported: id.is_multiple_of(2),
             starts_with_short_leases: id.is_multiple_of(3),
+            ..TableInfo::new(
+                TableId(id),
+                name,
+                TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+            )
         };
         let tables = &mut map.catalog.tables;
         tables.extend((1..=4096).map(|id| table(id, format!("{id:x>128}"))));

@@ -58,17 +58,7 @@ fn member(server: usize) -> Member {
 }
 
 fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
-    TableInfo {
-        id,
-        name: format!("table-{id}"),
-        spec,
-        staleness,
-        revision: 1,
-        loading: false,
-        retention: Default::default(),
-        is_imported: false,
-        starts_with_short_leases: false,
-    }
+    TableInfo { staleness, ..TableInfo::new(id, format!("table-{id}"), spec) }
 }
 
 impl Cluster {
@@ -277,9 +267,7 @@ impl Host {
             hosts,
             part,
             rates: vec![(TABLE, 1.0)],
-            is_exact: false,
-            steps_to_drain: 0,
-            forecast: None,
+            ..RoundTag::default()
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables, author: Default::default() }
@@ -293,11 +281,9 @@ impl Host {
             id: RequestId(after),
             writer: Some(self.writer),
             after: Sequence(after),
-            confirm: false,
             kind,
             tables,
-            author: Default::default(),
-            progress: Default::default(),
+            ..Read::default()
         }
     }
 

@@ -21,16 +21,7 @@ impl Cluster {
         let (host, mut rows) = (self.open(JobId(0), 0, 1), PushedRowsBuilder::new(Format::F32, 1, 1.0, 0));
         ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        self.push(
-            host,
-            Push {
-                writer: host.writer,
-                sequence: Sequence(1),
-                tag: None,
-                tables,
-                author: Default::default(),
-            },
-        );
+        self.push(host, Push { writer: host.writer, sequence: Sequence(1), tables, ..Push::default() });
         assert_eq!(self.shard().writer(host.writer), WriterState::Open { applied: Sequence(1) });
     }
 
@@ -393,13 +384,7 @@ fn flood(cluster: &mut Cluster, pushes: u64) -> u64 {
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         cluster.push(
             host,
-            Push {
-                writer: host.writer,
-                sequence: Sequence(push + 1),
-                tag: None,
-                tables,
-                author: Default::default(),
-            },
+            Push { writer: host.writer, sequence: Sequence(push + 1), tables, ..Push::default() },
         );
     }
     for (at, command) in cluster.stalled_disk.take().unwrap() {

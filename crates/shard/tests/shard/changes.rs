@@ -23,12 +23,7 @@ fn a_few_changes_in_a_large_table_are_found_at_once_even_after_their_rows_have_m
     let mut logged = Logged::new(config(), SGD, Staleness::default());
     let writer = logged.open();
     logged.apply(push(TABLE, writer, 1, &Vec::from_iter((0..ROWS).map(|id| (id, 1.0)))));
-    logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids: (200_000..300_000).map(RowId).collect(),
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    logged.apply(crate::removal(TABLE, (200_000..300_000).map(RowId).collect()));
     let (since, ids) = (logged.shard.applied(), vec![0, 63, 64, 150_001, ROWS - 5000, ROWS - 1]);
     logged.apply(push(TABLE, writer, 2, &Vec::from_iter(ids.iter().map(|&id| (id, 1.0)))));
     assert_eq!(changed(&mut logged.shard, since), (ids.clone(), 1));

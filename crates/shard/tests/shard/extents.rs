@@ -202,12 +202,7 @@ fn a_compaction_on_a_low_disk_needs_no_room_for_an_extent_without_garbage() {
         saved.flush(false);
     }
     let ids = (0..9000).map(RowId).collect();
-    saved.logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids,
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    saved.logged.apply(crate::removal(TABLE, ids));
     let row_bytes = saved.logged.shard.rows_bytes() / 6000;
     saved.saver.begin_flush(&saved.logged.shard);
     assert_eq!(saved.saver.make_room(&saved.logged.shard, 0), Some(1000 * row_bytes));
@@ -226,12 +221,7 @@ fn a_manifest_that_only_ends_an_extent_does_not_pass_for_room_that_comes_back() 
     let Saved { saver, logged, .. } = &mut saved;
     saver.begin_flush(&logged.shard);
     while !matches!(saver.step(&mut logged.shard, true), Some(SaveStep::Block(..))) {}
-    logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids: (0..9000).map(RowId).collect(),
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    logged.apply(crate::removal(TABLE, (0..9000).map(RowId).collect()));
     let row_bytes = logged.shard.rows_bytes() / 6000;
     assert_eq!([(); 2].map(|()| saver.make_room(&logged.shard, 0)), [Some(1000 * row_bytes); 2]);
     for frees in [false, true] {
@@ -251,12 +241,7 @@ fn a_long_compaction_that_finds_no_room_gives_way_to_short_ones() {
     saved.update(writer, 1, 0..20_000);
     saved.flush(false);
     let ids = (0..20_000).step_by(2).map(RowId).collect();
-    saved.logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids,
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    saved.logged.apply(crate::removal(TABLE, ids));
     let written_bytes = saved.bytes_written;
     while saved.bytes_written == written_bytes {
         saved.step(false).unwrap();
@@ -281,12 +266,7 @@ fn memory_and_disk_stay_flat_while_ids_drift() {
     for round in 0..100 {
         // A tenth of the rows stay for good, and keep the oldest extents alive.
         let oldest = (round + 1) * step..(round + 2) * step;
-        saved.logged.apply(LogEntry::Remove {
-            table: TABLE,
-            ids: oldest.map(RowId).collect(),
-            cause: Default::default(),
-            cut: Default::default(),
-        });
+        saved.logged.apply(crate::removal(TABLE, oldest.map(RowId).collect()));
         saved.update(writer, round + 2, ROWS + round * step..ROWS + (round + 1) * step);
         saved.flush(false);
         early_memory_bytes = if round == 10 { saved.logged.shard.memory_bytes() } else { early_memory_bytes };
@@ -314,12 +294,7 @@ fn any_damaged_extent_is_replaced_from_memory_even_one_of_tombstones() {
         let writer = saved.logged.open();
         saved.update(writer, 1, 0..600);
         saved.flush(false);
-        saved.logged.apply(LogEntry::Remove {
-            table: TABLE,
-            ids: [3, 100].map(RowId).into(),
-            cause: Default::default(),
-            cut: Default::default(),
-        });
+        saved.logged.apply(crate::removal(TABLE, [3, 100].map(RowId).into()));
         saved.update(writer, 2, 50..60);
         saved.flush(false);
 
@@ -346,12 +321,7 @@ fn memory_and_disk_are_given_back_when_most_rows_are_removed() {
     let (mut saved, writer) = filled();
     let (memory_bytes, disk_bytes) = (saved.logged.shard.memory_bytes(), saved.extent_bytes());
     let ids = (0..ROWS).filter(|id| id % 10 > 0).map(RowId).collect();
-    saved.logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids,
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    saved.logged.apply(crate::removal(TABLE, ids));
     saved.flush(false);
     while saved.logged.shard.shrink() {}
     // The index keeps its size, which is a quarter of what these narrow rows took.

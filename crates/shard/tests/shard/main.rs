@@ -31,17 +31,7 @@ fn config() -> ShardConfig {
 
 fn table(id: TableId, optimizer: Optimizer, staleness: Staleness) -> TableInfo {
     let spec = TableSpec { dim: 2, optimizer, init: Init::Zeros };
-    TableInfo {
-        id,
-        name: format!("table-{id}"),
-        spec,
-        staleness,
-        revision: 1,
-        loading: false,
-        retention: Default::default(),
-        is_imported: false,
-        starts_with_short_leases: false,
-    }
+    TableInfo { staleness, ..TableInfo::new(id, format!("table-{id}"), spec) }
 }
 
 /// A shard and the log that made it.
@@ -100,17 +90,7 @@ impl Logged {
     /// The next push of `writer`, as the one part of a host at `rate`.
     fn part(&self, writer: WriterId, rate: Option<f32>, tables: Vec<TablePush>) -> Push {
         let rates = rate.into_iter().map(|rate| (TABLE, rate)).collect();
-        let tag = RoundTag {
-            job: JobId(1),
-            step: Step(0),
-            host: 0,
-            hosts: 1,
-            part: Part::First,
-            rates,
-            is_exact: false,
-            steps_to_drain: 0,
-            forecast: None,
-        };
+        let tag = RoundTag { job: JobId(1), hosts: 1, part: Part::First, rates, ..RoundTag::default() };
         Push {
             writer,
             sequence: Sequence(self.applied(writer) + 1),
@@ -186,16 +166,7 @@ impl Answer {
 
 fn read(kind: ReadKind, wanted: WantedRowsBuilder, format: Format) -> Read {
     let tables = vec![TableRead { table: TABLE, revision: 1, rows: wanted.finish(format) }];
-    Read {
-        id: RequestId(1),
-        writer: None,
-        after: Sequence(0),
-        confirm: false,
-        kind,
-        tables,
-        author: Default::default(),
-        progress: Default::default(),
-    }
+    Read { id: RequestId(1), kind, tables, ..Read::default() }
 }
 
 /// One update at rate 1 for each `(id, gradient)`, from so many `occurrences`.
@@ -210,13 +181,7 @@ fn block(table: TableId, occurrences: u32, rows: &[(u64, f32)]) -> TablePush {
 /// A plain push of one such block.
 fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, f32)]) -> LogEntry {
     let tables = vec![block(table, 1, rows)];
-    LogEntry::Push(Push {
-        writer,
-        sequence: Sequence(sequence),
-        tag: None,
-        tables,
-        author: Default::default(),
-    })
+    LogEntry::Push(Push { writer, sequence: Sequence(sequence), tables, ..Push::default() })
 }
 
 fn fence(generation: u64, stage: FenceStage) -> LogEntry {
@@ -226,4 +191,8 @@ fn fence(generation: u64, stage: FenceStage) -> LogEntry {
         generation: Generation(generation),
         stage,
     })
+}
+
+fn removal(table: TableId, ids: Vec<RowId>) -> LogEntry {
+    LogEntry::Remove { table, ids, cause: Default::default(), cut: Default::default() }
 }

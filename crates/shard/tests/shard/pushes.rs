@@ -71,25 +71,14 @@ fn versions_count_steps_the_table_counts_updates_and_its_clock_keeps_ahead_of_ev
         TablePush { table: TABLE, rows: builder.finish() }
     };
     let tables = vec![held(&[(1, 3), (2, 5)]), held(&[(1, 4)]), held(&[])];
-    logged.apply(LogEntry::Push(Push {
-        writer,
-        sequence: Sequence(1),
-        tag: None,
-        tables,
-        author: Default::default(),
-    }));
+    logged.apply(LogEntry::Push(Push { writer, sequence: Sequence(1), tables, ..Push::default() }));
     assert_eq!((logged.row(1), logged.row(2), logged.clock()), ((7, -2.0), (5, -1.0), 9));
     assert_eq!(
         logged.counts(TABLE),
         Some(TableStats { rows: 2, versions: 12, updates: 30, ..Default::default() })
     );
 
-    logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids: vec![RowId(1)],
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    logged.apply(crate::removal(TABLE, vec![RowId(1)]));
     assert_eq!(logged.clock(), 9 + 10);
     let retention = RetentionCounts { rows_deleted: 1, ..Default::default() };
     assert_eq!(
@@ -116,8 +105,7 @@ fn a_table_that_is_dropped_or_changed_spoils_only_its_own_part_of_a_logged_push_
         it.tables.extend([dropped, changed].map(|id| table(id, SGD, Staleness::default())))
     });
     let tables = [dropped, TABLE].map(|table| block(table, 1, &[(7, 1.0)])).into();
-    let entry =
-        LogEntry::Push(Push { writer, sequence: Sequence(1), tag: None, tables, author: Default::default() });
+    let entry = LogEntry::Push(Push { writer, sequence: Sequence(1), tables, ..Push::default() });
     assert_eq!(logged.shard.check(&entry), Ok(()));
     logged.change_catalog(|catalog| {
         catalog.tables.remove(1);

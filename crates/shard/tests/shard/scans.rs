@@ -49,12 +49,7 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
         (1, Some(writer)) => logged.apply(LogEntry::Close { writer }),
         (3..6, _) => {
             let ids = (0..rng.random_range(0..ids / 4)).map(|_| RowId(rng.random_range(0..ids))).collect();
-            logged.apply(LogEntry::Remove {
-                table: chosen,
-                ids,
-                cause: Default::default(),
-                cut: Default::default(),
-            });
+            logged.apply(crate::removal(chosen, ids));
         }
         (2, _) | (_, None) => drop(logged.open()),
         (6..20, Some(writer)) => {
@@ -192,12 +187,7 @@ fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_th
     logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 2.0), (3, 3.0)]));
     let expected = all_rows(&mut logged.shard);
     let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
-    logged.apply(LogEntry::Remove {
-        table: TABLE,
-        ids: vec![RowId(1), RowId(2)],
-        cause: Default::default(),
-        cut: Default::default(),
-    });
+    logged.apply(crate::removal(TABLE, vec![RowId(1), RowId(2)]));
     logged.apply(push(TABLE, writer, 2, &[(2, 5.0), (9, 9.0)]));
     while take(&logged.shard, &snapshot, &mut rows) {}
     assert_eq!(rows, expected);
@@ -229,12 +219,7 @@ fn an_entry_that_changes_every_row_waits_for_a_snapshot_that_stays_exact_and_wit
     let touch =
         |sequence| push(TABLE, writer, sequence, &Vec::from_iter((0..100_000).rev().map(|id| (id, 1.0))));
     logged.apply(touch(1));
-    let remove = LogEntry::Remove {
-        table: TABLE,
-        ids: (0..90_000).map(RowId).collect(),
-        cause: Default::default(),
-        cut: Default::default(),
-    };
+    let remove = crate::removal(TABLE, (0..90_000).map(RowId).collect());
     // The first is a repeat, which changes none of the rows that were saved for it.
     for entry in [touch(1), touch(2), remove] {
         let (expected, mut rows, mut waits) = (all_rows(&mut logged.shard), Rows::new(), 0);
@@ -321,12 +306,7 @@ fn many_snapshots_together_hold_no_more_than_a_few_may() {
 fn a_snapshot_of_changes_names_the_removed_rows_and_is_whole_only_if_it_no_longer_can() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
     let writer = logged.open();
-    let remove = |ids: &[u64]| LogEntry::Remove {
-        table: TABLE,
-        ids: ids.iter().copied().map(RowId).collect(),
-        cause: Default::default(),
-        cut: Default::default(),
-    };
+    let remove = |ids: &[u64]| crate::removal(TABLE, ids.iter().copied().map(RowId).collect());
     let changes = |shard: &mut Shard, since| {
         let (snapshot, mut rows) = (shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
         while take(shard, &snapshot, &mut rows) {}
@@ -363,12 +343,7 @@ fn a_row_that_returns_starts_above_any_version_that_it_had_but_is_young() {
         assert!(version.0 - 5 >= highest && version.age() == 5);
         assert_eq!(logged.shard.table_stats(TABLE).unwrap().versions, 5);
         highest = version.0;
-        logged.apply(LogEntry::Remove {
-            table: TABLE,
-            ids: vec![RowId(7)],
-            cause: Default::default(),
-            cut: Default::default(),
-        });
+        logged.apply(crate::removal(TABLE, vec![RowId(7)]));
     }
 }
 
@@ -384,7 +359,7 @@ fn the_ids_that_one_entry_removes_come_in_pieces_that_a_checkpoint_can_read_back
     // The table must keep as many rows as it names, or it would forget them.
     let (since, gone) = (logged.shard.applied(), 2 * REMOVED..3 * REMOVED);
     let ids = gone.clone().map(RowId).collect();
-    logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default(), cut: Default::default() });
+    logged.apply(crate::removal(TABLE, ids));
 
     let snapshot = logged.shard.snapshot(&[(TABLE, since)]).unwrap();
     let pieces = Vec::from_iter(std::iter::from_fn(|| snapshot.next_removed()).map(|(_, ids)| ids));

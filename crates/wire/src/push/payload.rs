@@ -16,7 +16,7 @@ number! {
 }
 
 /// Gradients that a shard applies together or not at all. The log holds them in this form.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Push {
     /// Whose they are.
     pub writer: WriterId,
@@ -32,7 +32,7 @@ pub struct Push {
 }
 
 /// Which round a push is part of.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RoundTag {
     /// Whose round it is.
     pub job: JobId,
@@ -57,9 +57,10 @@ pub struct RoundTag {
 }
 
 /// A host's part in a round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     /// In a synchronous job: the urgent rows. Peeks are answered once every host's has come.
+    #[default]
     First,
     /// In a synchronous job: all other rows, under the next sequence number. The round closes once every host's has come.
     Last,
