@@ -46,14 +46,11 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
         if not (differing or trains):
             client._announced_loads[table.name] = AnnouncedLoad(opened.identity(), generation, before)
             return 0
-        try:
-            return _write(table, differences, generation)
-        except UpdatesLost as lost:
-            if not isinstance(lost.reason, Conflict):
-                raise
-        except Conflict:
-            pass
-        _join_later_load(table, differences)
+        is_enforced = _try_to_enforce(table, generation)
+        steps = _moment(table).steps
+        if is_enforced and (written := _write(table, differences, generation)) is not None:
+            return written
+        _join_later_load(table, differences, steps)
         return differing
     finally:
         table._rejoin()  # A load that failed may have shut this client out too.
@@ -93,17 +90,34 @@ def check(table: "Table") -> None:
         )
 
 
-def _write(table: "Table", differences: Differences, generation: int) -> int:
-    table.client._connect().enforce_generation(table._open(), generation)
+def _try_to_enforce(table: "Table", generation: int) -> bool:
+    """Return false if a later load has overtaken this one."""
+    try:
+        table.client._connect().enforce_generation(table._open(), generation)
+    except Conflict:
+        return False
+    return True
+
+
+def _write(table: "Table", differences: Differences, generation: int) -> int | None:
+    """Count the rows that were set, unless a later load has overtaken this one."""
     table._open().set_generation(generation)
     ids, values = differences()  # Only now can no earlier gradient change them.
-    table.overwrite(ids, values)
+    try:
+        table.overwrite(ids, values)
+    except UpdatesLost as lost:
+        if isinstance(lost.reason, Conflict):
+            return None
+        raise
     return len(ids)
 
 
-def _join_later_load(table: "Table", differences: Differences) -> None:
-    """Ranks that do not know of each other load the same rows at once. The last one writes them for all."""
-    deadline, steps = _deadline(table), _moment(table).steps
+def _join_later_load(table: "Table", differences: Differences, steps: int) -> None:
+    """Ranks that do not know of each other load the same rows at once. The last one writes them for all.
+
+    Once the table has had more than these `steps`, that load is over, and waiting is of no use.
+    """
+    deadline = _deadline(table)
     while len(differences()[0]):
         if time.monotonic() > deadline or _moment(table).steps != steps:
             raise Conflict(

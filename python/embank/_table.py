@@ -119,7 +119,7 @@ class Table:
             Unavailable: A shard that holds some of the rows did not answer within the timeout.
         """
         output = Output(self, ids, out)
-        _native.lookup([output.for_native()])
+        self._client._restores.following([(self, ids)], lambda: _native.lookup([output.for_native()]))
         return (output.values, output.versions) if versions else output.values
 
     def update(self, ids: Ids, gradients: ArrayLike, lr: float | None = None) -> None:

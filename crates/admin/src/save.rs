@@ -476,6 +476,20 @@ impl Save<'_> {
     fn write_shard(&self, shard: ShardId, on_progress: OnProgress<'_>) -> Result<(SavedShard, SnapshotInfo)> {
         let base = self.base.as_ref().map(|base| (base, &base.shards[shard.0 as usize]));
         let base = base.filter(|(_, saved)| is_worth_adding_to(saved));
+        match self.write_shard_after(base, shard, on_progress)? {
+            Some(written) => Ok(written),
+            None => Ok(self.write_shard_after(None, shard, on_progress)?.expect("it builds on nothing")),
+        }
+    }
+
+    /// Writes nothing if a table's state has been reset since the `base`. That raises no row's version, so a restore
+    /// could not tell the old copy of a row from the new.
+    fn write_shard_after(
+        &self,
+        base: Option<(&Checkpoint, &SavedShard)>,
+        shard: ShardId,
+        on_progress: OnProgress<'_>,
+    ) -> Result<Option<(SavedShard, SnapshotInfo)>> {
         let since = |table: &TableInfo| match base {
             Some((base, saved)) if base.tables.iter().any(|saved| saved.id == table.id) => saved.position,
             _ => LogIndex(0),
@@ -491,6 +505,10 @@ impl Save<'_> {
             (&tables, mark),
             Pace::Gentle,
             |job, mut snapshot_info| {
+                let mut found = tables.iter().zip(&snapshot_info.tables);
+                if found.any(|((_, since), stats)| (LogIndex(1)..stats.state_reset_at).contains(since)) {
+                    return Ok(None);
+                }
                 if let Some(saved) = self.earlier.and_then(|it| it.shards.get(shard.0 as usize)) {
                     let is_forked =
                         snapshot_info.lineage.mark_at(saved.position).is_some_and(|it| it != saved.mark);
@@ -519,7 +537,7 @@ impl Save<'_> {
                 let (position, files) = (snapshot_info.position, inherited.chain([file]).collect());
                 let mark = snapshot_info.lineage.mark_at(position).unwrap_or_default();
                 snapshot_info.dropped.extend(dropped);
-                Ok((SavedShard { position, files, mark, ..Default::default() }, snapshot_info))
+                Ok(Some((SavedShard { position, files, mark, ..Default::default() }, snapshot_info)))
             },
         )
     }

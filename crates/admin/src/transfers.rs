@@ -273,6 +273,7 @@ pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableSta
         announced: sum.announced.max(part.announced),
         enforced: sum.enforced.max(part.enforced),
         steps: sum.steps.max(part.steps),
+        state_reset_at: sum.state_reset_at.max(part.state_reset_at),
         // A shard that an accepted loss has emptied has none.
         origin: if sum.origin == part.origin { sum.origin } else { Default::default() },
     };
