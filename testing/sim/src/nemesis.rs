@@ -67,6 +67,7 @@ pub(crate) fn attack_with_table_changes(world: &mut World) {
 /// Attacks while evaluators load state dicts, which changes no row.
 pub(crate) fn attack_with_fences(world: &mut World) {
     let is_killing = world.env.plan.training != Training::Undeclared && world.env.plan.script.is_none();
+    world.watch_loads();
     let evaluate: Attack = |world, _| load(world, LoadKind::Evaluate);
     attack_with(world, &[[evaluate; 8].as_slice(), if is_killing { &[kill_trainer] } else { &[] }].concat());
 }
@@ -354,7 +355,8 @@ fn load(world: &mut World, kind: LoadKind) {
     if world.env.chance(0.5) {
         tables = vec![pick(&mut world.env.rng, &tables)];
     }
-    world.inject(Fault::Load(kind, tables));
+    let load = if world.env.chance(0.2) { Fault::HalfLoad } else { Fault::Load };
+    world.inject(load(kind, tables));
 }
 
 fn any_load(world: &mut World, _: usize) {

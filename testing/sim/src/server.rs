@@ -15,7 +15,7 @@ use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Stop;
-use crate::hosts::{Host, host_number, host_of, worker_of};
+use crate::hosts::{Host, host_number, host_of, worker_number, worker_of};
 use crate::oracle::Oracle;
 use crate::rules::Epochs;
 use crate::{loader, removals, rival, rules};
@@ -314,9 +314,9 @@ impl Process {
                 match self.mark_ready(request.shard) {
                     Some(replica) => {
                         if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| replica.is_serving()) {
-                            expiry.receive(env.now, via, &request);
+                            expiry.receive(replica.report().tip.index, via, &request);
                         }
-                        replica.handle_request(now, via, request)
+                        replica.handle_request(now, via, *request)
                     }
                     None => {
                         send_reply(host, via, request.refuse(Refusal::NotPrimary), self.map.as_ref(), env)
@@ -452,7 +452,7 @@ fn send_reply(from: Host, via: ConnectionId, reply: Reply, map: Option<&Arc<Clus
     if let Some(map) = map.filter(|_| reply.is_not_primary()) {
         env.send(from, worker_of(via), Message::Map(map.clone()));
     }
-    env.send(from, worker_of(via), Message::Reply(via, reply));
+    env.send(from, worker_of(via), Message::Reply(via, reply.into()));
 }
 
 fn check_machines(map: &ClusterMap, shard: ShardId) {
@@ -496,7 +496,7 @@ impl Hosted {
                 }
                 Output::Reply(via, reply) => {
                     self.replica.shard().inspect(|state| env.rules.vouching.check_reply(via, &reply, state));
-                    env.oracle.reply(env.now, &reply, self.replica.shard());
+                    env.oracle.reply(env.now, worker_number(via), &reply, self.replica.shard());
                     send_reply(host, via, reply, map, env);
                 }
                 Output::Peer(to, message) => {

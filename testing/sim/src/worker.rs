@@ -131,7 +131,7 @@ impl Worker {
                 self.check_reply(&reply, env);
                 let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
                 let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
-                self.attempt.cache.handle_reply(reply, env);
+                self.attempt.cache.handle_reply(*reply, env);
                 if let Some(shard) = refused {
                     self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
                 }
@@ -293,7 +293,7 @@ impl Worker {
                 ConnectionId(self.last_connection)
             });
             rules::send(self.attempt.id(), via, &request, env);
-            env.send(self.host(), server, Message::Request(via, request));
+            env.send(self.host(), server, Message::Request(via, request.into()));
         }
     }
 
@@ -321,8 +321,11 @@ impl Worker {
             promises.note_applied(reply.shard, writer, applied);
         }
         let ReplyBody::Rows(rows) = &reply.body else { return rules::hear(cache, reply, None, env) };
-        let read = self.reads.remove(&(reply.shard, rows.id));
-        rules::hear(cache, reply, read.as_ref(), env);
+        // Heartbeats share one id, and each answer counts.
+        let key = (reply.shard, rows.id);
+        let read =
+            if rows.tables.is_empty() { self.reads.get(&key).cloned() } else { self.reads.remove(&key) };
+        rules::hear(cache, reply, read.as_ref().map(|it| &it.1), env);
         let Some((asked, read)) = read else { return };
         read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
         env.count("reads checked", 1);

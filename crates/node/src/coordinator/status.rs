@@ -1,5 +1,6 @@
 //! What a coordinator tells of the cluster: its status, its metrics, and a log of the map's changes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
@@ -46,12 +47,14 @@ impl Coordinator {
                 Vec::from_iter(self.files_warning()),
                 self.disk_warnings(),
                 self.hang_warnings(&map),
+                self.dial_warnings(&map),
                 missed.collect(),
             ]
             .concat(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             shards,
             tables: map.catalog.tables.clone(),
+            initialized: !map.is_blank(),
         }
     }
 
@@ -119,6 +122,23 @@ impl Coordinator {
         runs.filter(|&run| placement.is_hung(run)).map(warning).collect()
     }
 
+    fn dial_warnings(&self, map: &ClusterMap) -> Vec<String> {
+        let warning = |(&server, entry): (&ServerId, &ServerEntry)| {
+            let why = self.dialled(server, entry)?.err()?;
+            Some(format!(
+                "Server {server} cannot be dialled at {}, so it is the last choice for new copies: {why}. Check its \
+                 --advertise, its certificate and the firewall.",
+                entry.contact.address
+            ))
+        };
+        map.servers.iter().filter_map(warning).collect()
+    }
+
+    /// How the last attempt to dial a server that is not dead went.
+    fn dialled(&self, id: ServerId, entry: &ServerEntry) -> Option<Result<(), String>> {
+        self.registrations.lock().get(&id).filter(|_| entry.state != ServerState::Dead)?.dialled.clone()
+    }
+
     fn server_status(&self, map: &ClusterMap, id: ServerId, entry: &ServerEntry) -> ServerStatus {
         let count = |holds: &dyn Fn(ShardId, &Placement) -> bool| {
             map.placements().filter(|(shard, placement)| holds(*shard, placement)).count() as u32
@@ -151,6 +171,7 @@ impl Coordinator {
             replicas,
             usage: usage.filter(|usage| entry.state != ServerState::Dead && usage.memory_budget_bytes > 0),
             round_times: round_times.flatten(),
+            reachable: self.dialled(id, entry).map(|outcome| outcome.is_ok()),
         }
     }
 
@@ -228,6 +249,8 @@ impl Observable for Coordinator {
             .map(|state| (name(&state), status.shards.iter().filter(|it| it.state == state).count()));
         page.family(Gauge, ("embank_servers", "Servers in each state."), "state", servers)?;
         page.family(Gauge, ("embank_shards", "Shards in each state."), "state", shards)?;
+        let unreachable = status.servers.iter().filter(|it| it.reachable == Some(false)).count();
+        page.gauge("embank_unreachable_servers", "Servers that report, but cannot be dialled.", unreachable)?;
         page.gauge("embank_map_revision", "Rises with every change to the map.", status.revision)?;
         page.gauge(
             "embank_map_writable",
@@ -236,6 +259,7 @@ impl Observable for Coordinator {
         )?;
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
+        describe_expiry(&status, page)?;
         self.workers.describe(page)
     }
 
@@ -252,6 +276,23 @@ impl Observable for Coordinator {
             Ok(())
         }
     }
+}
+
+/// Tables are not named, since anyone may read the metrics.
+fn describe_expiry(status: &Status, page: &mut MetricsPage) -> fmt::Result {
+    let mut by_host = BTreeMap::<&str, f64>::new();
+    for lag in status.shards.iter().filter_map(|shard| shard.expiry_lag.as_ref()) {
+        let longest = by_host.entry(&lag.host).or_default();
+        *longest = longest.max(lag.lag_ms as f64 / 1e3);
+    }
+    let longest = by_host.values().copied().fold(0.0, f64::max);
+    page.gauge("embank_expiry_lag_seconds", "The most that any table's expiry waits for a host.", longest)?;
+    page.family(
+        Gauge,
+        ("embank_expiry_host_lag_seconds", "That wait, by the host that causes it."),
+        "host",
+        by_host,
+    )
 }
 
 /// Logs what an operator would want to find after an incident.

@@ -16,7 +16,7 @@ use embank_cache::Stats;
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::Shard;
-use embank_wire::{Read, Reply, Request, RequestBody, TableInfo, Time, WriterId};
+use embank_wire::{Read, Reply, Request, RequestBody, TableInfo, WriterId};
 
 use self::authors::Authors;
 pub(crate) use self::expiry::Expiry;
@@ -34,6 +34,8 @@ pub(crate) struct Rules {
     pub logs: CommittedLogs,
     /// Whose each writer is. Those of other callers than the workers are missing.
     senders: BTreeMap<(ShardId, WriterId), CacheId>,
+    /// How many of each host's trainers have handed its current step over.
+    handed_over: BTreeMap<CacheId, u32>,
     authors: Authors,
     moments: Moments,
     pub vouching: Vouching,
@@ -52,11 +54,27 @@ pub(crate) struct CacheId {
 
 /// Notes a step that a cache has accepted. Its `caller` began when it first tried, however often it has timed out since.
 pub(crate) fn accept_step(cache: CacheId, caller: Caller, updates: &[(&TableInfo, &[RowId])], env: &mut Env) {
+    let trainers = env.rules.handed_over.entry(cache).or_default();
+    *trainers = (*trainers + 1) % env.plan.trainers(cache.worker);
+    let is_last = *trainers == 0;
     if let Some(expiry) = &mut env.rules.expiry {
         expiry.accept_step(env.now, cache, caller, updates);
+        if is_last {
+            expiry.take_step(cache);
+        }
     }
     if let Some(generations) = &mut env.rules.generations {
         generations.accept_step(env.now, cache, caller, updates);
+        if is_last {
+            generations.take_step(env.now, cache, caller.step);
+        }
+    }
+}
+
+/// Notes rows that a trainer has been given.
+pub(crate) fn show_rows(cache: CacheId, table: &TableInfo, ids: &[RowId], env: &mut Env) {
+    for id in ids {
+        env.rules.authors.note_use(cache, id.shard(table.shard_salt(), env.plan.settings.shards), table.id);
     }
 }
 
@@ -74,14 +92,14 @@ pub(crate) fn send(cache: CacheId, via: ConnectionId, request: &Request, env: &m
     }
 }
 
-/// Checks a reply as it reaches its cache. The first answer to a read comes with that, and with when it was sent.
-pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<&(Time, Read)>, env: &mut Env) {
+/// Checks a reply as it reaches its cache. The first answer to a read comes with that.
+pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<&Read>, env: &mut Env) {
     if env.oracle.expects_loss {
         return;
     }
     let Env { rules, counters, now, plan, .. } = env;
-    rules.vouching.hear(cache, reply, read.map(|it| &it.1), counters);
-    rules.authors.hear(cache, reply, read.map(|it| &it.1), plan, counters);
+    rules.vouching.hear(cache, reply, read, counters);
+    rules.authors.hear(cache, reply, read, plan, counters);
     if let Some(expiry) = &mut rules.expiry {
         expiry.hear(*now, cache, reply, read);
     }
