@@ -43,5 +43,9 @@ model lost a row in 2 of 300 runs. The writer stays, and after 45 s without a wo
 - **A host that has never heard a generation waits.** Going by 0 is as safe, but would lose a first update that meets a failover
   on any table that was ever loaded. Four tests that updated a paused server without having read from it now read first.
 
+The simulator found three faults in the first version. A step asked for ever about a table that had been dropped. A late host with
+an empty first step proposed 0 without asking. And a host that left its job while one shard was down pushed to that shard under the
+number from before the agreement, so now the group passes an adopted number on to all partitions.
+
 Four synchronous jobs, on all three wires, with shared caches, decay, admission and a table that one host joins late, have the same
 digests as at `ab2880d4`.

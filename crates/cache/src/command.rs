@@ -59,6 +59,8 @@ pub(crate) enum Order {
     Date { call: Ticket, at: Time },
     /// Asks for the generations of these tables: [`Report::Answered`].
     AskGenerations { ticket: Ticket, tables: Vec<Handle> },
+    /// One shard has told of the generation on which the job's hosts agree. Another may be down until the job has ended.
+    Adopt(Handle, Generation),
     /// Reports when all pushes so far are acknowledged.
     Settle(Ticket),
     /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].

@@ -65,12 +65,21 @@ impl Generations {
         standing.heard = standing.heard.max(Some(generation));
     }
 
-    /// Takes the `generation` on which the job's hosts have agreed in `step`.
-    pub fn adopt(&mut self, table: Handle, generation: Generation, step: u64) {
-        let standing = self.standing(table);
-        for (claim, _) in standing.claims.iter_mut().filter(|(_, since)| *since <= step) {
-            *claim = Claim::Settled(generation);
+    /// Takes the `generation` on which the job's hosts have agreed in `step`. Returns whether that is news.
+    pub fn adopt(&mut self, table: Handle, generation: Generation, step: u64) -> bool {
+        self.hear(table, generation);
+        let mut is_news = false;
+        for (claim, _) in self.standing(table).claims.iter_mut().filter(|(_, since)| *since <= step) {
+            if !matches!(*claim, Claim::Settled(own) if own >= generation) {
+                (*claim, is_news) = (Claim::Settled(generation), true);
+            }
         }
+        is_news
+    }
+
+    /// The tables that the next step has a new claim for, whatever its gradients are.
+    pub fn replaced(&self) -> impl Iterator<Item = Handle> {
+        self.replaced.iter().copied()
     }
 
     /// Whether every trainer has taken a generation of the table.

@@ -180,7 +180,11 @@ impl Group {
             Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
             Report::Announced(table, generation) => self.generations.hear(table, generation),
             Report::Answered(ticket) => self.has_news |= self.generations.handle_answer(ticket),
-            Report::Adopted { table, generation, step } => self.generations.adopt(table, generation, step),
+            Report::Adopted { table, generation, step } => {
+                if self.generations.adopt(table, generation, step) {
+                    self.out.send(Order::Adopt(table, generation));
+                }
+            }
             Report::Lost(table, lost) => {
                 // A partition that has forgotten the table no longer knows why.
                 let reason = self.tables.for_writing(table).err().unwrap_or(*lost.reason.clone());
@@ -458,7 +462,11 @@ impl Group {
         // A trainer that comes later may have loaded the table, so the last one asks for all of them.
         if self.steps.lacks_one() {
             let stepped = self.steps.tables().chain(gradients.iter().map(|it| it.table));
-            let untaken = BTreeSet::from_iter(stepped.filter(|&table| !self.generations.is_taken(table)));
+            // Other hosts may train those that it has no gradients for.
+            let proposed = self.generations.replaced().filter(|_| self.config.mode() == Mode::Synchronous);
+            let needs_one =
+                |&table: &Handle| !self.generations.is_taken(table) && self.tables.for_writing(table).is_ok();
+            let untaken = BTreeSet::from_iter(stepped.chain(proposed).filter(needs_one));
             if !untaken.is_empty()
                 && !self.generations.ask(now, *ticket, &Vec::from_iter(untaken), &mut self.out)
             {

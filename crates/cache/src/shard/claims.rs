@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use embank_rows::TableId;
-use embank_wire::{Claim, PerTable};
+use embank_wire::{Claim, Generation, PerTable};
 
 use super::state::State;
 use super::writing::push_held;
 use crate::command::{JointStep, Report};
+use crate::config::Handle;
 
 /// Takes up the claims that have changed with a `step`. What is held was accepted under the old ones, and goes as such.
 pub(super) fn begin_step(step: &JointStep, state: &mut State) {
@@ -21,7 +22,7 @@ pub(super) fn begin_step(step: &JointStep, state: &mut State) {
         push_held(&state.copies.select(|entry| overtaken.binary_search(&entry.table).is_ok()), state);
     }
     for (table, claim) in &step.claims {
-        state.tables.entry(*table).and_modify(|known| known.claim = *claim);
+        state.tables.entry(*table).and_modify(|known| known.claim = claim.merge(known.agreed));
     }
     if !step.claims.is_empty() {
         publish(state);
@@ -39,8 +40,17 @@ pub(super) fn adopt(agreed: Vec<(TableId, Claim)>, state: &mut State) {
             state.reports.add(Report::Adopted { table, generation, step: state.step.saturating_sub(1) });
         }
     }
-    publish(state);
-    state.stream.pushes.reclaim_round(&state.claims);
+    republish(state);
+}
+
+/// The same for a `generation` that another shard has told of, perhaps before this one has begun that round.
+pub(super) fn follow(table: Handle, generation: Generation, state: &mut State) {
+    let Some(known) = state.tables.get_mut(&table) else { return };
+    known.agreed = Claim::Proposed(generation);
+    if matches!(known.claim, Claim::Proposed(own) if own < generation) {
+        known.claim = known.agreed;
+        republish(state);
+    }
 }
 
 /// A job that has had a round under a generation adopts no higher one.
@@ -55,6 +65,12 @@ pub(super) fn close_round(state: &mut State) {
     if has_changed {
         publish(state);
     }
+}
+
+fn republish(state: &mut State) {
+    let old = state.claims.clone();
+    publish(state);
+    state.stream.pushes.replace_claims(&old, &state.claims);
 }
 
 fn publish(state: &mut State) {

@@ -119,6 +119,7 @@ impl ShardCache {
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             Order::AskWhoIsMissing => stream.pushes.ask_who_is_missing(true),
             Order::Step(_) => stream.pushes.ask_who_is_missing(false),
+            Order::Adopt(table, generation) => return claims::follow(table, generation, &mut self.state),
             Order::Date { call, at } => {
                 return watermark.note_call(call, Date { position: stream.seen.position, time: at });
             }
@@ -438,7 +439,8 @@ impl ShardCache {
             | Order::Leave
             | Order::LeaveNow
             | Order::RowsTaken
-            | Order::Date { .. } => {}
+            | Order::Date { .. }
+            | Order::Adopt(..) => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));
@@ -521,6 +523,7 @@ impl ShardCache {
     fn drop_spoiled_copies(&mut self) {
         if self.plan.is_none() && !self.spoiled.is_empty() {
             self.spoiled.sort();
+            self.state.stream.reads.forget_versions(&self.spoiled);
             writing::drop_copies(&std::mem::take(&mut self.spoiled), &mut self.state);
         }
     }

@@ -108,6 +108,7 @@ impl ShardCache {
             known.solitude.fall_behind();
             self.spoiled.push(table);
         }
+        state.stream.reads.forget_versions(&self.spoiled);
         self.spoiled.iter().for_each(|&table| state.count_unrepeatable(table));
     }
 

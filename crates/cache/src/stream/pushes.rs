@@ -71,7 +71,11 @@ impl Pushes {
 
     /// Takes a table's rows out of all pushes.
     pub fn remove_table(&mut self, table: TableId, reason: &Error) {
-        self.queue.remove_table(table, None, reason, &mut self.events);
+        let ever_sent = self.queue.ever_sent;
+        let fate = |place, _: &_| {
+            Some(if place < ever_sent { Fate::Unknown } else { Fate::Refused }(reason.clone()))
+        };
+        self.queue.remove_table(table, fate, &mut self.events);
     }
 
     /// Has all rows that are pending sent as merged updates, since the copies behind them may be wrong.
@@ -233,7 +237,14 @@ impl Pushes {
             }
             Refusal::Dropped(table) => self.remove_table(table, &reason),
             Refusal::ShutOut { table, enforced } => {
-                self.queue.remove_table(table, Some(enforced), &reason, &mut self.events)
+                // Earlier pushes may have been logged before the load. This one was not, and so no later one was.
+                let Subject::Push(_, sequence) = subject else { return false };
+                let first = (sequence.0 - self.writer.acknowledged.0 - 1) as usize;
+                let fate = |place, push: &Outgoing| {
+                    let is_shut_out = place >= first && push.claims.get(table).generation() < Some(enforced);
+                    is_shut_out.then(|| Fate::Refused(reason.clone()))
+                };
+                self.queue.remove_table(table, fate, &mut self.events);
             }
             // The stranger may train hundreds of tables, and a refusal names only one.
             Refusal::NotAlone(_) => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use embank_rows::TableId;
-use embank_wire::{Claim, Error, Generation, LogIndex, Part, PerTable, PushedRows, RoundTag, TablePush};
+use embank_wire::{Claim, LogIndex, Part, PerTable, PushedRows, RoundTag, TablePush};
 
 use super::event::{Fate, StreamEvent};
 use crate::config::Handle;
@@ -76,21 +76,17 @@ impl Queue {
         }
     }
 
-    /// Takes a table's rows and rates out of all pushes, or of those under a generation `below` some.
+    /// Takes a table's rows and rates out of the pushes that get a `fate`, given their place.
     pub fn remove_table(
         &mut self,
         table: TableId,
-        below: Option<Generation>,
-        reason: &Error,
+        fate: impl Fn(usize, &Outgoing) -> Option<Fate>,
         events: &mut VecDeque<StreamEvent>,
     ) {
-        for (i, push) in self.pushes.iter_mut().enumerate() {
-            if below.is_some() && push.claims.get(table).generation() >= below {
-                continue;
-            }
-            let fate = if i < self.ever_sent { Fate::Unknown } else { Fate::Refused };
+        for (place, push) in self.pushes.iter_mut().enumerate() {
+            let Some(fate) = fate(place, push) else { continue };
             let removed = push.blocks.extract_if(.., |block| block.push.table == table);
-            events.extend(removed.map(|block| StreamEvent::Settled(block, fate(reason.clone()))));
+            events.extend(removed.map(|block| StreamEvent::Settled(block, fate.clone())));
             if let Some(tag) = &mut push.tag {
                 tag.rates.retain(|&(id, _)| id != table);
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use embank_rows::number;
 use embank_wire::{
     Author, InForecast, LogIndex, Progress, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, Sequence,
-    TableRead, Time, WantedRows,
+    TableRead, Time, WantedRow, WantedRows, WantedRowsBuilder,
 };
 
 use super::backoff::Backoff;
@@ -15,7 +15,7 @@ use super::pushes::Pushes;
 use super::writer::Incarnation;
 use crate::arena::BatchRows;
 use crate::command::Ticket;
-use crate::config::{JobSpec, Table};
+use crate::config::{Handle, JobSpec, Table};
 
 number! {
     /// Counts a stream's reads, from 1.
@@ -104,6 +104,16 @@ impl Reads {
                 *forecast = Some(InForecast { job: job.id(), host: job.host, place });
                 place += question.sections.iter().map(|it| it.rows.ids().len() as u32).sum::<u32>();
             }
+        }
+    }
+
+    /// Has no read say any more that the host has a copy of a row of these `tables`.
+    pub fn forget_versions(&mut self, tables: &[Handle]) {
+        let sections = self.pending.iter_mut().flat_map(|pending| &mut pending.question.sections);
+        for Section { rows, .. } in sections.filter(|section| tables.contains(&section.table.handle)) {
+            let mut plain = WantedRowsBuilder::new(rows.ids().len());
+            rows.iter().for_each(|row| plain.add(WantedRow { held: None, ..row }));
+            *rows = plain.finish(rows.format());
         }
     }
 

@@ -34,12 +34,13 @@ impl Pushes {
         }
     }
 
-    /// Gives the open round the `claims` that its hosts have agreed on. So it does for the rows that did not fit in it.
-    pub fn reclaim_round(&mut self, claims: &PerTable<Claim>) {
-        let of_round = self.queue.pushes.iter_mut().skip_while(|push| push.tag.is_none());
-        for push in of_round.filter(|push| push.blocks.iter().all(|block| !block.push.rows.is_overwrite())) {
-            push.claims = claims.clone();
-        }
+    /// Gives the pushes that were made under the `old` claims the `new` ones, on which the round's hosts have agreed.
+    pub fn replace_claims(&mut self, old: &PerTable<Claim>, new: &PerTable<Claim>) {
+        self.queue
+            .pushes
+            .iter_mut()
+            .filter(|push| push.claims == *old)
+            .for_each(|push| push.claims = new.clone());
     }
 
     /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.

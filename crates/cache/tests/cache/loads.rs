@@ -108,7 +108,7 @@ fn a_reader_that_is_cut_off_at_its_first_update_is_refused_until_it_reopens_the_
         rig.try_flush(0);
         rig.wait(Duration::from_secs(5));
         let stats = rig.workers[0].stats();
-        assert_eq!(stats.updates_refused + stats.updates_unknown, 100);
+        assert_eq!((stats.updates_refused, stats.updates_unknown), (100, 0));
         reopen(&mut rig, 0);
         train_on(&mut rig);
         assert_eq!(versions(&rig), [Version(1); 100]);
