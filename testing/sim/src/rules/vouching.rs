@@ -24,7 +24,9 @@ pub(crate) struct Vouching {
 struct Copies {
     /// The latest entry that the host has heard of.
     heard: LogIndex,
-    /// The last entry that was not vouched for, and the rows that have been read since with no copy named.
+    /// The latest that it has been warned of.
+    warned: Option<LogIndex>,
+    /// The latest that it had heard of before that warning, and the rows that have been read since with no copy named.
     unvouched: Option<(LogIndex, BTreeSet<(TableId, RowId)>)>,
 }
 
@@ -33,7 +35,7 @@ impl Vouching {
         let RequestBody::Read(read) = &request.body else { return };
         self.reads.insert((via, request.shard, read.id), request.seen);
         let unvouched = self.copies.get(&(cache, request.shard)).and_then(|it| it.unvouched.as_ref());
-        // While the host shows the same entry, the answer will warn it again.
+        // Until the host shows a later entry, it may not have got round to the warning.
         let Some((_, fresh)) = unvouched.filter(|(at, _)| *at < request.seen.position) else { return };
         for wanted in &read.tables {
             for row in wanted.rows.iter().filter(|row| row.held.is_some()) {
@@ -69,7 +71,9 @@ impl Vouching {
         counters: &mut Counters,
     ) {
         let copies = self.copies.entry((cache, reply.shard)).or_default();
-        if reply.news.unvouched == Some(copies.heard) {
+        let is_news = reply.news.unvouched > copies.warned;
+        copies.warned = copies.warned.max(reply.news.unvouched);
+        if is_news && reply.at.position > copies.heard {
             count(counters, "positions that were not vouched for", 1);
             copies.unvouched = Some((copies.heard, BTreeSet::new()));
         }
