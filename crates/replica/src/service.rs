@@ -11,8 +11,7 @@ use embank_rows::{TableId, mix};
 use embank_shard::LogEntry;
 use embank_wire::status::ExpiryLag;
 use embank_wire::{
-    Attempt, Author, Catalog, ClusterId, Fingerprint, JobId, Read, ReadKind, Refusal, Request, RequestBody,
-    Time,
+    Attempt, Author, Catalog, ClusterId, Fingerprint, JobId, Read, Refusal, Request, RequestBody, Time,
 };
 
 use crate::Core;

@@ -13,9 +13,8 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
 use embank_wire::{
-    ClusterId, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, RemovalCause,
-    ReplyBody, Request, RequestBody, RequestId, Sequence, ServerId, Staleness, TableInfo, TablePush, Time,
-    WriterId,
+    ClusterId, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, Refusal, RemovalCause, ReplyBody,
+    Request, RequestBody, RequestId, Sequence, ServerId, TableInfo, TablePush, Time, WriterId,
 };
 
 const TABLE: TableId = TableId(1);

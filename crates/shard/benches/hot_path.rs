@@ -10,8 +10,8 @@ use std::time::Instant;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::{Loader, LogEntry, Preview, Round, RowBlock, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, RequestId, Sequence, Staleness,
-    Step, TableInfo, TablePush, TableRead, WantedRow, WantedRowsBuilder, WriterId,
+    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, RequestId, Sequence, Step,
+    TableInfo, TablePush, TableRead, WantedRow, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);

@@ -8,8 +8,8 @@ use embank_link::{Link, Security};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec};
 use embank_wire::control::{Answer, Call};
 use embank_wire::{
-    Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody,
-    RequestId, Role, Routes, Sequence, TableInfo, TablePush, TableRead, WantedRowsBuilder, WriterId,
+    Push, PushedRow, PushedRowsBuilder, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
+    Role, Routes, Sequence, TableInfo, TablePush, TableRead, WantedRowsBuilder, WriterId,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -180,12 +180,16 @@ impl Table {
         for id in ids.map(RowId) {
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0);
         }
-        self.request(RequestBody::Push(Push {
-            writer,
-            sequence: Sequence(sequence),
-            tag: None,
-            tables: vec![TablePush { table: self.info.id, rows: rows.finish() }],
-        }))
+        self.request(RequestBody::Push(
+            Push {
+                writer,
+                sequence: Sequence(sequence),
+                tag: None,
+                tables: vec![TablePush { table: self.info.id, rows: rows.finish() }],
+                author: Default::default(),
+            },
+            Default::default(),
+        ))
     }
 
     /// A read of row 0, `times` over, that waits for a writer's push number `after`.

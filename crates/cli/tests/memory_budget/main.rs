@@ -10,7 +10,7 @@ use embank_link::Link;
 use embank_rows::{Format, MAX_DIM, Optimizer};
 use embank_wire::activity::{Activity, WorkerReport};
 use embank_wire::control::Call;
-use embank_wire::{Full, JobId, Part, Refusal, Reply, ReplyBody, RequestBody, RoundTag, Step, WriterId};
+use embank_wire::{Full, JobId, Part, Refusal, Reply, ReplyBody, RequestBody, RoundTag, WriterId};
 use rustix::process::Signal;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};

@@ -249,8 +249,8 @@ mod tests {
     use embank_rows::{Format, RowId, ShardId, TableId};
     use embank_wire::{
         ClusterId, History, JobId, MAX_REQUEST_FRAME_BYTES, Part, Push, PushedRow, PushedRowsBuilder, Read,
-        ReadKind, RequestBody, RequestId, RoundTag, Sequence, Step, TablePush, TableRead, WantedRowsBuilder,
-        WriterId, frame,
+        RequestBody, RequestId, RoundTag, Sequence, Step, TablePush, TableRead, WantedRowsBuilder, WriterId,
+        frame,
     };
 
     use super::*;

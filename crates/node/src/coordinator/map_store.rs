@@ -343,7 +343,7 @@ mod tests {
     #[test]
     fn hidden_copies_of_tables_take_little_room_and_come_back_as_they_were() {
         use embank_rows::{Init, Optimizer, TableId, TableSpec};
-        use embank_wire::{Retention, Staleness, TableInfo};
+        use embank_wire::TableInfo;
 
         let register = Memory::default();
         let mut store = open(&register);

@@ -1,7 +1,7 @@
 //! A snapshot of changes finds every changed row without looking at the others.
 
 use embank_rows::RowId;
-use embank_shard::{LogEntry, Shard};
+use embank_shard::Shard;
 use embank_wire::{LogIndex, Staleness};
 
 use crate::{Logged, SGD, TABLE, config, push};

@@ -2,7 +2,7 @@
 
 use embank_planted::Bug;
 use embank_rows::RowId;
-use embank_shard::{Loader, LogEntry, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
+use embank_shard::{Loader, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
 use embank_store::{Command, Completion, Damaged, Disk, DiskConfig, Fs, Record, Save, SimFs};
 use embank_wire::{Epoch, LogIndex, Staleness, WriterId};
 use rand::rngs::SmallRng;
