@@ -72,7 +72,9 @@ impl Process {
                 }
                 let member = report.member;
                 core.handle_report(now, *report);
-                core.handle_dialled(member, !env.cuts.contains(&(host, from)));
+                let is_reached = !env.cuts.contains(&(host, from)) && !env.undiallable.contains(&from);
+                env.count("dials that failed", (!is_reached).into());
+                core.handle_dialled(member, is_reached);
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }
@@ -144,9 +146,13 @@ impl Process {
             }
             decision.next
         });
-        // The operator's call is repeated for ever, and must never create a cluster over a map that was lost.
+        // The operator's call is repeated until a scenario ends it, and must never create a cluster over a map that was lost.
         let init = Change::Init { cluster: env.cluster() };
-        let created = if core.map().is_blank() { core.change(now, &init).ok().flatten() } else { None };
+        let created = if core.map().is_blank() && env.calls_init {
+            core.change(now, &init).ok().flatten()
+        } else {
+            None
+        };
         let Some(next) = requested.or(created).or_else(|| core.decide(now)) else {
             return (now >= self.next_load).then_some(Message::Load);
         };
@@ -179,6 +185,10 @@ pub(crate) fn serve_store(map: &mut Arc<ClusterMap>, input: Input, env: &mut Env
     if let Message::Swap { expected, next } = message
         && expected == *map
     {
+        if map.is_blank() && !next.is_blank() && next.cluster == map.cluster {
+            assert!(env.calls_init, "created: a cluster that nobody has asked for");
+            env.count("clusters created", 1);
+        }
         describe(map, &next, env);
         *map = next;
     }

@@ -106,6 +106,8 @@ pub(crate) struct Env {
     pub cuts: BTreeSet<(Host, Host)>,
     /// Nobody can connect to these. They still reach the coordinators, and hear their answers.
     pub undiallable: BTreeSet<Host>,
+    /// Whether an operator is asking for the cluster to be created.
+    pub calls_init: bool,
     pub mishaps: f64,
     /// The share of packets that the network drops. TCP sends them again, and holds up all behind them meanwhile.
     pub packet_loss: f64,
@@ -156,6 +158,7 @@ impl Env {
             rules: Rules::default(),
             loaders: Loaders::default(),
             undiallable: BTreeSet::new(),
+            calls_init: true,
             removals: None,
             retention: None,
             rival: None,

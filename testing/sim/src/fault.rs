@@ -51,6 +51,8 @@ pub enum Fault {
     Mend(Vec<(Host, Host)>),
     /// Puts an old or a blank map into the store, as when that is restored from a backup or emptied.
     SetMap(Arc<ClusterMap>),
+    /// Has the operator go on asking for the cluster to be created, as from the start, or stop.
+    CallInit(bool),
     /// Asks every coordinator, once, to write the servers' map back.
     RewriteMap,
     /// Makes the network drop this share of its packets.

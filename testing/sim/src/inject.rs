@@ -66,6 +66,7 @@ impl World {
                 env.wake(host, Duration::ZERO);
             }
             Fault::SetMap(map) => self.map = map,
+            Fault::CallInit(calls) => env.calls_init = calls,
             Fault::RewriteMap => {
                 self.coordinators.iter_mut().flatten().for_each(|process| process.should_rewrite = true)
             }

@@ -84,7 +84,7 @@ fn a_worker_that_sleeps_through_a_load_is_shut_out_until_it_reopens() {
         wait(&mut world, |world| world.counters().contains_key("tables reopened after a load"));
         world.run_for(seconds(2.0));
         let lost = world.updates_lost();
-        assert_ne!(lost, (0, 0));
+        assert!(matches!(lost, (1.., 0)), "its updates are refused, and not in doubt: {lost:?}");
         assert!(trains(&mut world, 3.0) && world.updates_lost() == lost);
         world.finish();
     });

@@ -4,6 +4,7 @@ mod authors;
 mod expiry;
 mod failure_detection;
 mod jobs;
+mod joining;
 mod loads;
 mod no_room;
 mod old_map;
