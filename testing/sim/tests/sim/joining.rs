@@ -3,7 +3,7 @@
 use embank_placement::ClusterMap;
 use embank_planted::Bug;
 use embank_sim::Host::{Coordinator, Server, Worker};
-use embank_sim::{DiskFault, Fault, Plan, Stop, World};
+use embank_sim::{Fault, Plan, Stop, World};
 
 use crate::seeds::map_seeds;
 use crate::staging::{SEEDS, seconds, stage, trains, wait};
