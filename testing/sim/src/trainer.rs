@@ -316,6 +316,9 @@ impl Trainer {
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
                 attempt.check_stats(Some(caller), env);
             }
+            (&Action::Evict(table), _) => {
+                attempt.tables[table].1.iter().for_each(|it| rules::evict(attempt.id(), it.info.id, env))
+            }
             (Action::Reopen, _) => {
                 env.count("tables reopened after a load", 1);
                 for table in attempt.tables.iter().flat_map(|it| &it.1) {

@@ -26,6 +26,8 @@ pub(super) struct Authors {
     late_pushes: BTreeMap<(ShardId, WriterId), BTreeMap<TableId, Sequence>>,
     /// The caches that have had the acknowledgement of such a push.
     must_warn: BTreeSet<(CacheId, TableId)>,
+    /// Those that have handed a table over to another cache, and so expect its writes.
+    pub evicted: BTreeSet<(CacheId, TableId)>,
 }
 
 /// Those whose writes are no outside writes to each other.
@@ -160,7 +162,10 @@ impl Authors {
         let counts =
             !env.oracle.expects_drops && !env.transcript.is_cut && env.plan.training != Training::FreeRunning;
         assert!(
-            has_warned || !counts || !self.must_warn.contains(&(cache, table)),
+            has_warned
+                || !counts
+                || self.evicted.contains(&(cache, table))
+                || !self.must_warn.contains(&(cache, table)),
             "unwarned: {cache:?} has trained table {table} after an outside write, and counts none"
         );
     }

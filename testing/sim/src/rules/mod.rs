@@ -78,6 +78,11 @@ pub(crate) fn show_rows(cache: CacheId, table: &TableInfo, ids: &[RowId], env: &
     }
 }
 
+/// Notes that a cache has been told that another is about to train a table.
+pub(crate) fn evict(cache: CacheId, table: TableId, env: &mut Env) {
+    env.rules.authors.evicted.insert((cache, table));
+}
+
 /// Checks a request as it leaves its cache.
 pub(crate) fn send(cache: CacheId, via: ConnectionId, request: &Request, env: &mut Env) {
     if env.oracle.expects_loss {
