@@ -1,19 +1,31 @@
 """The status and the metrics say how far expiry lags, and which host holds it back."""
 
 import re
+import signal
+import sys
 from pathlib import Path
 
-import embank
 from harness import Cluster, free_port, wait_until
 from harness.cluster import http_get
-from known_issues import IDS, counting_table, ones
+from known_issues import running
+
+PAUSING_HOST = """
+import signal, sys, embank
+client = embank.connect(sys.argv[1])
+table = client.table("counts", dim=1, retention=embank.Retention(ttl=32))
+job = client.job('the "slow" one', tables=[table])
+job.step([(table, [7], [[1.0]])])
+job.drain()
+signal.raise_signal(signal.SIGSTOP)
+signal.pause()
+"""
 
 
-def test_a_host_that_holds_updates_is_named_until_it_delivers_them(tmp_path: Path) -> None:
+def test_a_paused_host_is_named_until_it_goes_on(tmp_path: Path) -> None:
     metrics = f"127.0.0.1:{free_port()}"
     with (
         Cluster(tmp_path, 2, 2, coordinator_flags=["--metrics-listen", metrics]) as cluster,
-        embank.connect(cluster.address, cache=embank.CacheConfig(flush_interval=3600)) as client,
+        running(sys.executable, "-c", PAUSING_HOST, cluster.address) as host,
     ):
 
         def lags() -> list[dict]:
@@ -25,10 +37,6 @@ def test_a_host_that_holds_updates_is_named_until_it_delivers_them(tmp_path: Pat
             )
             return float(value)
 
-        table = counting_table(client, retention=embank.Retention(ttl=32))
-        job = client.job('the "slow" one')
-        table.lookup(IDS)
-        job.step([(table, IDS, ones(len(IDS), 1))])
         lag, *_ = wait_until(lambda: [lag for lag in lags() if lag["lag_ms"] >= 1000], "expiry lags")
         assert lag["table"] == "counts" and 'the "slow" one' in lag["host"]
         assert re.search(
@@ -37,7 +45,7 @@ def test_a_host_that_holds_updates_is_named_until_it_delivers_them(tmp_path: Pat
         assert seconds("embank_expiry_lag_seconds") >= 1
         assert seconds(r'embank_expiry_host_lag_seconds\{host=".*the \\"slow\\" one.*"\}') >= 1
 
-        job.drain()
-        wait_until(lambda: not lags(), "expiry has caught up", 15)
+        host.send_signal(signal.SIGCONT)
+        wait_until(lambda: not lags(), "expiry has caught up")
         assert "EXPIRY LAG" not in cluster.run("status")
         assert seconds("embank_expiry_lag_seconds") == 0
