@@ -64,9 +64,7 @@ impl MetricsPage<'_> {
     ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, kind)?;
         for (key, value) in series {
-            // The library escapes nothing, and a worker chooses its own name.
-            let escaped = key.to_string().replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-            let labels = [(label, escaped)];
+            let labels = [(label, key.to_string())];
             let one = family.encode_family(&labels)?;
             match kind {
                 MetricType::Counter => ConstCounter::new(value.float()).encode(one)?,
