@@ -131,7 +131,9 @@ def was_loaded_by_this_version(table: Table, now: Fingerprint) -> bool:
 
     That version's own loads may count as ``overwrites``, but they shut nobody out.
     """
-    return bool(now.overwrites and now.origin and table.client._connect().last_load(now.origin[1], 0)[0])
+    return bool(
+        now.overwrites and table.client._connect().enforced_generation(table.client.table(table.name)._open())
+    )
 
 
 def require_same(table: Table, saved: Fingerprint) -> None:

@@ -226,11 +226,6 @@ def is_in_step_with_others(tables: Sequence[Table]) -> bool:
     return any(job.synchronous and job.hosts * job.trainers > 1 for job in jobs)
 
 
-def admits_late_trainers(job: Job) -> bool:
-    """Whether a trainer that this one waits for may come, and load, after this one's first step."""
-    return job not in _OF_OPTIMIZERS and job.trainers * (job.hosts if job.synchronous else 1) > 1
-
-
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:
     """A restored table is a new one, which would be outside the job."""
     for table in tables:

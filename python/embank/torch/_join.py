@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 
 from torch.distributed.algorithms.join import JoinHook
@@ -31,9 +31,7 @@ class EmptySteps(JoinHook):
         membership: Membership,
         exchange: Exchange | Vote,
         modules: Sequence[TableModule],
-        before_step: Callable[[], None],
     ) -> None:
-        self._before_step = before_step
         self._membership, self._exchange, self._modules = membership, exchange, modules
         self._thread: threading.Thread | None = None
         self._clipping: threading.Thread | None = None
@@ -44,7 +42,6 @@ class EmptySteps(JoinHook):
         if self._error:
             raise self._error
         job = self._membership.open_job()
-        self._before_step()
         if self._clipping is None:
             self._is_over.clear()
             self._clipping = threading.Thread(target=self._keep_clipping, name="embank-clip", daemon=True)

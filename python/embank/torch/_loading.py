@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import sys
-import time
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -15,15 +14,15 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from embank import Conflict, HistoryChanged, Job, Table, TableDropped
+from embank import HistoryChanged, Job, Table, TableDropped
 from embank._batch import as_weights
+from embank._generations import _wait_for_other_jobs
 from embank.torch import _anchor, _handed_out
 from embank.torch._fingerprint import RowsMismatch
 from embank.torch._fsdp import stepped_anchor
 from embank.torch._job import Membership
 from embank.torch._past import past_of
 from embank.torch._sharded import is_sharded
-from embank.torch._shutting_out import shut_others_out, taking_part
 from embank.torch._weight import Weight
 
 _DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
@@ -224,7 +223,7 @@ def _meet(
     ranks.on_all(prepare)
     with ExitStack() as stack:
         for it in tables + others:
-            stack.enter_context(taking_part(it))
+            stack.callback(it._rejoin)
         ranks.on_all(write)
     ranks.on_all(drop_copies)
     counts = Counter[str | None]()
@@ -264,7 +263,8 @@ def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
         write, count = _prepare(weight, rows), len(differing_ids(weight, rows))
     finally:
         meet()  # Nobody writes before all have looked.
-    with taking_part(weight.table):
+    with ExitStack() as stack:
+        stack.callback(weight.table._rejoin)
         try:
             if job.host == job.trainer == 0:
                 write()
@@ -290,36 +290,17 @@ def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
         )
     _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
 
+    def differences() -> tuple[np.ndarray, np.ndarray]:
+        changed = differing_ids(weight, rows)
+        return changed.numpy(), as_weights(rows[changed])
+
     def write() -> int:
-        changed = ids
         if weight.owner()._value.is_checked:
-            with taking_part(table):
-                # The servers may have lost sight of some survivors. From here on their gradients are refused.
-                for _ in range(2):  # Whoever sees the second on one shard finds the first on all.
-                    table.client._connect().fence(table.name)
-                past_of(table).owes_shut_out = True
-                has_optimizer = weight.owner()._gradients.has_optimizer
-                if len(ids) or has_optimizer or len(changed := differing_ids(weight, rows)):
-                    shut_others_out(table)
-                    changed = differing_ids(weight, rows)
-        table.overwrite(changed.numpy(), as_weights(rows[changed]))
-        return len(changed)
+            return table._load(differences, trains=weight.owner()._gradients.has_optimizer)
+        table.overwrite([], [])
+        return 0
 
     return write
-
-
-def _wait_for_other_jobs(table: Table) -> None:
-    """The survivors of a crashed job deliver the gradients that they hold, and that must come first."""
-    client, own = table.client, table.job.name if table.job else None
-    deadline = time.monotonic() + client._options["timeout"]
-    while client._connect().is_held(table.name, own):
-        if time.monotonic() > deadline:
-            raise Conflict(
-                f"another job may still hold gradients for the table {table.name!r}, which would land on the "
-                "rows that load_state_dict() gives it. Load again once that job has drained or its processes "
-                'have gone, or shut it out with convert(if_exists="replace") or resume(tables="roll back").'
-            )
-        time.sleep(0.05)
 
 
 def differing_ids(weight: Weight, rows: Tensor) -> Tensor:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
@@ -14,15 +13,16 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
-from embank import Batch, Client, Error, Job, Table
+from embank import Batch, Client, Job, Table
 from embank._client import TrackedUpdates
-from embank.torch import _ddp, _fsdp, _handed_out, _shutting_out  # noqa: F401 (`_ddp` only sets hooks)
+from embank.torch import _ddp, _fsdp, _handed_out  # noqa: F401 (`_ddp` only sets hooks)
 from embank.torch._anchor import WeightError, agree_on_tags, put_back
 from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
 from embank.torch._device import download
 from embank.torch._exchange import Exchange
 from embank.torch._finetuning import follow_rates, watch_finetuning
+from embank.torch._fingerprint import RowsMismatch
 from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
@@ -300,7 +300,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for client in self._to_flush():
             if job := self._job_on(client):
                 job.drain()
-                _shutting_out.date_training(job.tables)
             else:
                 client.flush([it for it in self.tables if it.client is client])
 
@@ -323,7 +322,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "divide_by_initial_world_size=False. Leave that option out."
             )
         exchange = (self._early and self._early.vote) or self._exchange
-        return EmptySteps(self._membership, exchange, self._owners, self._date_for_other_trainers)
+        return EmptySteps(self._membership, exchange, self._owners)
 
     @property
     def join_device(self) -> torch.device:
@@ -345,8 +344,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _begin_training(self) -> None:
         for table in (it for it in self.tables if it.name in self._loadable):
-            _shutting_out.shut_others_out(table)
-            table._rejoin()
+            if not table._enforce_load():
+                raise RowsMismatch(
+                    f"the table {table.name!r} has been trained since this model's state dict was loaded, so "
+                    "its rows no longer belong with the dense weights. Load the state dict again."
+                )
+        for table in self.tables:
+            table._open().set_generation(None)
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         self.state = dense.state
@@ -467,11 +471,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 rates.append(rate)
         self._client = _only_client(tables) or self._client
         self._trained_clients.update(it.client for it in tables)
-        _shutting_out.note_arrival(it for it in self.tables if it.name in self._loadable)
-        _shutting_out.before_step(
-            it for it in zip(tables, batches, strict=True) if it[0].name in self._loadable
-        )
-        self._date_for_other_trainers()
         before_push(tables)
         updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
         job = self._job_on(self._client)
@@ -487,16 +486,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             if updates.receipts or (job and job._native.handovers() != handovers):
                 self._forget_gradients()
             raise
-        if job and handovers == 1:  # Its second step has waited for all of the job's trainers.
-            with suppress(Error):  # The step is taken, so it must not fail. The next one asks again.
-                _shutting_out.date_training(job.tables)
-
-    def _date_for_other_trainers(self) -> None:
-        trained = (table for it in self._owners if it.anchor.requires_grad for table in it.tables)
-        _shutting_out.date_for_other_trainers(filter(self._is_small_and_shared, trained))
-
-    def _is_small_and_shared(self, table: Table) -> bool:
-        return table.name in self._loadable and (not self._membership or self._membership.is_shared(table))
 
     def _job_on(self, client: Client) -> Job | None:
         if self._membership:

@@ -35,10 +35,6 @@ class Past:
     """The id that the table got in that restore."""
     resumed: str | None = None
     """The id of the save that ``resume`` has loaded, until the next step or restore."""
-    owes_shut_out: bool = False
-    """Whether a load has spared the table's other trainers, since it changed no row and came to only read."""
-    may_have_missed_load: bool = False
-    """Whether the next step must ask. The cache of the job after a save does not know of the one before."""
     last_move: tuple[int, tuple[int, int]] | None = None
     """After the last step or load of rows, which moves dense weights too: ``changes``, and which table."""
     stepped: tuple[int, int] | None = None

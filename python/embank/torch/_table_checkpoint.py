@@ -25,7 +25,6 @@ from embank.torch._job import (
 from embank.torch._past import origins, past_of
 from embank.torch._ranks import Ranks
 from embank.torch._save_folder import local_path
-from embank.torch._shutting_out import refuse_if_shut_out
 from embank.torch._table_module import TableModule, table_modules
 
 _MOMENTS = "; at "
@@ -73,7 +72,7 @@ def save_rows(
         with between_jobs(modules):
             ranks.on_all(lambda: client.flush(tables), is_long=True)
             checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
-            ranks.on_all(lambda: refuse_if_shut_out(tables))
+            ranks.on_all(lambda: [table._check_generation() for table in tables])
         assert checkpoint is not None
         # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
         details = (
