@@ -1,0 +1,23 @@
+# Pinning what earlier releases stored
+
+Protocol 6 retired three kinds of log entry and several fields. The only real old folder in the tests was of format 4, with one server and no extents, checkpoints or exports.
+A misread of anything else would have passed every round trip.
+
+| Option | Outcome |
+|---|---|
+| Build the old releases in CI | About a minute each on 32 cores, for bytes that never change |
+| Encode old entries by hand | Tests what we believe the old release wrote |
+| **Keep what they really wrote, and what they made of it** | Chosen: 134 and 150 KiB, and about 8 s for all tests |
+
+`tests/cluster/earlier/write.py` runs under the old release. It trains, expires, evicts, deletes and loads, and then kills all nodes. It restarts a copy with that same release, and
+records the rows, their counts, and the rows after one more step. That step is the only way to see the optimizer's state from outside. The test asks for the same bits.
+
+A replica writes extents only after 128 MiB of log, so the script pushes zeros until then. Those vanish in the archive, but unpacked to about 570 MB, most of it used-up log files
+kept for reuse. The archive keeps one of those, and unpacks to 270 MiB. Python's `tarfile` took 40 s over that in its streaming mode, and about a second otherwise.
+
+## Files that people make
+
+An import gave rows the ids 0, 1, 2 whenever a file's tensor of ids was not called `ids`. Now any tensor that could hold ids stops it, with the two ways to say what was meant.
+Guessing the only integer tensor would be wrong for a file with counts in it. For the same reason, int8 weights are read only from a file with exactly an export's tensors.
+
+Token, certificate and key files were tried with other line endings and spacing, and all read the same. A reformatted manifest or index fails its checksum, and the message now says that this is a cause.
