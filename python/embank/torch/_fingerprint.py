@@ -131,9 +131,8 @@ def was_loaded_by_this_version(table: Table, now: Fingerprint) -> bool:
 
     That version's own loads may count as ``overwrites``, but they shut nobody out.
     """
-    return bool(
-        now.overwrites and table.client._connect().enforced_generation(table.client.table(table.name)._open())
-    )
+    opened = table.client.table(table.name)._open()
+    return bool(now.overwrites and table.client._connect().enforced_generation(opened))
 
 
 def require_same(table: Table, saved: Fingerprint) -> None:

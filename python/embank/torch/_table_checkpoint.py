@@ -72,7 +72,7 @@ def save_rows(
         with between_jobs(modules):
             ranks.on_all(lambda: client.flush(tables), is_long=True)
             checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
-            ranks.on_all(lambda: [table._check_generation() for table in tables])
+            ranks.on_all(lambda: _refuse_if_shut_out(tables))
         assert checkpoint is not None
         # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
         details = (
@@ -216,6 +216,11 @@ def _to_roll_back(
                 f"in trains={sorted(own & names)}. The others stay as they are."
             )
     return own & names
+
+
+def _refuse_if_shut_out(tables: Sequence[Table]) -> None:
+    for table in tables:
+        table._check_generation()
 
 
 def _refuse_changes(modules: Sequence[TableModule]) -> None:
