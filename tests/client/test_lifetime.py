@@ -209,6 +209,7 @@ def test_a_flush_that_fails_with_nobody_to_tell_sets_the_exit_status(tmp_path, e
         train = f"""if True:
             import embank, os, signal
             table = embank.connect({cluster.address!r}, timeout=3).table("t", dim=1)
+            table.read([0])
             os.kill({cluster.servers[0].pid}, signal.SIGKILL)
             table.update([1], [[1]])
         """
@@ -257,6 +258,7 @@ def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(
         embank.connect(cluster.address, timeout=3, cache=NO_CACHE) as client,
     ):
         table = new_table(client, staleness=embank.Staleness(write_bound=1))
+        table.read([0])  # A first update waits until the client has heard the table's generation.
         cluster.servers[0].pause()
         table.update(EVERY_SHARD, ONES)
         for call in lambda: table.update(EVERY_SHARD, ONES), lambda: table.lookup([1000]), table.flush:
@@ -267,6 +269,15 @@ def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(
         cluster.servers[0].resume()
         wait_until(lambda: table.stats().updates_pending == 0, "the retries get through")
         assert client.table_stats(table.name) == (100, 100)
+
+
+def test_a_client_that_has_heard_from_no_shard_accepts_no_update(tmp_path, new_table):
+    with Cluster(tmp_path, servers=1, shards=2) as cluster, embank.connect(cluster.address, timeout=3) as client:
+        table = new_table(client)
+        cluster.servers[0].kill()
+        with pytest.raises(embank.Unavailable, match=r"shard \d"):
+            table.update(EVERY_SHARD, ONES)
+        assert table.stats().updates_accepted == 0
 
 
 def test_closing_without_a_cluster_counts_what_is_lost(tmp_path, new_table):
@@ -289,6 +300,7 @@ def test_ctrl_c_ends_a_blocked_call_which_did_not_hold_the_gil(tmp_path, call):
             import threading
             with embank.connect({cluster.address!r}, timeout=1e9) as client:
                 table = client.table("t", dim=1)
+                table.read([0])
                 print("open", flush=True)
                 input()
                 table.update([2], [[1]])
