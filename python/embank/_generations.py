@@ -81,13 +81,34 @@ def reset_state(table: "Table") -> None:
 
 def check(table: "Table") -> None:
     """Raise if this client has been shut out. A push finds that out by itself, but a save makes none."""
-    own = table._open().generation()
-    if own is not None and own < table.client._connect().enforced_generation(table._open()):
+    if _is_shut_out(table):
         raise Conflict(
             f"another process has loaded a state dict into the table {table.name!r}, or reset or restored "
             "it, since this one began to train it. So its rows no longer belong with this model. Load a "
             "state dict here too, or make a new embank.torch.Optimizer to train on from those rows."
         )
+
+
+def discard_refused_updates(table: "Table") -> None:
+    """For a worker that asks to go on from other rows, and so has no use for its gradients of the old ones."""
+    if _is_shut_out(table):
+        _is_accepted(table.flush)
+
+
+def _is_shut_out(table: "Table") -> bool:
+    own = table._open().generation()
+    return own is not None and own < table.client._connect().enforced_generation(table._open())
+
+
+def _is_accepted(write: Callable[[], None]) -> bool:
+    """Return false if the shards refuse its generation."""
+    try:
+        write()
+    except UpdatesLost as lost:
+        if isinstance(lost.reason, Conflict):
+            return False
+        raise
+    return True
 
 
 def _try_to_enforce(table: "Table", generation: int) -> bool:
@@ -103,13 +124,7 @@ def _write(table: "Table", differences: Differences, generation: int) -> int | N
     """Count the rows that were set, unless a later load has overtaken this one."""
     table._open().set_generation(generation)
     ids, values = differences()  # Only now can no earlier gradient change them.
-    try:
-        table.overwrite(ids, values)
-    except UpdatesLost as lost:
-        if isinstance(lost.reason, Conflict):
-            return None
-        raise
-    return len(ids)
+    return len(ids) if _is_accepted(lambda: table.overwrite(ids, values)) else None
 
 
 def _join_later_load(table: "Table", differences: Differences, steps: int) -> None:

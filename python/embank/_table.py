@@ -248,6 +248,7 @@ class Table:
         new = self._open()
         if old is not None:
             self._client._connect().forget_if_superseded(old, new)
+        _generations.discard_refused_updates(self)
         self._rejoin()
 
     @contextmanager

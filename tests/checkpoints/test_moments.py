@@ -107,6 +107,20 @@ def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(
         assert (read.read(IDS)[0] == -2).all()
 
 
+def test_reopening_after_such_a_restore_discards_held_updates_as_after_any_other(tmp_path: Path) -> None:
+    with embank.local(cache=HOLDING) as client:
+        step(table := create(client))
+        client.checkpoint(tmp_path)
+        table.update(IDS, 5 * table.lookup(IDS))
+        before = table_id(client)
+        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        assert table_id(client) == before
+        table.reopen()
+        assert (table.lookup(IDS) == -1).all()
+        step(table)
+        assert (table.read(IDS)[0] == -2).all()
+
+
 def test_a_restore_undoes_what_leaves_the_moment_alone(client: embank.Client, tmp_path: Path) -> None:
     step(table := create(client))
     client.checkpoint(tmp_path)
