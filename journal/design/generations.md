@@ -28,6 +28,8 @@ A model tried every interleaving of two loaders on two shards, with a lone worke
   only announces. After one, a host that starts anew has a higher number than its peers, and both are valid. The first draft
   lowered everyone to the lowest settled number. That would shut out a loader because of an idle peer. Now proposals rise
   to the highest, and each settled number is checked by itself.
+- **A host says when it is idle on a table.** At first it just proposed the number that it had heard. If that was the job's, nothing
+  told it that the job trained the table, and after a load it took the new number. Tests with PyTorch ranks found that.
 - **Generations restart with a history.** An accepted loss can empty shard 0, which would then hand out numbers that the
   other shards refuse for ever. No writer survives a change of history, so nothing is left to fence.
 - **The number is a counter, and not shard 0's log position.** A position would be unique for free, but 800 tables that are

@@ -104,7 +104,7 @@ impl Rounds {
         for table in push.table_ids() {
             match claims.get(table) {
                 // A later host of its job may yet bring a higher generation.
-                Claim::Proposed(_) if part != Part::Free => {}
+                Claim::Idle(_) | Claim::Proposed(_) if part != Part::Free => {}
                 claim => shard.check_generation(table, claim.generation().unwrap_or_default())?,
             }
         }

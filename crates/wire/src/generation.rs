@@ -25,6 +25,9 @@ pub enum Claim {
     Proposed(Generation),
     /// It has trained under this one. A higher one would let its old gradients past a load.
     Settled(Generation),
+    /// It has taken none, and this is the highest that it has heard of. It must take one once another host of its
+    /// synchronous job trains the table, or a later load would shut out only a part of the job.
+    Idle(Generation),
 }
 
 impl Claim {
@@ -32,7 +35,9 @@ impl Claim {
     pub fn generation(self) -> Option<Generation> {
         match self {
             Self::None => None,
-            Self::Proposed(generation) | Self::Settled(generation) => Some(generation),
+            Self::Idle(generation) | Self::Proposed(generation) | Self::Settled(generation) => {
+                Some(generation)
+            }
         }
     }
 
@@ -42,7 +47,10 @@ impl Claim {
     pub fn merge(self, other: Self) -> Self {
         match (self, other) {
             (Self::Settled(own), Self::Settled(others)) => Self::Settled(own.min(others)),
-            (Self::Proposed(own), Self::Proposed(others)) => Self::Proposed(own.max(others)),
+            (Self::Idle(own), Self::Idle(others)) => Self::Idle(own.max(others)),
+            (Self::Proposed(own) | Self::Idle(own), Self::Proposed(others) | Self::Idle(others)) => {
+                Self::Proposed(own.max(others))
+            }
             (Self::Settled(_), _) | (_, Self::None) => self,
             (_, Self::Settled(_)) | (Self::None, _) => other,
         }

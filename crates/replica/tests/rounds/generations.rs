@@ -131,6 +131,15 @@ fn a_first_round_is_logged_only_once_every_host_has_taken_the_generation_of_the_
 }
 
 #[test]
+fn an_idle_host_learns_that_its_job_trains_a_table_though_it_has_heard_the_same_generation() {
+    let mut cluster = Cluster::new();
+    let [busy, idle] = cluster.job(1);
+    cluster.step_under(OLD, busy);
+    let told = cluster.step_under(Claim::Idle(Generation(0)), idle);
+    assert_eq!(told[0], Refusal::Disagreed(vec![(TABLE, Claim::Proposed(Generation(0)))]));
+}
+
+#[test]
 fn a_job_whose_hosts_all_came_before_a_load_is_shut_out() {
     let mut cluster = Cluster::new();
     let [first, last] = cluster.job(1);
