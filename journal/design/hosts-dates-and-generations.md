@@ -47,5 +47,9 @@ The simulator found three faults in the first version. A step asked for ever abo
 an empty first step proposed 0 without asking. And a host that left its job while one shard was down pushed to that shard under the
 number from before the agreement, so now the group passes an adopted number on to all partitions.
 
+A fourth was silent, and the PyTorch tests found it. An idle host whose proposal happened to be right was never told that its job
+trains the table. So it took no generation, and its first gradient passed a later load. I had seen that case and judged it harmless.
+Such a host now says that it is idle, and the first round that trains the table is always refused once.
+
 Four synchronous jobs, on all three wires, with shared caches, decay, admission and a table that one host joins late, have the same
 digests as at `ab2880d4`.

@@ -48,6 +48,21 @@ def test_a_job_is_not_shut_out_of_a_table_that_it_has_not_trained(connect, name,
     assert (frozen[0].read(IDS)[0] == 12).all()
 
 
+@pytest.mark.parametrize("member", ["host", "trainer"])
+def test_a_member_is_shut_out_of_a_table_that_only_another_has_trained(join, connect, name, member):
+    busy, idle = tables = [join(**{member: number, f"{member}s": 2}) for number in range(2)]
+    step(busy)
+    idle.job.step()
+    on_all(tables, embank.Job.drain)
+    on_all(tables, embank.Job.close)
+    load(open_table(connect(), name), 10)
+    idle.update(IDS, -ONES)
+    with pytest.raises(embank.UpdatesLost) as lost:
+        idle.flush()
+    assert (lost.value.refused, lost.value.unknown) == (len(IDS), 0)
+    assert (idle.read(IDS)[0] == 10).all()
+
+
 @pytest.mark.parametrize("in_job", [(False, True), (True, False), (True, True)])
 def test_a_client_stays_shut_out_when_its_table_moves_to_another_cache(connect, name, in_job):
     table = open_table(connect(), name)

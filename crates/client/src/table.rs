@@ -85,7 +85,7 @@ impl Table {
     pub fn generation(&self) -> Option<Generation> {
         match self.caches.claim(self.key) {
             Claim::Settled(generation) => Some(generation),
-            Claim::None | Claim::Proposed(_) => None,
+            _ => None,
         }
     }
 

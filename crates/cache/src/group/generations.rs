@@ -116,7 +116,7 @@ impl Generations {
     pub fn for_overwrite(&mut self, rank: Rank, table: Handle) -> Generation {
         match self.claim(rank, table) {
             Claim::Settled(generation) => generation,
-            Claim::None | Claim::Proposed(_) => self.standing(table).heard.unwrap_or_default(),
+            _ => self.standing(table).heard.unwrap_or_default(),
         }
     }
 
@@ -131,8 +131,13 @@ impl Generations {
         let claims = changed.into_iter().map(|table| {
             let Standing { heard, claims } = self.standing(table);
             let latest = heard.unwrap_or_default();
-            let of_host = claims.iter().fold(Claim::Proposed(latest), |all, &(claim, _)| all.merge(claim));
-            if stepped.binary_search(&table).is_ok() {
+            let is_stepped = stepped.binary_search(&table).is_ok();
+            // A shard tells an idle host when another host of its job trains the table, so that all take a generation.
+            let untaken = if is_stepped { Claim::Proposed(latest) } else { Claim::Idle(latest) };
+            let taken =
+                claims.iter().map(|&(claim, _)| claim).filter(|claim| matches!(claim, Claim::Settled(_)));
+            let of_host = taken.fold(untaken, Claim::merge);
+            if is_stepped {
                 let untaken = claims.iter_mut().filter(|(claim, _)| !matches!(claim, Claim::Settled(_)));
                 untaken.for_each(|(claim, _)| *claim = Claim::Settled(latest));
             }

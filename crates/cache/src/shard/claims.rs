@@ -22,7 +22,7 @@ pub(super) fn begin_step(step: &JointStep, state: &mut State) {
         push_held(&state.copies.select(|entry| overtaken.binary_search(&entry.table).is_ok()), state);
     }
     for (table, claim) in &step.claims {
-        state.tables.entry(*table).and_modify(|known| known.claim = claim.merge(known.agreed));
+        state.tables.entry(*table).and_modify(|known| known.claim = *claim);
     }
     if !step.claims.is_empty() {
         publish(state);
@@ -35,7 +35,6 @@ pub(super) fn adopt(agreed: Vec<(TableId, Claim)>, state: &mut State) {
     for (&table, known) in &mut state.tables {
         let Some(&claim) = agreed.get(&known.table.info.id) else { continue };
         known.claim = known.claim.merge(claim);
-        known.is_in_round = true;
         if let Some(generation) = known.claim.generation() {
             state.reports.add(Report::Adopted { table, generation, step: state.step.saturating_sub(1) });
         }
@@ -43,12 +42,11 @@ pub(super) fn adopt(agreed: Vec<(TableId, Claim)>, state: &mut State) {
     republish(state);
 }
 
-/// The same for a `generation` that another shard has told of, perhaps before this one has begun that round.
+/// The same for a `generation` that another shard has told of.
 pub(super) fn follow(table: Handle, generation: Generation, state: &mut State) {
     let Some(known) = state.tables.get_mut(&table) else { return };
-    known.agreed = Claim::Proposed(generation);
-    if matches!(known.claim, Claim::Proposed(own) if own < generation) {
-        known.claim = known.agreed;
+    let merged = known.claim.merge(Claim::Proposed(generation));
+    if std::mem::replace(&mut known.claim, merged) != merged {
         republish(state);
     }
 }
@@ -57,7 +55,7 @@ pub(super) fn follow(table: Handle, generation: Generation, state: &mut State) {
 pub(super) fn close_round(state: &mut State) {
     let mut has_changed = false;
     for known in state.tables.values_mut() {
-        if let (true, Claim::Proposed(generation)) = (std::mem::take(&mut known.is_in_round), known.claim) {
+        if let Claim::Proposed(generation) = known.claim {
             known.claim = Claim::Settled(generation);
             has_changed = true;
         }

@@ -119,7 +119,8 @@ impl ShardCache {
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             Order::AskWhoIsMissing => stream.pushes.ask_who_is_missing(true),
             Order::Step(_) => stream.pushes.ask_who_is_missing(false),
-            Order::Adopt(table, generation) => return claims::follow(table, generation, &mut self.state),
+            // It is carried out once more in its turn, since the step of that round may still be queued.
+            Order::Adopt(table, generation) => claims::follow(table, generation, &mut self.state),
             Order::Date { call, at } => {
                 return watermark.note_call(call, Date { position: stream.seen.position, time: at });
             }
@@ -335,7 +336,11 @@ impl ShardCache {
     fn may_carry_out(&self, order: &Order) -> bool {
         let Stream { pushes, reads, .. } = &self.state.stream;
         match order {
-            Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
+            Order::Lookup { .. }
+            | Order::Cancel(_)
+            | Order::AskWhoIsMissing
+            | Order::Leave
+            | Order::Adopt(..) => true,
             _ if self.plan.is_some() => false,
             // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
             // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
@@ -434,13 +439,13 @@ impl ShardCache {
             Order::AskGenerations { ticket, tables } => {
                 asking::ask_for_generations(Some(*ticket), tables, state)
             }
+            Order::Adopt(table, generation) => claims::follow(*table, *generation, state),
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
             Order::AskWhoIsMissing
             | Order::Leave
             | Order::LeaveNow
             | Order::RowsTaken
-            | Order::Date { .. }
-            | Order::Adopt(..) => {}
+            | Order::Date { .. } => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));

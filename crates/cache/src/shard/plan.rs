@@ -99,7 +99,6 @@ impl Plan {
             return Joint::default();
         };
         known.lr = gradients.lr;
-        known.is_in_round = true;
         let joint = batches.take_joint(gradients, &self.step.finished, &mut self.pinned, state);
         let rows = joint.hot.len() + joint.cold.len();
         if rows > 0 {

@@ -77,10 +77,6 @@ pub(super) struct TableState {
     /// The generation that the shard last named, and the one that the host's updates go under.
     pub announced: Option<Generation>,
     pub claim: Claim,
-    /// What the job's hosts have agreed on with another shard, which no proposal need stay below.
-    pub agreed: Claim,
-    /// Whether the open round is known to train it.
-    pub is_in_round: bool,
     pub solitude: Solitude,
     pub cut: Cut,
     /// How many of a solo host's steps have had gradients for it since its last push.
@@ -231,8 +227,6 @@ impl TableState {
             dirty_rows: 0,
             announced: None,
             claim: Claim::None,
-            agreed: Claim::None,
-            is_in_round: false,
             solitude: Solitude::default(),
             cut: Cut::default(),
             untold_steps: 0,
