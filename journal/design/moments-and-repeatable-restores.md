@@ -26,12 +26,14 @@ moments gets a hash of its cluster, time and log positions. Its counts would not
 
 ## When a restore does nothing
 
-"Skip it if the table is at that moment" was the plan, and is wrong in three ways.
+"Skip it if the table is at that moment" was the plan, and is wrong in four ways.
 
 1. Expiry and eviction leave the moment alone. Whoever restores to undo a mistaken `max_rows` would have got nothing back. So the counts and settings must match too,
    and a table with a `ttl` or `min_count` is always loaded, since its ages have moved.
 2. A survivor of a crashed job may hold gradients that no shard has seen. The replaced table used to refuse them. So the short cut takes a new generation, and then compares again.
 3. A restore of a whole cluster promises a new history. It never takes the short cut.
+4. A program may go on after a restore by opening its table again. That gives a kept table no new generation, and an existing test lost 30,003 updates that way. Letting any opening
+   take a new one would let survivors back in. So `Client.restore` skips only a repeat of a restore. A roll-back, which reopens on all ranks, skips any table that is as saved.
 
 Ranks that restore at the same instant all find the table changed, and each new restore drops the hidden tables of the one before. Letting all fill one hidden table would
 have made each one's clean-up a danger to the others. So those that were displaced wait for the last, whose hidden name shows its checkpoint, and succeed if it does.

@@ -359,9 +359,9 @@ class Client:
         opened again. Tables that the checkpoint lacks keep their rows.
 
         Given the names of some `tables`, it loads only those and starts no new history. Their old handles
-        raise `TableDropped`, as after an import, and the workers of other tables notice nothing. If all of
-        them are still as saved, nothing is loaded: only those who have trained them are shut out, with
-        `Conflict`. So every rank of a job may make the same call.
+        raise `TableDropped`, as after an import, and the workers of other tables notice nothing. Every rank of
+        a job may make the same call. A repeat that finds the tables still as saved loads nothing, and only
+        shuts out those who hold updates for them.
 
         Until this client trains a table that it has restored, it follows another's restore of the same
         checkpoint by itself.
@@ -373,8 +373,8 @@ class Client:
         return self._restore(url, checkpoint, tables, overwrite=overwrite, progress=progress)
 
     def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
-        """With nobody else to spare when the tables are switched, a new history shuts out the old workers."""
-        self._restore(url, checkpoint, tables, overwrite=True, progress=True, new_history_if_alone=True)
+        """Restore these tables unless they are still as saved. All ranks must then `reopen` them."""
+        self._restore(url, checkpoint, tables, overwrite=True, progress=True, is_roll_back=True)
 
     def _restore(
         self,
@@ -384,11 +384,11 @@ class Client:
         *,
         overwrite: bool,
         progress: bool,
-        new_history_if_alone: bool = False,
+        is_roll_back: bool = False,
     ) -> Checkpoint:
         checkpoint = _checkpoints.check_id(checkpoint)
         summary, identity = self._transfers(progress).restore(
-            os.fspath(url), checkpoint, tables, overwrite, new_history_if_alone
+            os.fspath(url), checkpoint, tables, overwrite, is_roll_back
         )
         restored = _checkpoints.parse(summary)
         self._restores.note(restored.tables, identity)

@@ -37,7 +37,7 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
     everyone who has trained the table so far."""
     client, opened = table.client, table._open()
     _wait_for_other_jobs(table)
-    table.flush()
+    _deliver_updates(table)
     before = _moment(table)
     differing = len(differences()[0])
     client._announced_loads.pop(table.name, None)
@@ -70,7 +70,7 @@ def enforce_load(table: "Table") -> bool:
 
 def reset_state(table: "Table") -> None:
     native, opened = table.client._connect(), table._open()
-    table.flush()
+    _deliver_updates(table)
     try:
         generation = native.announce_generation(opened)
         native.enforce_generation(opened, generation)
@@ -93,6 +93,12 @@ def discard_refused_updates(table: "Table") -> None:
     """For a worker that asks to go on from other rows, and so has no use for its gradients of the old ones."""
     if _is_shut_out(table):
         _is_accepted(table.flush)
+
+
+def _deliver_updates(table: "Table") -> None:
+    """A drained job holds none, and a flush would make it count as unrepeatable."""
+    if not (table.job and table.job._drained_at == table.job.next_step):
+        table.flush()
 
 
 def _is_shut_out(table: "Table") -> bool:

@@ -92,7 +92,7 @@ class Transfers:
         checkpoint: int | None,
         tables: Sequence[str] | None,
         overwrite: bool,
-        new_history_if_alone: bool,
+        is_roll_back: bool,
     ) -> tuple[str, int]: ...
     def export(self, name: str, url: str, since: str | None, dtype: str | None) -> int: ...
     def import_file(

@@ -88,7 +88,7 @@ def test_a_restore_gives_the_moment_back_and_its_branch_has_its_own(
         assert not step(table).follows(saved)
 
 
-def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(
+def test_rolling_back_a_table_that_is_as_saved_only_shuts_its_trainers_out(
     client: embank.Client, tmp_path: Path
 ) -> None:
     step(create(client))
@@ -97,7 +97,7 @@ def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(
         held, read = survivor.table("ads"), reader.table("ads")
         held.update(IDS, held.lookup(IDS))
         read.lookup(IDS)
-        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        client._roll_back(str(tmp_path), 1, ["ads"])
         assert table_id(client) == before
         with pytest.raises(embank.UpdatesLost) as lost:
             held.flush()
@@ -107,13 +107,13 @@ def test_restoring_a_table_that_is_as_saved_only_shuts_its_trainers_out(
         assert (read.read(IDS)[0] == -2).all()
 
 
-def test_reopening_after_such_a_restore_discards_held_updates_as_after_any_other(tmp_path: Path) -> None:
+def test_reopening_after_such_a_roll_back_discards_held_updates_as_after_any_other(tmp_path: Path) -> None:
     with embank.local(cache=HOLDING) as client:
         step(table := create(client))
         client.checkpoint(tmp_path)
         table.update(IDS, 5 * table.lookup(IDS))
         before = table_id(client)
-        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        client._roll_back(str(tmp_path), 1, ["ads"])
         assert table_id(client) == before
         table.reopen()
         assert (table.lookup(IDS) == -1).all()
@@ -121,7 +121,22 @@ def test_reopening_after_such_a_restore_discards_held_updates_as_after_any_other
         assert (table.read(IDS)[0] == -2).all()
 
 
-def test_a_restore_undoes_what_leaves_the_moment_alone(client: embank.Client, tmp_path: Path) -> None:
+def test_a_repeated_restore_loads_nothing_until_the_table_is_trained(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    def restored_id() -> int:
+        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        return table_id(client)
+
+    step(create(client))
+    client.checkpoint(tmp_path)
+    assert (first := restored_id()) == restored_id()
+    step(client.table("ads"))
+    assert restored_id() != first
+    assert (client.table("ads").read(IDS)[0] == -1).all()
+
+
+def test_a_roll_back_undoes_what_leaves_the_moment_alone(client: embank.Client, tmp_path: Path) -> None:
     step(table := create(client))
     client.checkpoint(tmp_path)
 
@@ -132,7 +147,7 @@ def test_a_restore_undoes_what_leaves_the_moment_alone(client: embank.Client, tm
 
     for change in evict, lambda: client.table("ads", staleness=embank.Staleness(read_bound=77)):
         change()
-        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        client._roll_back(str(tmp_path), 1, ["ads"])
         assert client.tables() == [table.info]
         assert (client.table("ads").read(IDS)[0] == -1).all()
 

@@ -119,7 +119,10 @@ def test_rows_are_not_saved_as_idle_for_the_time_in_which_a_job_has_held_their_u
         return held
 
     with embank.local(shards=1) as client, ThreadPoolExecutor(2) as pool:
-        update(open_table(client, ttl=3600), IDS)
+        with embank.connect(
+            client.address
+        ) as first:  # An open one's watermark is as old as its last heartbeat.
+            update(open_table(first, ttl=3600), IDS)
         client.table("ads", staleness=embank.Staleness(slack=1, adaptive=False))
         held, _ = pool.map(train, range(2))
         assert saved_time_ms("drained") - held > 1000

@@ -272,7 +272,10 @@ def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(
 
 
 def test_a_client_that_has_heard_from_no_shard_accepts_no_update(tmp_path, new_table):
-    with Cluster(tmp_path, servers=1, shards=2) as cluster, embank.connect(cluster.address, timeout=3) as client:
+    with (
+        Cluster(tmp_path, servers=1, shards=2) as cluster,
+        embank.connect(cluster.address, timeout=3) as client,
+    ):
         table = new_table(client)
         cluster.servers[0].kill()
         with pytest.raises(embank.Unavailable, match=r"shard \d"):

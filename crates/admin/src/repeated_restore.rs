@@ -14,12 +14,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Transfers {
     /// If the tables of the `catalog` are all just as saved, only shuts out their trainers. Returns whether it did.
-    pub(crate) fn keep_if_as_saved(&self, checkpoint: &Checkpoint, catalog: &Catalog) -> Result<bool> {
+    ///
+    /// Those trainers must then call `reopen`, as a roll-back's do. Other programs may just open the tables again. So
+    /// for them only a repeat of a restore counts, whose tables have had no update from anybody.
+    pub(crate) fn keep_if_as_saved(
+        &self,
+        checkpoint: &Checkpoint,
+        catalog: &Catalog,
+        is_roll_back: bool,
+    ) -> Result<bool> {
         let ids = checkpoint.tables.iter().map(|saved| catalog.named(&saved.name).map(|it| it.id));
         let Some(tables) = ids.collect::<Option<Vec<_>>>() else { return Ok(false) };
-        let (operator, history) = (self.operator(), catalog.history);
-        let are_as_saved =
-            || self.all_tables_are(checkpoint, |saved, live| is_as_saved(checkpoint, saved, live));
+        let (operator, history, source) = (self.operator(), catalog.history, checkpoint.identity());
+        let are_as_saved = || {
+            self.all_tables_are(checkpoint, |saved, live| {
+                (is_roll_back || live.stats.origin.checkpoint == source)
+                    && is_as_saved(checkpoint, saved, live)
+            })
+        };
         let keep = || {
             if !are_as_saved()? {
                 return Ok(false);

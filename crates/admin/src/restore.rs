@@ -30,8 +30,8 @@ pub struct RestoreOptions {
     // Turn on: to roll one job back on a shared cluster.
     // Journal: journal/design/convert.md, "Restoring one job".
     /// The names of the only tables to load. These get new ids, which shuts out their old workers, so
-    /// no new history is needed and other tables' workers carry on. If all of them are still as saved, they
-    /// stay, and only get a new generation.
+    /// no new history is needed and other tables' workers carry on. If a restore of this checkpoint has made all of
+    /// them, and they are still as saved, they stay and only get a new generation.
     pub tables: Option<Vec<String>>,
     // Off by default. Gain: live tables need not be dropped first, and stay if the restore fails. Not
     // measured.
@@ -46,8 +46,9 @@ pub struct RestoreOptions {
     // Off by default, since a restore of named tables promises no new history. The roll-back of
     // `embank.torch` turns it on, to shut out a job's old workers. Gain not measured. Journal:
     // journal/bugs/torch/other-jobs-roll-back-fails-a-save.md.
-    /// Start a new history although `tables` are named, if the cluster has no others when they are put in place.
-    pub new_history_if_alone: bool,
+    /// The caller is a job, all of whose ranks will reopen the named `tables`. Those then stay if they are as saved, even
+    /// if they were never restored. Otherwise a new history starts, if the cluster has no other tables.
+    pub is_roll_back: bool,
 }
 
 impl Transfers {
@@ -78,7 +79,7 @@ impl Transfers {
             .collect();
         let new_history = match options.tables {
             None => NewHistory::Always,
-            Some(_) if options.new_history_if_alone => NewHistory::IfAlone,
+            Some(_) if options.is_roll_back => NewHistory::IfAlone,
             Some(_) => NewHistory::Never,
         };
         let swap =
@@ -122,7 +123,7 @@ impl Transfers {
             // A restore of all tables promises a new history, which neither short cut would start.
             if options.tables.is_none() {
                 return self.load_tables(&tables, swap, fill);
-            } else if self.keep_if_as_saved(&checkpoint, &catalog)? {
+            } else if self.keep_if_as_saved(&checkpoint, &catalog, options.is_roll_back)? {
                 return Ok(());
             }
             match self.load_tables(&tables, swap, fill) {

@@ -57,12 +57,10 @@ impl Transfers {
         checkpoint: Option<u64>,
         tables: Option<Vec<String>>,
         overwrite: bool,
-        new_history_if_alone: bool,
+        is_roll_back: bool,
     ) -> PyResult<(String, u64)> {
-        let (transfers, options) = (
-            self.0.get()?,
-            RestoreOptions { checkpoint, tables, overwrite, relay: false, new_history_if_alone },
-        );
+        let (transfers, options) =
+            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false, is_roll_back });
         let restored = with_warnings(py, || transfers.restore(&open(url)?, options))?;
         Ok((json!(restored.summary()).to_string(), restored.identity()))
     }
