@@ -359,9 +359,9 @@ class Client:
         opened again. Tables that the checkpoint lacks keep their rows.
 
         Given the names of some `tables`, it loads only those and starts no new history. Their old handles
-        raise `TableDropped`, as after an import, and the workers of other tables notice nothing. Every rank of
-        a job may make the same call. A repeat that finds the tables still as saved loads nothing, and only
-        shuts out those who hold updates for them.
+        raise `TableDropped`, as after an import, and the workers of other tables notice nothing.
+        Every rank of a job may make the same call. A repeat that finds the tables still as saved loads
+        nothing, and only shuts out those who hold updates for them.
 
         Until this client trains a table that it has restored, it follows another's restore of the same
         checkpoint by itself.

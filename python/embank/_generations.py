@@ -90,7 +90,7 @@ def check(table: "Table") -> None:
 
 
 def discard_refused_updates(table: "Table") -> None:
-    """For a worker that asks to go on from other rows, and so has no use for its gradients of the old ones."""
+    """For a worker that asks to go on from other rows, and so has no use for its old gradients."""
     if _is_shut_out(table):
         _is_accepted(table.flush)
 
