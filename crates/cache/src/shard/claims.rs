@@ -22,7 +22,10 @@ pub(super) fn begin_step(step: &JointStep, state: &mut State) {
         push_held(&state.copies.select(|entry| overtaken.binary_search(&entry.table).is_ok()), state);
     }
     for (table, claim) in &step.claims {
-        state.tables.entry(*table).and_modify(|known| known.claim = *claim);
+        // What is still held is of the same generation, and must not move to a higher one with a new proposal.
+        if let Some(known) = state.tables.get_mut(table).filter(|known| known.dirty_rows == 0) {
+            known.claim = *claim;
+        }
     }
     if !step.claims.is_empty() {
         publish(state);
