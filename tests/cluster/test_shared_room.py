@@ -88,7 +88,8 @@ def test_open_rounds_share_the_memory_budget(tmp_path: Path) -> None:
             writers = [open_writer(job) for job in range(1, jobs + 1)]
             for job, writer in enumerate(writers, 1):
                 first_part = (job, 0, 0, 1, 0)
-                ask(Variant(1, (writer, 1, [first_part], [(table["id"], pushed)])))
+                push, attempt = (writer, 1, [first_part], [(table["id"], pushed)]), ()
+                ask(Variant(1, (push, attempt)))
             peek = Variant(3, (0,))
             ask(*[Variant(3, (1, [writer], 1, False, peek, wanted)) for writer in writers])
             has_burst = within(60, lambda: memory_mib("VmHWM", server.pid) > budget_mib + 1024)
