@@ -36,6 +36,7 @@ A model tried every interleaving of two loaders on two shards, with a lone worke
   loaded one by one would have 800 numbers in every request. Counters stay equal. A draw is a compare-and-set.
 - **Nothing is logged behind an unapplied fence.** That costs one commit's wait for each stage. Before, pushes slipped in, and a
   second entry waited for them.
+- **A full queue of writes still takes one of an operator's.** In the simulator, 40 busy workers kept a fence out for two minutes.
 
 ## Moments
 

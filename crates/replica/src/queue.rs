@@ -41,6 +41,7 @@ pub(crate) struct WriteQueue {
 
 impl WriteQueue {
     /// Takes a write, unless that would exceed `max_bytes`, or twice that for a writer's only one.
+    /// An operator's only one is always taken, or many busy writers could keep a load out for ever.
     pub fn push(&mut self, write: Write, max_bytes: usize) -> Result<(), Refusal> {
         self.arrivals += 1;
         let (writer, order) = match &write.entry {
@@ -54,7 +55,9 @@ impl WriteQueue {
             return Err(Refusal::Gap);
         }
         let limit = if earlier.is_some() && writer != OPENING { max_bytes } else { 2 * max_bytes };
-        if self.bytes > limit && !self.writes.contains_key(&(writer, order)) {
+        let is_exempt =
+            (writer == OPERATORS && earlier.is_none()) || self.writes.contains_key(&(writer, order));
+        if self.bytes > limit && !is_exempt {
             return Err(Refusal::Busy);
         }
         self.newest.push((writer, order));
@@ -151,8 +154,15 @@ mod tests {
     }
 
     #[test]
-    fn even_first_pushes_are_bounded() {
+    fn even_first_pushes_are_bounded_and_leave_room_for_one_operator() {
         let mut queue = WriteQueue::default();
         assert_eq!((1..100).filter(|&writer| offer(&mut queue, writer, 1).is_ok()).count(), 6);
+        let write = || Write {
+            caller: Caller::Operator { ticket: 0 },
+            entry: LogEntry::Epoch,
+            attempt: Attempt::default(),
+            bytes: 100,
+        };
+        assert_eq!([(); 2].map(|()| queue.push(write(), 250)), [Ok(()), Err(Refusal::Busy)]);
     }
 }
