@@ -36,7 +36,9 @@ A model tried every interleaving of two loaders on two shards, with a lone worke
   loaded one by one would have 800 numbers in every request. Counters stay equal. A draw is a compare-and-set.
 - **Nothing is logged behind an unapplied fence.** That costs one commit's wait for each stage. Before, pushes slipped in, and a
   second entry waited for them.
-- **A full queue of writes still takes one of an operator's.** In the simulator, 40 busy workers kept a fence out for two minutes.
+- **A repeated fence uses up no turn at the log.** In the simulator's seed 777237 of loads, none finished for two minutes beside 40
+  busy workers. The first guess was a full queue, and making room for fences changed nothing. A trace showed that operators got
+  a turn every 1.6 s, and spent each on a stale copy of a call that had timed out. Their turn now lasts until one is logged.
 
 ## Moments
 

@@ -41,7 +41,6 @@ pub(crate) struct WriteQueue {
 
 impl WriteQueue {
     /// Takes a write, unless that would exceed `max_bytes`, or twice that for a writer's only one.
-    /// An operator's only one is always taken, or many busy writers could keep a load out for ever.
     pub fn push(&mut self, write: Write, max_bytes: usize) -> Result<(), Refusal> {
         self.arrivals += 1;
         let (writer, order) = match &write.entry {
@@ -55,9 +54,7 @@ impl WriteQueue {
             return Err(Refusal::Gap);
         }
         let limit = if earlier.is_some() && writer != OPENING { max_bytes } else { 2 * max_bytes };
-        let is_exempt =
-            (writer == OPERATORS && earlier.is_none()) || self.writes.contains_key(&(writer, order));
-        if self.bytes > limit && !is_exempt {
+        if self.bytes > limit && !self.writes.contains_key(&(writer, order)) {
             return Err(Refusal::Busy);
         }
         self.newest.push((writer, order));
@@ -95,10 +92,18 @@ impl WriteQueue {
         let key = self.next()?;
         let write = self.writes.remove(&key)?;
         self.bytes -= write.bytes;
-        if key.0 != OPENING {
-            self.last_turn = key.0;
+        match key.0 {
+            OPENING => {}
+            OPERATORS => self.last_turn = WriterId(OPERATORS.0 - 1),
+            writer => self.last_turn = writer,
         }
         Some(write)
+    }
+
+    /// Call it when an operator's write is logged. Their turn lasts until then, or the copies of calls that have timed
+    /// out would pile up faster than turns come.
+    pub fn end_operators_turn(&mut self) {
+        self.last_turn = OPERATORS;
     }
 
     pub fn check_invariants(&self) {
@@ -154,15 +159,8 @@ mod tests {
     }
 
     #[test]
-    fn even_first_pushes_are_bounded_and_leave_room_for_one_operator() {
+    fn even_first_pushes_are_bounded() {
         let mut queue = WriteQueue::default();
         assert_eq!((1..100).filter(|&writer| offer(&mut queue, writer, 1).is_ok()).count(), 6);
-        let write = || Write {
-            caller: Caller::Operator { ticket: 0 },
-            entry: LogEntry::Epoch,
-            attempt: Attempt::default(),
-            bytes: 100,
-        };
-        assert_eq!([(); 2].map(|()| queue.push(write(), 250)), [Ok(()), Err(Refusal::Busy)]);
     }
 }

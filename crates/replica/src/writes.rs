@@ -315,6 +315,9 @@ impl Writes {
                     if !write.entry.pushes().is_empty() {
                         self.sweeper.overflow.end_turn(None);
                     }
+                    if let Caller::Operator { .. } = write.caller {
+                        self.held.end_operators_turn();
+                    }
                     self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);
                     self.wait(write.caller, write.bytes, core.log.tip());
@@ -360,6 +363,7 @@ impl Writes {
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
             LogEntry::Delete(deletion) if shard.has_settled(deletion) => return Ok(Decision::Reply),
+            LogEntry::Fence(fence) if shard.is_repeated_fence(fence) => return Ok(Decision::Reply),
             other => shard.check(other)?,
         }
         Ok(Decision::Log)

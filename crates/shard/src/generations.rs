@@ -37,6 +37,17 @@ impl Shard {
         if generation < enforced { Err(Refusal::ShutOut { table, enforced }) } else { Ok(()) }
     }
 
+    /// Whether a fence is valid and would change nothing, so that it need not be logged.
+    pub fn is_repeated_fence(&self, fence: &Fence) -> bool {
+        let reached = |generations: Generations| match fence.stage {
+            FenceStage::Draw | FenceStage::Announce => generations.announced,
+            FenceStage::Enforce => generations.enforced,
+            FenceStage::ResetState => generations.reset,
+        };
+        self.check_fence(fence).is_ok()
+            && fence.tables.iter().all(|&table| reached(self.generations(table)) >= fence.generation)
+    }
+
     /// No other fence may be logged and not yet applied.
     pub(crate) fn check_fence(&self, fence: &Fence) -> Result<(), Refusal> {
         self.check_history(fence.history)?;

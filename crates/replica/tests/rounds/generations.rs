@@ -59,6 +59,24 @@ fn no_push_slips_in_behind_a_fence_that_is_not_applied_yet() {
 }
 
 #[test]
+fn the_copies_of_a_fence_do_not_each_wait_for_all_writers() {
+    let mut cluster = Cluster::with(
+        SPEC,
+        Staleness::default(),
+        ReplicaConfig { uncommitted_bytes: 1, ..Default::default() },
+    );
+    let [host] = cluster.job(1);
+    cluster.stalled_disk = Some(Vec::new());
+    for sequence in 1..=50 {
+        cluster.push(host, Push { tag: None, ..host.part(sequence, 0, Part::Free, 1.0) });
+        cluster.fence(1, if sequence % 2 == 0 { FenceStage::Announce } else { FenceStage::Draw });
+    }
+    (0..20).for_each(|_| cluster.let_disks_catch_up());
+    assert_eq!(cluster.submitted.len(), 50);
+    assert!((1..50).contains(&cluster.updates()), "{}", cluster.updates());
+}
+
+#[test]
 fn two_loads_never_draw_one_generation_and_the_earlier_one_cannot_go_on() {
     let mut cluster = Cluster::new();
     cluster.is_cut = true;
