@@ -95,7 +95,7 @@ impl Generations {
         if self.is_over {
             return;
         }
-        let shard = committed.shard;
+        let (shard, is_round) = (committed.shard, matches!(committed.entry, LogEntry::Round(_)));
         if let LogEntry::Fence(fence) = &committed.entry {
             for &table in &fence.tables {
                 let new = Load { began: now, announced_on: BTreeSet::new(), announced: None };
@@ -126,6 +126,11 @@ impl Generations {
                         crate::loader::generation_of(row.id) == enforced,
                         "overwritten: a load writes after a later one has begun to"
                     ),
+                }
+                // A round passes for all hosts of its job, whether or not they had rows in it.
+                let hosts = cache.into_iter().flat_map(|cache| hosts(cache, plan));
+                for host in hosts.filter(|&host| is_round || Some(host) == cache) {
+                    self.note_passed(host, row.table, enforced);
                 }
                 count(counters, "updates applied after a load", row.updates);
             }
@@ -174,6 +179,9 @@ impl Generations {
             updates == 0,
             "overwritten: {cache:?} began before load {enforced} of table {table}, and writes after it"
         );
+    }
+
+    fn note_passed(&mut self, cache: CacheId, table: TableId, enforced: Generation) {
         let passed = self.passed.entry((cache, table)).or_default();
         *passed = enforced.max(*passed);
         self.check_all_or_none(cache, table);
