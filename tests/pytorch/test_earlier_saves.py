@@ -1,0 +1,125 @@
+"""Saves and state dicts that earlier releases wrote load whole, and train on as they did there."""
+
+import zipfile
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+from earlier_saves import NO_TABLES, Job
+from torch.distributed.checkpoint.state_dict import set_state_dict
+from torch.testing import assert_close
+
+import embank
+from embank.torch import RowsMismatch, restore_tables, resume, save
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*single process")
+
+BOTH_FORMATS = pytest.mark.parametrize("format", [4, 5])
+BOTH_KINDS = pytest.mark.parametrize("kind", ["one-optimizer", "two-optimizers"])
+
+
+@pytest.fixture
+def format():
+    return 5
+
+
+@pytest.fixture
+def kind():
+    return "two-optimizers"
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch, format, kind):
+    with zipfile.ZipFile(Path(__file__).with_name(f"saves-format-{format}.zip")) as archive:
+        archive.extractall(tmp_path)
+    monkeypatch.chdir(tmp_path)  # The tables' URL is relative.
+    return tmp_path / kind
+
+
+@pytest.fixture
+def its_cluster(folder):
+    """The one that the job trained on, at the saved step."""
+    with embank.local(folder / "cluster") as client:
+        yield client
+
+
+def new_job(client, folder):
+    return Job(client, has_one_optimizer=folder.name == "one-optimizer", seed=1)
+
+
+def assert_goes_on_as_it_did(job, folder):
+    expected = torch.load(folder / "outputs.pt")
+    assert_close(job.outputs(), expected["saved"])
+    assert_close(job.train(), expected["trained on"])
+
+
+def load_states(job, folder, keys=None):
+    states = torch.load(folder / "states.pt")
+    for key in keys or job.state:
+        job.state[key].load_state_dict(states[key])
+
+
+@BOTH_FORMATS
+@BOTH_KINDS
+def test_a_save_rolls_back_on_a_new_cluster_and_can_be_saved_over(client, folder):
+    job = new_job(client, folder)
+    for _ in range(2):
+        assert resume(folder / "save", job.state, tables="roll back") == {"step": 3}
+        save(folder / "save", job.state | {"step": 3})
+        assert_goes_on_as_it_did(job, folder)
+
+
+@BOTH_FORMATS
+def test_a_save_rolls_its_own_cluster_back_after_a_crash(its_cluster, folder):
+    with embank.connect(its_cluster.address) as crashed:
+        new_job(crashed, folder).train()
+    resume(folder / "save", (job := new_job(its_cluster, folder)).state, tables="roll back")
+    assert_goes_on_as_it_did(job, folder)
+
+
+@BOTH_KINDS
+def test_a_save_keeps_going_on_its_own_cluster_and_on_no_other(its_cluster, client, folder):
+    job = new_job(its_cluster, folder)
+    resume(folder / "save", job.state, tables="keep going")
+    assert_goes_on_as_it_did(job, folder)
+    resume(folder / "save", job.state, tables="keep going")
+    job.model.hashed.table.overwrite([0], torch.ones(1, 4))
+    for other in job, new_job(client, folder):
+        with pytest.raises(RowsMismatch, match="roll back"):
+            resume(folder / "save", other.state, tables="keep going")
+
+
+@BOTH_FORMATS
+@BOTH_KINDS
+def test_state_dicts_load_beside_their_restored_tables(client, folder):
+    job = new_job(client, folder)
+    restore_tables(job.model, torch.load(folder / "states.pt")["tables"])
+    load_states(job, folder)
+    assert_goes_on_as_it_did(job, folder)
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("cluster", ["its_cluster", "client"])
+def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, folder, cluster):
+    client = request.getfixturevalue(cluster)
+    if not client.tables():
+        client.restore(folder / "tables")
+    load_states(job := new_job(client, folder), folder)
+    assert_goes_on_as_it_did(job, folder)
+    before = job.outputs()
+    with pytest.raises(RowsMismatch):
+        load_states(job, folder, ["model"])
+    load_states(job, folder, ["sparse"])
+    with pytest.raises(RowsMismatch, match="Adagrad state"):
+        job.train()
+    assert torch.equal(job.outputs(), before)
+
+
+@BOTH_FORMATS
+def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
+    job = new_job(client, folder)
+    dcp.load(saved := job.distributed_state(dict(NO_TABLES)), checkpoint_id=folder / "distributed")
+    restore_tables(job.model, saved["tables"])
+    set_state_dict(job.model, job.dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"])
+    assert_goes_on_as_it_did(job, folder)
