@@ -1,0 +1,216 @@
+"""Several ranks, under DDP or with collectives of their own. `test_wrappers.py` has what FSDP2 shares."""
+
+import copy
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed._composable import replicate
+from torch.distributed.optim import ZeroRedundancyOptimizer
+from torch.nn.parallel import DistributedDataParallel as DDP
+
+from embank.torch import WeightError
+from scenarios.actions import (
+    ACTIONS,
+    READS,
+    READS_OF_ALL_ROWS,
+    clip,
+    each_gradient,
+    embanks_clip,
+    halve,
+    multiplying_the_gradient,
+    save_train_and_roll_back,
+    train_with,
+    train_with_an_overflow,
+)
+from scenarios.outcomes import each_of, needs_rows_in_the_state_dict, refused
+from scenarios.run import LR, Model, only_tables
+
+pytestmark = pytest.mark.several_ranks
+
+
+def test_a_model_of_only_tables(run):
+    run.start(wrap=DDP, model=only_tables()).train()
+
+
+def test_in_backward(run):
+    run.start(order="dense first", wrap=DDP, in_backward=True).train()
+
+
+def test_compiled(run):
+    run.start(wrap=lambda model: torch.compile(DDP(model), backend="aot_eager")).train(embanks_clip)
+
+
+def test_a_static_graph(run):
+    return run.start(wrap=partial(DDP, static_graph=True)).train(clip)
+
+
+def test_composable_replicate(run):
+    run.start(wrap=replicate).train(embanks_clip)
+
+
+def test_accumulate_under_no_sync(run):
+    run.start(rule="adagrad", wrap=DDP)
+    for _ in range(2):
+        run.dense.zero_grad()
+        with run.call.no_sync():
+            run.loss().backward()
+        run.loss().backward()
+        embanks_clip(run)
+        run.step()
+
+
+@needs_rows_in_the_state_dict
+def test_save_roll_back_and_load(run):
+    run.start(rule="adagrad", wrap=DDP).train()
+    save_train_and_roll_back(run)
+    best = copy.deepcopy(run.model.state_dict())
+    run.train()
+    run.all_is_well()
+    run.model.load_state_dict(best)
+    run.train()
+
+
+def test_a_new_optimizer(run):
+    run.start(rule="adagrad", wrap=DDP).train()
+    run.optimize()
+    run.train()
+
+
+@each_of("parameters", ["all", "dense"])
+def test_zero_redundancy_optimizer(run, parameters):
+    def make(all):
+        chosen = all if parameters == "all" else run.without_tables(all)
+        return ZeroRedundancyOptimizer(chosen, torch.optim.SGD, lr=LR)
+
+    run.start(make, wrap=DDP).train()
+
+
+# Clipping, and other uses of a gradient of which each rank has a part.
+
+
+def test_clip_in_the_dense_step(run):
+    return train_with(run, clip, "step()", wrap=DDP)
+
+
+@each_of("order", [1, torch.inf])
+def test_clip_by_another_norm(run, order):
+    return run.start(wrap=DDP).train(partial(clip, order=order))
+
+
+def test_clip_beside_a_rank_that_uses_no_table(run):
+    run.start(wrap=partial(DDP, find_unused_parameters=True)).loss(tables=2 * (run.rank > 0)).backward()
+    return clip(run)
+
+
+@refused
+def test_clip_under_no_sync(run):
+    with run.start(wrap=DDP).call.no_sync():
+        run.loss().backward()
+    return clip(run)
+
+
+def test_one_rank_alone_asks_for_the_total_norm(run):
+    """It gets an error at the client's timeout, and does not hang."""
+    run.timeout = 5
+    run.start(wrap=DDP).loss().backward()
+    if run.rank == 0 and run.is_converted:
+        with pytest.raises(WeightError):
+            nn.utils.get_total_norm(run.gradients())
+    dist.barrier()
+
+
+@refused
+@each_of("read", ["isfinite and isnan", "a dot product", "NumPy"])
+def test_read_the_gradient(run, read):
+    return run.start(wrap=DDP).train(lambda run: [*map((READS | READS_OF_ALL_ROWS)[read], run.gradients())])
+
+
+def test_halve_bucket_views_in_a_callback(run):
+    train_with(run, halve, "a callback", wrap=partial(DDP, gradient_as_bucket_view=True))
+
+
+@each_of("hook", ["clamps", "scales by rank"], {"clamps": refused})
+def test_a_gradient_hook(run, hook):
+    for parameter in run.start(wrap=DDP).model.parameters():
+        parameter.register_hook(lambda it: it.clamp(-0.01, 0.01) if hook == "clamps" else it * (1 + run.rank))
+    run.train()
+
+
+@refused
+def test_a_penalty_over_parameters(run):
+    run.start(wrap=DDP)
+    (run.loss() + sum(it.square().sum() for it in run.model.parameters())).backward()
+    run.step()
+
+
+# Overflows and NaN.
+
+
+@each_of("order", ["one optimizer", "dense first"])
+def test_an_overflow_in_one_ranks_rows(run, order):
+    return train_with_an_overflow(run.start(order=order, wrap=DDP))
+
+
+def test_a_scaler_beside_a_rank_that_uses_no_table(run):
+    run.start(order="dense first", wrap=partial(DDP, find_unused_parameters=True))
+    return train_with_an_overflow(run, tables=2 * (run.rank == 0))
+
+
+@pytest.mark.parametrize(("place", "in_backward"), [("top", False), ("top", True), ("items", False)])
+def test_skip_a_step_with_nan_on_one_rank(run, place, in_backward):
+    run.start(wrap=DDP, in_backward=in_backward)
+    with multiplying_the_gradient(run.model.get_submodule(place), torch.nan if run.rank == 0 else 1):
+        run.loss().backward()
+    if run.is_converted:
+        with pytest.raises(ValueError):
+            run.step()
+        run.sparse.zero_grad()  # The guide's way to go on.
+        run.step()
+    run.train()
+
+
+# Ranks without DDP.
+
+
+@each_of("action", ["halve", "add_", "zero_grad"])
+def test_an_action_in_a_callback_without_ddp(run, action):
+    run.data.manual_seed(0)
+    train_with(run, ACTIONS[action], "a callback")
+
+
+def test_average_gradients_by_hand(run):
+    def average(gradient):
+        dist.all_reduce(gradient)
+        gradient.div_(dist.get_world_size())
+
+    run.start(rule="adagrad").train(each_gradient(average))
+
+
+def test_sum_gradients_by_hand(run):
+    run.start().train(each_gradient(lambda it: dist.all_reduce(it, async_op=True).wait()))
+
+
+def average_parameters(run):
+    run.all_is_well()
+    for parameter in run.model.parameters():
+        dist.all_reduce(parameter.data)
+        parameter.data /= dist.get_world_size()
+
+
+@refused
+def test_local_sgd(run):
+    run.data.manual_seed(0)
+    run.start().train()
+    average_parameters(run)
+
+
+@refused
+def test_average_parameters_after_unequal_loads(run):
+    run.start(order=None)
+    for seed in range(run.rank + 1, 0, -1):
+        run.model.load_state_dict(Model(seed).state_dict())
+    dist.barrier()
+    average_parameters(run)
