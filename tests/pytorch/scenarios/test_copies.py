@@ -179,6 +179,8 @@ def test_two_workers_roll_back_one_after_the_other(run):
         run.client.flush()
         restore_tables(run.model, saved)
         with embank.connect(run.client.address) as other:
-            restore_tables(embank.torch.convert(Model(), other, prefix=run.place.prefix, if_exists="keep"), saved)
+            restore_tables(
+                embank.torch.convert(Model(), other, prefix=run.place.prefix, if_exists="keep"), saved
+            )
     run.optimize()
     run.train()

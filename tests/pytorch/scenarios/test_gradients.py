@@ -112,7 +112,9 @@ def test_change_all_rows_of_the_gradient(run, change):
 
 @needs_small_tables
 def test_noise_on_the_gradient(run):
-    run.start().train(each_gradient(lambda it: it.add_(torch.randn(it.shape, generator=run.data), alpha=0.01)))
+    run.start().train(
+        each_gradient(lambda it: it.add_(torch.randn(it.shape, generator=run.data), alpha=0.01))
+    )
 
 
 @needs_small_tables
