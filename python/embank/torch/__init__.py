@@ -1,7 +1,7 @@
 """PyTorch modules whose rows live on an embank cluster.
 
 A step has three parts. A module's ``forward`` pulls the distinct rows of its input and expands
-them on the model's device; ``backward`` leaves their gradients with the module; and
+them on the model's device; ``backward`` leaves their gradient in the weight's ``.grad``; and
 :meth:`Optimizer.step` pushes those to the shards, which own the optimizer's arithmetic::
 
     model = embank.torch.convert(model, client)
@@ -14,18 +14,16 @@ them on the model's device; ``backward`` leaves their gradients with the module;
     optimizer.drain()
 """
 
-from embank.torch._anchor import WeightError
-from embank.torch._checkpoint import resume, save
 from embank.torch._clipping import clip_grad_norm_
 from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch._convert import convert
 from embank.torch._converted import revert
 from embank.torch._dense import dense_parameters
-from embank.torch._fingerprint import RowsMismatch, accept_current_rows
+from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
-from embank.torch._table_checkpoint import restore_tables, save_tables
+from embank.torch._stubs import restore_tables, resume, save, save_tables
 
 __all__ = [
     "Embedding",

@@ -2,21 +2,21 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.distributed.algorithms.join import Join
 
-from embank.torch._anchor import WeightError
 from embank.torch._dense import dense_parameters
-from embank.torch._fsdp import stepped_anchor, with_reduced_gradients
-from embank.torch._gradients import BackwardPass
+from embank.torch._errors import WeightError
+from embank.torch._fsdp import groups_in
+from embank.torch._gradient import Stage, gradient_of
 from embank.torch._optimizer import Optimizer
 from embank.torch._sharded import gather, is_sharded
-from embank.torch._step_hooks import left_to_clip
-from embank.torch._table_module import TableModule
+from embank.torch._tracing import is_in_backward
+from embank.torch._weight import Weight
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -24,8 +24,8 @@ from embank.torch._table_module import TableModule
 def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Tensor:
     """Clips the dense and the rows' gradients by their joint 2-norm, and returns that norm.
 
-    ``nn.utils.clip_grad_norm_(model.parameters(), ...)`` does the same in one process, but raises if other
-    ranks have parts of the rows' gradient. With a ``GradScaler``, unscale both optimizers first.
+    ``nn.utils.clip_grad_norm_(model.parameters(), ...)`` does the same in one process and under DDP, but
+    raises under FSDP2. With a ``GradScaler``, unscale both optimizers first.
 
     Every rank must call this, or under ``Join`` every rank that still has data. All get the norm that one
     process would find on the joint batch. For that each rank sends its rows' gradients to the others once.
@@ -33,47 +33,58 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     """
     if sparse._early:
         raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
-    ours = {it._gradients for it in sparse._owners}
-    for module in model.modules():
-        if isinstance(module, TableModule) and module.anchor.requires_grad and module._gradients not in ours:
+    trainer, device = sparse._trainer, sparse.join_device
+    for weight in set(model.parameters()).difference(sparse._weights):
+        if isinstance(weight, Weight) and weight.requires_grad:
             raise WeightError(
-                f"the model has the tables {module._gradients.names}, which this optimizer does not, so "
+                f"the model has the tables {weight.source.names}, which this optimizer does not, so "
                 "their gradient would be neither counted nor clipped. Use one embank.torch.Optimizer for the "
                 "whole model, clip only the optimizer's part of it, or freeze those tables."
             )
-    clipped = left_to_clip(sparse._owners)
-    for pending in (it._gradients for it in sparse._table_modules):
-        if pending.is_reduced() and BackwardPass.holds(pending):
-            raise WeightError(
-                f"clip_grad_norm_ cannot reach the gradient of the rows of {pending.names} during a backward "
-                "pass under DDP or FSDP. Clip after backward() has returned."
-            )
-        BackwardPass.catch_up(pending)
-        pending.before_use()
-    dense = [it for it in with_reduced_gradients(model, dense_parameters(model)) if it.grad is not None]
+    if is_in_backward() and any(it.signal is not None or it.is_under_fsdp for it in sparse._banks):
+        raise WeightError(
+            "during a backward pass, DDP or FSDP may have yet to average the gradients that go into the "
+            "norm. Clip after backward() has returned."
+        )
+    sources = [it for it in map(gradient_of, sparse._weights) if it]
+    for source in sources:
+        source.before_write()
+    if due := [it.names for it in sparse._banks if it.due]:
+        raise WeightError(f"a step has already taken the gradient of {due[0]}. Clip before the first step().")
+    dense = [it for it in _with_reduced_gradients(model, dense_parameters(model)) if it.grad is not None]
     # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
     sharded = [parameter for parameter in dense if is_sharded(parameter)]
     plain = [parameter for parameter in dense if not is_sharded(parameter)]
-    device = sparse._table_modules[0].anchor.device
 
     def squared_norm(gradients: Sequence[Any]) -> Tensor:
         norm: Tensor = gather(nn.utils.get_total_norm(gradients), keep=True)
         return norm.to(device, torch.float32).square()
 
-    rows = [(it.table, *merged) for it in sparse._by_table if (merged := it.merged())]
-    if sparse._exchange:
+    by_table = sparse._by_table([it for it in sources if it.stage is not Stage.USED_UP])
+    rows = [(sparse.tables[number].name, it.batches[0], it.values) for number, it in by_table.items()]
+    if exchange := trainer.exchange:
         Join.notify_join_context(sparse)
-        of_rows = sparse._exchange.squared_norm(rows, device, in_join=sparse._join_config.enable)
+        if trainer.is_in_join():
+            powers = exchange.powers_in_join(rows, 2)
+        else:
+            powers = exchange.powers(rows, 2, trainer.ranks.group, device)
+        of_rows = powers.sum().to(device, torch.float32)
     else:
-        of_rows = squared_norm([gradient for _, _, gradient in rows])
-    if sparse._exchange or sparse._ranks.size == 1:
-        of_rows = of_rows / sparse._divisor() ** 2
+        of_rows = squared_norm([values for _, _, values in rows])
+    if exchange or trainer.ranks.size == 1:
+        of_rows = of_rows / trainer.divisor() ** 2
     norm = (of_rows + sum(squared_norm([it.grad for it in group]) for group in (sharded, plain))).sqrt()
-    for group in sharded, plain:
+    for group in sharded, [*plain, *sparse._weights]:
         nn.utils.clip_grads_with_norm_(group, max_norm, norm)
-    factor = (max_norm / (norm + 1e-6)).clamp(max=1.0)  # As PyTorch computes it.
-    for gradient in (it for module in clipped for it in module._gradients.values()):
-        gradient.mul_(factor.to(gradient.device))
-    for module in clipped:
-        module._gradients.scale_size(stepped_anchor(module).grad, lambda it: it.mul_(factor.to(it.device)))
     return norm
+
+
+def _with_reduced_gradients(model: nn.Module, parameters: Iterable[Tensor]) -> list[Tensor]:
+    """A parameter that FSDP has left gathered has no gradient once that is reduced. Its sharded one has."""
+    states = [it._get_fsdp_state() for it in model.modules() if hasattr(type(it), "_get_fsdp_state")]  # type: ignore[operator]
+    sharded = {
+        getattr(it._module_info.module, it._module_info.param_name, None): it.sharded_param
+        for group in groups_in(states)
+        for it in group.fsdp_params
+    }
+    return [sharded.get(it, it) if it.grad is None else it for it in parameters]

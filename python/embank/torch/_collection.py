@@ -10,10 +10,12 @@ import torch
 from torch import Tensor
 
 from embank import Table
+from embank.torch._autograd import Fetched
+from embank.torch._bank import Bank
 from embank.torch._device import to_device
-from embank.torch._lookup import Ids, host_ids
-from embank.torch._pooling import Rows, pool
-from embank.torch._table_module import TableModule, identity
+from embank.torch._lookup import Ids, Lookup, host_ids
+from embank.torch._pooling import pool
+from embank.torch._table_module import TableModule, check_table, identity
 
 
 class KeyedTensor:
@@ -54,6 +56,8 @@ class EmbeddingBagCollection(TableModule):
     ``ids`` of shape ``(samples,)`` or ``(samples, ids per sample)``, as ``(ids, offsets)``, or
     as ``(ids, offsets, weights)``. Features that the collection does not know are ignored.
 
+    Its tables of each width share one parameter, such as ``dim16_weight``.
+
     Example::
 
         >>> bags = EmbeddingBagCollection({"user": users, "item": items, "seen": items})
@@ -79,8 +83,11 @@ class EmbeddingBagCollection(TableModule):
     ) -> None:
         if not features:
             raise ValueError("a collection needs at least one feature")
-        tables = list({identity(table): table for table in features.values()}.values())
-        super().__init__(tables, padding_idx=None, device=device, dtype=dtype)
+        tables = list({identity(check_table(self, it)): it for it in features.values()}.values())
+        widths = dict.fromkeys(it.dim for it in tables)
+        banks = {f"dim{dim}_weight": Bank([it for it in tables if it.dim == dim]) for dim in widths}
+        super().__init__(banks, device, dtype)
+        self.tables = tuple(tables)
         if any(table.client is not tables[0].client for table in tables):
             raise ValueError("a collection's tables must come from one client")
         self.modes = {name: mode if isinstance(mode, str) else mode[name] for name in features}
@@ -89,28 +96,36 @@ class EmbeddingBagCollection(TableModule):
             if chosen not in allowed:
                 raise ValueError(f"the mode of {name!r} must be one of {allowed}, not {chosen!r}")
         self.is_weighted = is_weighted
-        self._names_by_table = [
-            [name for name, its in features.items() if identity(its) == identity(table)] for table in tables
+        self._features_of = {
+            table.name: [name for name, its in features.items() if its.name == table.name] for table in tables
+        }
+        self._features_by_bank = [
+            [name for table in it.names for name in self._features_of[table]] for it in self._banks
         ]
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, features: Any) -> KeyedTensor:
         bags = self._parse(features)
+        by_bank = [{name: bags[name] for name in names} for names in self._features_by_bank]
+        lengths = [np.concatenate([it.lengths for it in its.values()]) for its in by_bank]
+        # Bags of one id each need no pooling.
+        shapes = [None if self.is_weighted or (it != 1).any() else it.shape for it in lengths]
         pooled: dict[str, Tensor] = {}
-        pulled = self._pull(self._join_ids(bags))
-        for names, rows in zip(self._names_by_table, pulled, strict=True):
-            pooled.update(self._pool({name: bags[name] for name in names}, rows))
+        for its, sizes, pulled in zip(
+            by_bank, lengths, self._pull(self._join_ids(bags), shapes), strict=True
+        ):
+            pooled.update(self._pool(its, sizes, *pulled))
         return KeyedTensor({name: pooled[name] for name in self.modes})
 
     def extra_repr(self) -> str:
-        pairs = zip(self.tables, self._names_by_table, strict=True)
-        return "\n".join(f"{table.name!r}, {table.dim}: {names}" for table, names in pairs)
+        return "\n".join(f"{it.name!r}, {it.dim}: {self._features_of[it.name]}" for it in self.tables)
 
     def _ids_by_table(self, input: Any) -> list[Ids]:
         return self._join_ids(self._parse(input))
 
     def _join_ids(self, bags: dict[str, _Bags]) -> list[Ids]:
-        return [np.concatenate([bags[name].ids for name in names]) for names in self._names_by_table]
+        by_table = (self._features_of[table] for it in self._banks for table in it.names)
+        return [np.concatenate([bags[name].ids for name in names]) for names in by_table]
 
     def _parse(self, features: Any) -> dict[str, _Bags]:
         if isinstance(features, Mapping):
@@ -136,20 +151,22 @@ class EmbeddingBagCollection(TableModule):
             raise ValueError(f"the features differ in their number of samples: {samples}")
         return bags
 
-    def _pool(self, bags: dict[str, _Bags], rows: Rows) -> dict[str, Tensor]:
-        """Pools all of one table's features with one kernel."""
-        lengths = np.concatenate([feature.lengths for feature in bags.values()])
-        weights = None
+    def _pool(
+        self, bags: dict[str, _Bags], lengths: Ids, fetched: Fetched, lookup: Lookup
+    ) -> dict[str, Tensor]:
+        """Pools the features of all tables of one width with one kernel."""
+        weights, (sums, indices) = None, fetched
         if self.is_weighted:
             parts = [feature.weights for feature in bags.values() if feature.weights is not None]
-            weights = to_device(torch.cat(parts), rows.anchor.device)
-        sums = pool(rows, lengths, mode="sum", weights=weights)
+            weights = to_device(torch.cat(parts), self._device)
+        if indices is not None:
+            sums = pool(fetched, lookup, lengths, mode="sum", weights=weights)
         samples = len(lengths) // len(bags)
         means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
         if means.any():
             divisors = torch.from_numpy(np.where(means, np.maximum(lengths, 1), 1))
-            sums = sums / to_device(divisors, rows.anchor.device).unsqueeze(1)
-        by_feature = sums.to(self.anchor.dtype).view(len(bags), samples, sums.shape[1])
+            sums = sums / to_device(divisors, self._device).unsqueeze(1)
+        by_feature = self._cast(sums).view(len(bags), samples, sums.shape[1])
         return dict(zip(bags, by_feature.unbind(), strict=True))
 
 

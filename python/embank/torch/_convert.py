@@ -16,20 +16,18 @@ from torch import nn
 import embank
 from embank import Client, Staleness
 from embank._config import Init, Optimizer
-from embank.torch._converted import Converted, check_before_loading, convert_in_place
+from embank.torch._bank import Bank
+from embank.torch._converted import Converted, convert_in_place
 from embank.torch._convertible import find_tables
 from embank.torch._creating import NewTable, create_tables
-from embank.torch._fingerprint import current_check
+from embank.torch._errors import is_accepting
 from embank.torch._guess import FetchTogether
-from embank.torch._past import forget_past
+from embank.torch._loading import add_load_hooks
 from embank.torch._ranks import Ranks
 from embank.torch._replaced import note_collections
 from embank.torch._table_module import TableModule, identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
-
-_CONVERTED: dict[tuple[str, str], dict[tuple[int, int], int]] = {}
-"""By address and name, the tables that this process has converted to, each with how many came before it."""
 
 
 def convert(
@@ -115,7 +113,7 @@ def convert(
     ours = _names_to_create(ranks, weights)
     if isinstance(optimizer, embank.Adam) and not step_all_rows:
         _warn_of_lazy_adam(weights)
-    earlier = _earlier_users(client, weights, if_exists) if current_check() else []
+    earlier = [] if is_accepting() else _earlier_users(client, weights, if_exists)
     if if_exists == "replace":
         ranks.on_all(lambda: _flush_existing(client, weights))
 
@@ -131,25 +129,16 @@ def convert(
     ]
     if step_all_rows:
         _warn_of_sparse_eps(tables)
-    earlier_tables = _count_earlier_tables(ranks, tables)
     for module in earlier:
-        module._is_superseded = True
+        module._banks[0].is_superseded = True
     for weight, table in zip(weights, tables, strict=True):
         if init is not None:
             table._named["init"] = init
-        if if_exists == "replace":
-            forget_past(table)
         is_small = weight.parameter.nbytes <= small_table_bytes
         convert_in_place(
-            weight.modules,
-            table,
-            device,
-            is_small=is_small,
-            steps_all_rows=step_all_rows,
-            earlier_tables=earlier_tables[table.name],
+            weight.modules, Bank([table], len(weight.parameter), is_small, step_all_rows), device
         )
-    if not isinstance(model, Converted):
-        model.register_load_state_dict_pre_hook(check_before_loading)  # type: ignore[no-untyped-call]
+    add_load_hooks(model)
     note_collections(model)
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
@@ -211,7 +200,9 @@ def _earlier_users(client: Client, weights: list[NewTable], if_exists: str) -> l
     wanted = {(client, it.name) for it in weights}
 
     def find() -> list[Converted]:
-        converted = (it for it in live_modules() if isinstance(it, Converted) and not it._is_superseded)
+        converted = (
+            it for it in live_modules() if isinstance(it, Converted) and not it._banks[0].is_superseded
+        )
         return [it for it in converted if identity(it.tables[0]) in wanted]
 
     if if_exists == "warn" and find():
@@ -224,21 +215,6 @@ def _earlier_users(client: Client, weights: list[NewTable], if_exists: str) -> l
                 stacklevel=3,
             )
     return find()
-
-
-def _count_earlier_tables(ranks: Ranks, tables: list[embank.Table]) -> dict[str, int]:
-    """How many other tables of each name models were converted to, on the rank that has seen the most.
-
-    A table's id would tell them apart too, but may differ between two runs that must give the same bits.
-    """
-    seen = {it.name: _CONVERTED.setdefault((it.client.address, it.name), {}) for it in tables}
-    ids = {it.name: it._open().identity() for it in tables}
-    by_rank = ranks.gather(
-        {name: it.get(ids[name], max(it.values(), default=-1) + 1) for name, it in seen.items()}
-    )
-    for name, it in seen.items():
-        it[ids[name]] = max(theirs.get(name, 0) for theirs in by_rank)
-    return {name: it[ids[name]] for name, it in seen.items()}
 
 
 def _flush_existing(client: Client, weights: list[NewTable]) -> None:

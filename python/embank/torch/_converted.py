@@ -6,194 +6,125 @@ up the live rows, and code that finds embeddings by ``isinstance`` does not pass
 
 from __future__ import annotations
 
+import copy
+import gc
 import warnings
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
+from weakref import WeakKeyDictionary, ref
 
 import torch
 from torch import Tensor, nn
 
-import embank
-from embank import Table
-from embank.torch import _anchor, _fingerprint
-from embank.torch._anchor import WeightError
+from embank.torch._bank import Bank, is_stored
+from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch._guess import FetchTogether
-from embank.torch._handed_out import Behind, as_it_is, forget_writes, hand_out, refuse_writes
-from embank.torch._loading import (
-    differing_ids,
-    fingerprint_as_weight,
-    is_being_gathered,
-    is_called_by,
-    is_restored_to,
-    load_rows,
-)
+from embank.torch._hollow import Hollow
+from embank.torch._loading import remove_load_hooks
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._table_module import MODULES, TableModule, table_modules
-from embank.torch._uncopied import refuse_uncopied
-from embank.torch._weight import Weight, cannot_write
+from embank.torch._weight import Weight, cannot_write, new_weight
 
 M = TypeVar("M", bound=nn.Module)
 Plain = nn.Embedding | nn.EmbeddingBag
+
+_OLD_MEMORY: WeakKeyDictionary[Bank, tuple[Callable[[], object], int]] = WeakKeyDictionary()
+"""The storage that held a table's rows, which lives on if another tensor shares it, and their address."""
 
 
 class Converted(TableModule):
     """What a converted module has beyond one made from a table. ``num_embeddings`` limits nothing."""
 
-    _weight: Weight
     _has_imported_rows: bool
     _options: tuple[object, ...]
     _plain_class: type[nn.Module]
     _plain_attributes: set[str]
-    _is_superseded = False
-    """Whether a later ``convert`` has given this module's table to another model."""
-    _has_warned_of_size = False
-    _steps_all_rows: bool
     _follows_padding = True
-    _has_unstored_padding = False
-    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
-
-    @property
-    def weight(self) -> Weight:
-        return self._weight
-
-    @weight.setter
-    def weight(self, _value: object) -> None:
-        raise cannot_write(self.tables[0].name)
-
-    @property
-    def sparse(self) -> bool:
-        """DDP asks this about the anchor's gradient. The module's own answer is kept for ``revert``."""
-        return False
-
-    @sparse.setter
-    def sparse(self, value: bool) -> None:
-        vars(self)["sparse"] = value
+    _followed_through: object = None
+    """The table's handle when the padding was last looked at. Reopening the table gives it another."""
+    _has_checked_memory = False
 
     def reset_parameters(self) -> None:
         if self._has_imported_rows:
-            raise cannot_write(self.tables[0].name)
+            raise cannot_write(self._banks[0])
         super().reset_parameters()
 
     def __getstate__(self) -> dict[str, Any]:
-        refuse_writes(self._weight)
-        return super().__getstate__() | {"_weight": self._weight.recipe}
+        return super().__getstate__() | {"_followed_through": None}
 
-    # `set_state_dict` would ask for that key even of a small table, so `_save_to_state_dict` writes it.
-    get_extra_state = nn.Module.get_extra_state
+    def __deepcopy__(self, memo: dict[int, Any]) -> nn.Module:
+        """A small table's copy is PyTorch's own module, with rows of its own."""
+        if is_accepting() or isinstance(copy.deepcopy(self._weights()["weight"], memo), Hollow):
+            return super().__deepcopy__(memo)
+        twin = memo[id(self)] = self._plain_class.__new__(self._plain_class)
+        vars(twin).update(copy.deepcopy(self._plain_state(), memo))
+        return twin
 
-    def named_parameters(
-        self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True
-    ) -> Iterator[tuple[str, nn.Parameter]]:
-        """PyTorch's ``set_state_dict`` takes these for the keys of the state dict, so it is told those."""
-        parameters = super().named_parameters(prefix, recurse, remove_duplicate)
-        if recurse or not is_called_by("_load_model_state_dict"):
-            return parameters
-        if self.weight.is_small and not _fingerprint.are_rows_loaded_apart():
-            return iter([("weight", self.weight)])
-        return iter([*parameters, ("_extra_state", nn.Parameter(torch.empty(0, device=self.anchor.device)))])
-
-    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
-        """A small table has the plain module's one key. Tracers ask to ``keep_vars``, and want parameters."""
-        wants_rows = not keep_vars and not _fingerprint.are_rows_saved_apart()
-        if wants_rows and self.weight.is_small and (rows := self._rows_for_state_dict()) is not None:
-            destination[f"{prefix}weight"] = rows
-            return
-        refuse_writes(self.weight)
-        if wants_rows and _fingerprint.current_check() and not self._has_warned_of_size:
-            self._has_warned_of_size = True
-            problem, setting = "is too large", "convert's `small_table_bytes`"
-            if self.weight.is_small:
-                problem, setting = "has ids beyond num_embeddings, and so is too large", "num_embeddings"
-            warnings.warn(
-                f"the table {self.tables[0].name!r} {problem} for state_dict() to hold its rows, so "
-                "loading this state will raise once they have been trained on. Keep the best model with "
-                f"embank.torch.save, or raise {setting}.",
-                RuntimeWarning,
-                stacklevel=2,
-            )
-        super()._save_to_state_dict(destination, prefix, keep_vars)
-        destination[f"{prefix}_extra_state"] = TableModule.get_extra_state(self)
-
-    def _rows_for_state_dict(self) -> Tensor | None:
-        """``None`` if the plain module's weight would lack some of the table's rows."""
-        rows, has_rows_beyond = self.weight.read_and_look_beyond()
-        is_distributed = is_called_by("_get_model_state_dict")
-        if has_rows_beyond:
-            # Such a checkpoint loads only into the keys and shapes that it was saved with, which a new
-            # cluster must give too.
-            return fingerprint_as_weight(self.weight) if is_distributed else None
-        return rows if is_being_gathered(self.weight) else hand_out(self.weight, rows)
-
-    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
-        if not self.weight.is_small or {prefix + _anchor.NAME, f"{prefix}_extra_state"} & state_dict.keys():
-            forget_writes(self.weight)
-            return super()._load_from_state_dict(state_dict, prefix, *args)
-        if not _fingerprint.current_check():
-            _fingerprint.note_settled(self.tables)
-        metadata, strict, missing, unexpected, errors = args
-        key, others = f"{prefix}weight", list[str]()
-        # This runs the hooks, and finds no key of its own.
-        nn.Module._load_from_state_dict(self, state_dict, prefix, metadata, strict, [], others, errors)
-        unexpected.extend(it for it in others if it != key)
-        if (rows := state_dict.get(key)) is None:
-            missing.append(key)
-        elif not isinstance(rows, Tensor) or rows.shape != self.weight.shape:
-            found = getattr(rows, "shape", type(rows).__name__)
-            errors.append(
-                f"size mismatch for {key}: the state dict has {found}, and the model {self.weight.shape}."
-            )
-        else:
-            if _fingerprint.current_check() and rows is not self.weight:
-                refuse_uncopied(self.tables, rows)
-                load_rows(self.weight, rows, errors)
-            forget_writes(self.weight)
-
-    def _follow_rows(self) -> None:
-        with suppress(embank.HistoryChanged, embank.TableDropped, embank.StalenessChanged):
-            self.weight.follow_padding()  # A table that is yet to be opened again is followed then.
-
-    def _register(self) -> None:
-        super()._register()
-        self._weight.owners.add(self)
+    def _plain_state(self) -> dict[str, Any]:
+        return {key: it for key, it in vars(self).items() if key in self._plain_attributes}
 
     def _fetch(self, call: Call, training: bool) -> None:
-        if training or not (self._weight.may_keep_rows() and self._weight.snapshot.serve(call.lookups[0])):
+        [bank] = self._banks
+        if training or not (bank.may_keep_rows() and bank.snapshot.serve(call.lookups[0])):
             super()._fetch(call, training)
 
     def _before_lookup(self, training: bool) -> None:
-        refuse_writes(self._weight)
-        self._before_read(training)
-        if self.padding_idx is not None and self._takes_padding_for_zeros():
-            weight = self._weight
-            may_be_set = weight.is_small or not self._has_unstored_padding
-            if (
-                may_be_set and not self._gradients.has_optimizer
-            ) or weight.followed_through is not weight.table._opened:
-                weight.follow_padding()
+        [bank] = self._banks
+        if training:
+            bank.snapshot.drop()  # It is about to be out of date, and takes memory.
+            if not self._has_checked_memory and bank.trainer and bank.weight().requires_grad:
+                self._warn_of_old_memory()
+        if _options_of(self) != self._options:
+            raise WeightError(
+                f"padding_idx, max_norm or scale_grad_by_freq of the table {bank.names[0]!r} was changed. "
+                "Set it before convert."
+            )
+        super()._before_lookup(training)
+        self._follow_padding(only_if_unsure=True)
 
     def _takes_padding_for_zeros(self) -> bool:
         """A bag never looks its padding up, but its weight shows that row."""
         return self._pads_with_zeros if isinstance(self, nn.Embedding) else self._has_unstored_padding
 
-    def _before_read(self, training: bool) -> None:
-        if training:
-            self._weight.snapshot.drop()  # It is about to be out of date, and takes memory.
-            if self._gradients.has_optimizer and self.anchor.requires_grad:
-                self._weight.warn_of_old_memory()
-        if self._is_superseded:
-            raise WeightError(
-                f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
-                "models, give each its own `prefix`. If they are meant to share their rows, convert the "
-                "second inside `with embank.torch.accept_current_rows():`."
+    def _follow_padding(self, only_if_unsure: bool = False) -> None:
+        """PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
+
+        A row that is zero, or is not stored, need not be looked up, unless a tied module trains it. Without
+        an optimizer any one process may load that row, so the module then asks again before each lookup.
+        """
+        if self.padding_idx is None:
+            return
+        [bank], [table] = self._banks, self.tables
+        if only_if_unsure:
+            may_be_loaded = not bank.trainer and (bank.is_small or not self._has_unstored_padding)
+            is_unsure = may_be_loaded or self._followed_through is not table._opened
+            if not (is_unsure and self._takes_padding_for_zeros()):
+                return
+        values, versions = table.read([self.padding_idx])
+        is_trained = bank.trains_padding or any(it.padding_idx != self.padding_idx for it in bank.modules)
+        self._has_unstored_padding = not (is_trained or is_stored(versions).any())
+        is_zero = self._has_unstored_padding or not (is_trained or values.any())
+        if isinstance(self, nn.Embedding) and is_zero != self._pads_with_zeros:
+            self._pads_with_zeros = is_zero
+            self._calls.forget_upcoming()
+        self._followed_through = table._opened
+
+    def _warn_of_old_memory(self) -> None:
+        """Only warns, since the tensor may as well be one that nobody reads again."""
+        for module in self._banks[0].modules:
+            vars(module)["_has_checked_memory"] = True
+        if _old_address(self._banks[0]):
+            gc.collect()
+        if _old_address(self._banks[0]):
+            warnings.warn(
+                f"a tensor that shared its memory with the weight of the table {self.tables[0].name!r} "
+                "before convert is still there, such as weight.data, a state dict or the vectors given to "
+                "from_pretrained. It keeps the old values while the rows are trained. If it should follow "
+                "them, read the module's `weight` at each use. If not, delete it, or clone it.",
+                RuntimeWarning,
+                stacklevel=2,
             )
-        if _options_of(self) != self._options:
-            raise WeightError(
-                f"padding_idx, max_norm or scale_grad_by_freq of the table {self.tables[0].name!r} was "
-                "changed. Set it before convert."
-            )
-        super()._before_lookup(training)
 
 
 class ConvertedEmbedding(Converted, Embedding, nn.Embedding):  # type: ignore[misc,override]
@@ -204,63 +135,49 @@ class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: 
     pass
 
 
-def convert_in_place(
-    modules: Sequence[Plain],
-    table: Table,
-    device: torch.device,
-    *,
-    is_small: bool,
-    steps_all_rows: bool,
-    earlier_tables: int,
-) -> None:
-    """Makes ``modules``, which share one weight, look ``table`` up. ``device`` replaces ``meta``."""
-    parameter = modules[0].weight
+def convert_in_place(modules: Sequence[Plain], bank: Bank, device: torch.device) -> None:
+    """Makes ``modules``, which share one weight, look the bank up. ``device`` replaces ``meta``.
+
+    The weight stays the object that it was too, so an optimizer or a list that has it follows along.
+    """
+    parameter: Any = modules[0].weight
     is_meta = parameter.is_meta
-    options: dict[str, Any] = {"device": device if is_meta else parameter.device, "dtype": parameter.dtype}
-    # Tied modules share these, as they shared the weight and its gradient.
-    first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
-    first.anchor.data = _anchor.new_anchor(**options, rows=len(parameter)).data
-    first._value.note_earlier_tables(earlier_tables)
-    _anchor.put_back([first])
-    shared = {"_gradients": first._gradients, "_value": first._value}
-    weight = Weight.take_over(parameter, table, is_small)
+    _OLD_MEMORY[bank] = ref(parameter.untyped_storage()), parameter.data_ptr()
+    place = device if is_meta else parameter.device
+    _swap(parameter, old := new_weight(bank, parameter.dtype, place, parameter.requires_grad))
+    bank.weight = ref(parameter)
+    # What has kept the old insides, as a graph does, finds NaN and can leave no gradient.
+    old.data = old.new_full((1, 1), torch.nan).expand(old.shape)
+    old.requires_grad_().register_hook(_refuse_old_graph)  # type: ignore[no-untyped-call]
     for plain in modules:
-        attributes = vars(plain)
-        ours = {
-            **vars(Embedding(table, **options)),
-            **shared,
-            "_weight": weight,
-            "_pads_with_zeros": True,
-            "_has_imported_rows": not is_meta,
-            "_steps_all_rows": steps_all_rows,
-            "_options": _options_of(plain),
-            "_plain_class": type(plain),
-            "_plain_attributes": set(attributes),
-        }
-        attributes |= {key: value for key, value in ours.items() if key not in attributes}
-        attributes["_parameters"] = {_anchor.NAME: first.anchor}
+        ours = {"_plain_class": type(plain), "_plain_attributes": set(vars(plain))}
+        vars(plain).update(ours, _has_imported_rows=not is_meta, _options=_options_of(plain))
         plain.__class__ = ConvertedEmbedding if isinstance(plain, nn.Embedding) else ConvertedEmbeddingBag
         assert isinstance(plain, Converted)
-        plain._register()
-    weight.follow_padding()
+        plain._adopt({"weight": parameter})
+    bank.rows_changed()
 
 
-def check_before_loading(model: nn.Module, state_dict: dict[str, Any], prefix: str, *_args: Any) -> None:
-    """A hook of the converted model, so that a table refuses its state before anything is loaded."""
-    if not (check := _fingerprint.current_check()):
-        return
-    for name, module in model.named_modules():
-        if not name or not isinstance(module, Converted):
-            continue
-        weight, state = module.weight, state_dict.get(f"{prefix}{name}._extra_state")
-        rows: Any = state_dict.get(f"{prefix}{name}.weight")
-        refuse_uncopied(module.tables, rows if state is None else state)
-        if isinstance(state, Tensor):
-            check(weight.table, _fingerprint.decode(state, 1)[0])
-        elif weight.is_small and type(rows) in (Tensor, Behind, nn.Parameter) and rows.shape == weight.shape:
-            rows = as_it_is(rows)
-            if not is_restored_to(weight, rows):
-                differing_ids(weight, rows)
+def _swap(kept: Any, new: Any) -> None:
+    """As ``torch.utils.swap_tensors``, which refuses a tensor that an old graph still refers to."""
+    kept.grad = kept._backward_hooks = kept._post_accumulate_grad_hooks = None  # Or no later hook would run.
+    for key in "source", "_is_param", "_converts_gradients":
+        if key in vars(kept):
+            vars(new)[key] = vars(kept).pop(key)
+        elif key in vars(new):
+            vars(kept)[key] = vars(new).pop(key)
+    kept.__class__, new.__class__ = new.__class__, kept.__class__
+    torch._C._swap_tensor_impl(kept, new)
+
+
+def _refuse_old_graph(_gradient: Tensor) -> None:
+    raise WeightError("this loss was computed before convert, so its gradient cannot reach the rows")
+
+
+def _old_address(bank: Bank) -> int:
+    """Where the rows were before ``convert``, if a tensor still has that memory, and otherwise 0."""
+    storage, address = _OLD_MEMORY.get(bank, (lambda: None, 0))
+    return address if storage() is not None else 0
 
 
 def _options_of(module: Any) -> tuple[object, ...]:
@@ -290,46 +207,38 @@ def revert(model: M) -> M:
     everything = table_modules(model)
     modules = [it for it in everything if isinstance(it, Converted)]
     for module in everything:
-        if not isinstance(module, Converted) or not set(module.weight.owners) <= set(modules):
+        if not isinstance(module, Converted) or not set(module._banks[0].modules) <= set(modules):
             raise ValueError(
-                f"the module of {module._gradients.names} was not made by convert, or is tied to one outside "
+                f"the module of {module._table_names} was not made by convert, or is tied to one outside "
                 "this model. Use Client.export or table.read(ids) for its rows."
             )
-    weights = {id(it.weight): it.weight for it in modules}.values()
-    for weight in weights:
-        refuse_writes(weight)
-    found = [(it, *it.read_and_look_beyond()) for it in weights]
-    if (names := [it.table.name for it, _, is_beyond in found if is_beyond]) and _fingerprint.current_check():
-        raise _fingerprint.RowsMismatch(
+    found = {bank: bank.read() for bank in dict.fromkeys(it._banks[0] for it in modules)}
+    if (names := [it.names[0] for it, (_, is_beyond) in found.items() if is_beyond]) and not is_accepting():
+        raise RowsMismatch(
             f"the tables {names} have rows beyond num_embeddings, which PyTorch's modules cannot hold. Use "
             "Client.export for them. To leave them behind, revert inside "
             "`with embank.torch.accept_current_rows():`."
         )
-    for weight, rows, _ in found:
-        owners, parameter = list(weight.owners), weight.give_back(rows)
-        for module in owners:
-            del MODULES[module._key]
-            module._gradients.clear()
-            attributes, module.__class__ = vars(module), module._plain_class
-            for key in attributes.keys() - attributes["_plain_attributes"]:
-                del attributes[key]
-            attributes["_parameters"] = {"weight": parameter}
+    for bank, (values, _) in found.items():
+        weight = bank.weight()
+        rows = torch.from_numpy(values).to(weight.device, weight.dtype)
+        _swap(weight, nn.Parameter(rows, weight.requires_grad))
+        bank.weight = lambda: None
+        bank.modules.clear()
+        bank.era += 1
+    for module in modules:
+        del MODULES[module._key]
+        module.__dict__, module.__class__ = module._plain_state(), module._plain_class  # type: ignore[assignment]
     for parent in model.modules():
         FetchTogether.detach(parent)
-        for key, hook in list(parent._load_state_dict_pre_hooks.items()):
-            if getattr(hook, "hook", None) is check_before_loading:
-                del parent._load_state_dict_pre_hooks[key]
+    remove_load_hooks(model)
     return model
 
 
 def refuse_dead_copies(model: nn.Module) -> None:
     """Finds a tie through ``nn.Parameter(weight)`` that ``convert`` did not see, being given only a part."""
-    weights = [it.weight for it in model.modules() if isinstance(it, Converted)]
-    old = {
-        it.old_memory[1]: it.table.name
-        for it in weights
-        if it.old_memory[1] and it.old_memory[0]() is not None
-    }
+    banks = [it.source.bank for it in model.parameters() if isinstance(it, Weight)]
+    old = {address: it.names[0] for it in banks if (address := _old_address(it))}
     for name, parameter in model.named_parameters() if old else ():
         if type(parameter) is nn.Parameter and parameter.requires_grad and parameter.data_ptr() in old:
             raise WeightError(
@@ -337,16 +246,3 @@ def refuse_dead_copies(model: nn.Module) -> None:
                 "and would train apart from the rows. Clone it before convert, or leave that table dense "
                 "with `include`."
             )
-
-
-def replace_old_weights(optimizer: torch.optim.Optimizer) -> None:
-    """Gives an optimizer that was made before ``convert`` each table's anchor in place of its weight."""
-    for group in optimizer.param_groups:
-        for position, weight in enumerate(group["params"]):
-            if isinstance(weight, Weight):
-                anchor = group["params"][position] = weight.owner().anchor
-                if state := optimizer.state.pop(weight, None):  # Adagrad makes its state at once.
-                    optimizer.state[anchor] = {
-                        key: torch.ones_like(anchor) if isinstance(it, Tensor) and it.dim() else it
-                        for key, it in state.items()
-                    }

@@ -1,53 +1,85 @@
-"""What DDP does to an anchor and its gradient, which must not be taken for the user's doing."""
+"""Keeps DDP away from the tables, whose gradients the cluster adds up.
+
+In place of each weight DDP averages a *signal*: a parameter of one number that only DDP knows. Its gradient is
+the largest number in this rank's part of the rows' gradient. So all ranks learn of a NaN or an overflow in one
+rank's rows from the all-reduce that they make anyway, and refuse or skip the step alike.
+"""
 
 from __future__ import annotations
 
+from functools import partial
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import torch
-import torch.distributed as dist
-from torch import nn
+from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
+from torch.nn.parallel.distributed import _find_tensors
 
-from embank.torch._anchor import AnchorGradient
-from embank.torch._table_module import TableModule, live_modules
+from embank.torch._gradient import Rows, Stage
+from embank.torch._tracing import after_backward
+from embank.torch._weight import Weight
 
-_BEFORE_REBUILD: WeakKeyDictionary[nn.Module, list[tuple[TableModule, Any]]] = WeakKeyDictionary()
+SIGNAL_SCALE = 2.0**-30
+"""So that the largest gradient that a table accepts survives an all-reduce in half precision."""
 
 
-def _on_wrapping(parallel: nn.Module, name: str, model: nn.Module | None) -> None:
-    """Hears of every module that becomes part of another."""
+def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
+    """Hears of the model as DDP's constructor stores it, before anything is broadcast."""
     if not isinstance(parallel, DistributedDataParallel) or name != "module" or model is None:
         return
-    held = {id(it) for it in model.parameters()}
-    if not (modules := [it for it in live_modules() if id(it.anchor) in held]):
+    named = list(model.named_parameters(remove_duplicate=False))
+    if not (weights := {name: it for name, it in named if isinstance(it, Weight)}):
         return
-    for module in modules:
-        module._gradients.is_under_ddp = True
-    # The first rank's anchors are about to be broadcast, and it may have other tables, or have loaded.
-    for module in modules if dist.get_rank(parallel.process_group) else ():
-        module._value.is_broadcast = True
-    parallel.register_forward_pre_hook(_before_forward)
+    parallel.parameters_to_ignore.update(weights, (f".{it}" for it in weights))
+    has_others = any(it.requires_grad and name not in parallel.parameters_to_ignore for name, it in named)
+    banks, signals = list(dict.fromkeys(it.source.bank for it in weights.values())), {}
+    for number, bank in enumerate(banks):
+        # A signal gets its gradient last, and holds back its bucket. Under `in_backward` the ranks vote.
+        is_voted_on = has_others and bank.trainer and bank.trainer.in_backward
+        weight, bank.signal = bank.weight(), None
+        if weight.requires_grad and not is_voted_on:
+            signal = nn.Parameter(torch.zeros((), dtype=torch.float32, device=weight.device))
+            bank.signal = signals[f"embank_signal_{number}"] = signal
+        for module in bank.modules:
+            module._follow_weights()
+
+    def make_reducer(*args: Any, **kwargs: Any) -> None:
+        """The constructor has listed the parameters by now, so the model gives the signals up again."""
+        del vars(parallel)["_ddp_init_helper"]
+        for key in signals:
+            del model._parameters[key]
+        parallel._ddp_init_helper(*args, **kwargs)  # type: ignore[no-untyped-call]
+
+    model._parameters.update(signals)
+    vars(parallel).update(_ddp_init_helper=make_reducer, _embank_banks=banks)
     parallel.register_forward_hook(_after_forward)
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _before_forward(parallel: Any, _args: Any) -> None:
-    """With ``gradient_as_bucket_view``, the pass that rebuilds the buckets replaces every gradient."""
-    if parallel.gradient_as_bucket_view and not parallel._has_rebuilt_buckets:
-        modules = (it for it in parallel.modules() if isinstance(it, TableModule))
-        _BEFORE_REBUILD[parallel] = [(it, it.anchor.grad) for it in modules]
-        for module, _ in _BEFORE_REBUILD[parallel]:
-            module._gradients.has_bucket_views = True
+def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
+    when_reduced = partial(_note_reduction, parallel._embank_banks)
+    for it in _find_tensors(output) if parallel.require_backward_grad_sync else ():  # type: ignore[no-untyped-call]
+        if it.grad_fn:  # Twice queued, it runs after the callback in which DDP waits for its all-reduce.
+            it.register_hook(lambda _: after_backward(lambda: after_backward(when_reduced)))
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _after_forward(parallel: Any, _args: Any, _output: Any) -> None:
-    for module, old in _BEFORE_REBUILD.pop(parallel, ()):
-        new = module.anchor.grad
-        if isinstance(old, AnchorGradient) and new is not None and new is not old:
-            module._gradients.follow_copy(old, new)
+def _note_reduction(banks: list[Any]) -> None:
+    """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
+    for bank in banks:
+        if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
+            bank.trainer.drop_used_gradients()  # This rank's pass has used no table.
+        if bank.signal is None or bank.signal.grad is None or (weight := bank.weight()) is None:
+            continue
+        largest: Tensor = bank.signal.grad.detach() / SIGNAL_SCALE
+        bank.signal.grad = None
+        if weight.grad is None and weight.requires_grad:
+            weight.grad = Rows.constant(weight)
+            weight.grad.source.stage = Stage.ABSENT
+        if type(gradient := weight.grad) is Rows:
+            source = gradient.source
+            source.is_reduced = True
+            source.largest = largest if source.largest is None else largest + source.largest.abs()
 
 
 nn.modules.module.register_module_module_registration_hook(_on_wrapping)

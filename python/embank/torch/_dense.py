@@ -1,35 +1,33 @@
-"""The optimizers of a model's other weights, which hold the anchors too if they got ``model.parameters()``.
+"""The optimizers of a model's other weights, which hold the tables too if they got ``model.parameters()``.
 
-Hooks around every optimizer's step let such an optimizer treat an anchor as an ordinary parameter, and then
-undo what it did. The settings of the anchor's parameter group never reach the rows, so :class:`Settings`
-reports those that were meant for them.
+Each of PyTorch's optimizers begins its rule by collecting a group's gradients, in ``_init_group``. That is after
+all hooks, closures and subclasses have had their say, and before any weight moves. So that is where the tables'
+gradients are taken, and hidden from the rule. An optimizer that wraps others is followed to their rules.
 """
 
 from __future__ import annotations
 
 import inspect
-import math
-import warnings
 from collections.abc import Callable, Iterator, Sequence
-from contextvars import ContextVar
+from functools import cache, partial
 from typing import Any
-from weakref import WeakKeyDictionary, ref
+from weakref import ref
 
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from embank import Adam, Table
-from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, own_hook, put_back, too_late
-from embank.torch._fsdp import stepped_anchor
-from embank.torch._gradients import check_anchors
+from embank.torch._errors import LEAVE_IT_OUT, WeightError
+from embank.torch._gradient import Rows, Sparse, Stage, gradient_of, total, unscale_as_asked
 from embank.torch._groups import Group
-from embank.torch._step_hooks import STEPPING, is_step_replaced, wrap_hooks
-from embank.torch._table_module import MODULES, TableModule, live_modules
+from embank.torch._table_module import MODULES
+from embank.torch._trainer import Trainer
+from embank.torch._weight import Weight
 
 
 def dense_parameters(model: nn.Module) -> Iterator[nn.Parameter]:
-    """Yields ``model.parameters()`` without those that stand in for tables.
+    """Yields ``model.parameters()`` without the tables' weights.
 
     Use it for a penalty, an initialiser or an optimizer that is meant for the other weights alone.
 
@@ -37,116 +35,11 @@ def dense_parameters(model: nn.Module) -> Iterator[nn.Parameter]:
 
         loss = loss + 1e-5 * sum(it.square().sum() for it in embank.torch.dense_parameters(model))
     """
-    anchors = {id(it.anchor) for it in model.modules() if isinstance(it, TableModule)}
-    return (it for it in model.parameters() if id(it) not in anchors)
+    return (it for it in model.parameters() if not isinstance(it, Weight))
 
 
-def unscale_as_asked(optimizer: torch.optim.Optimizer, modules: Sequence[TableModule]) -> None:
-    """A ``GradScaler`` leaves unscaling to ours and to fused optimizers, and tells them by two attributes."""
-    if (scale := getattr(optimizer, "grad_scale", None)) is not None:
-        for module in modules:
-            device = module.anchor.device
-            found_inf = torch.as_tensor(vars(optimizer)["found_inf"], dtype=torch.float32, device=device)
-            module._gradients.unscale(found_inf.clone(), scale.to(device, torch.float32).reciprocal())
-            module._gradients.size *= 0  # It was read before.
-
-
-class Settings:
-    """Compares each table's parameter group with its rule, and with the dense group that holds its anchor."""
-
-    def __init__(self, tables: Sequence[Table], groups: list[Group], all_rows: set[str]) -> None:
-        """The tables in ``all_rows`` were converted with ``step_all_rows``."""
-        self._rules, self._all_rows = {it.name: it.optimizer for it in tables}, all_rows
-        self._decaying = {it.name for it in tables if getattr(it.optimizer, "weight_decay", 0)}
-        self._first_groups = {it["table"]: it | {"lr": float(it["lr"])} for it in groups}
-        self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
-        self._changed, self._scheduled = set[str](), set[str]()
-        """The tables whose user has given them another rate, and those that have a scheduler."""
-        self._has_warned = False
-
-    def check_tables(self, groups: list[Group]) -> None:
-        """The rows take only the rate from their group. Raises for anything else that was set there."""
-        for group in groups:
-            name = group["table"]
-            rule, first = self._rules[name], self._first_groups[name]
-            if _base_rate(group) != first["lr"]:
-                self._changed.add(name)
-            if "initial_lr" in group:
-                self._scheduled.add(name)
-            for key in group.keys() & ("weight_decay", "maximize", "lr_decay", "eps"):
-                actual = getattr(rule, key, group[key] if key == "eps" else 0)
-                if not math.isclose(group[key], actual, rel_tol=1e-6):
-                    raise WeightError(
-                        f"{key}={group[key]} was set on the parameter group of the table {name!r}, but its "
-                        f"rows take only the rate from there. All else is fixed by their {rule}. Choose that "
-                        "when you make the table, and set this on the other groups alone."
-                    )
-            if isinstance(rule, Adam) and name in self._all_rows:
-                key = "betas" if "betas" in first else "momentum"
-                found = tuple(group[key]) if key == "betas" else group[key]
-                own = rule.betas if key == "betas" else rule.betas[0]
-                if found != own and group[key] != first[key]:
-                    raise WeightError(
-                        f"the {key} of the table {name!r} were changed, but its rows keep {rule.betas}, and "
-                        "would not train as under PyTorch's Adam. Give OneCycleLR or CyclicLR "
-                        "cycle_momentum=False."
-                    )
-
-    def check(self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]]) -> None:
-        """``tables`` has the groups of each anchor's tables, by its ``id``."""
-        first_rates = self._first_rates.setdefault(dense, {})
-        for number, group in enumerate(dense.param_groups):
-            if group.get("lr") is not None and number not in first_rates:
-                first_rates[number] = _base_rate(group)
-        for number, group in enumerate(dense.param_groups):
-            held = [table for it in group["params"] for table in tables.get(id(it), ())]
-            if held and (group.get("maximize") or group.get("weight_decay")):
-                self._check_options(group, [table["table"] for table in held])
-            if not held or number not in first_rates:
-                continue
-            rate, first = float(group["lr"]), first_rates[number]
-            # One rate for the whole model says nothing about the rows, whose rule may need quite another.
-            is_singled_out = len(set(first_rates.values())) > 1 and (
-                first != dense.defaults.get("lr") or _holds_only_anchors(group)
-            )
-            for table in held:
-                name = table["table"]
-                if name in self._changed or math.isclose(table["lr"], rate, rel_tol=1e-6):
-                    continue
-                # A scheduler only scales the rate that a table had.
-                is_missed = is_singled_out and not math.isclose(_base_rate(table), first, rel_tol=1e-6)
-                if is_missed or (rate != first and name not in self._scheduled):
-                    raise WeightError(
-                        f"the dense optimizer's group that holds the table {name!r} was set to a "
-                        f"rate of {rate:g}, but the rows take theirs, {table['lr']:g}, from a group of "
-                        "their own in embank.torch.Optimizer. Set it there first, and then make schedulers "
-                        f"on that optimizer. {LEAVE_IT_OUT}"
-                    )
-
-    def _check_options(self, group: Group, names: list[str]) -> None:
-        if group.get("maximize"):
-            raise WeightError(f"maximize=True cannot reach the rows of {names}. Negate the loss instead.")
-        names = [name for name in names if name not in self._decaying]
-        if group.get("weight_decay") and names and not self._has_warned:
-            self._has_warned = True
-            warnings.warn(
-                f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows "
-                "in use, give their own optimizer one, as in embank.Adagrad(lr, weight_decay=...). To "
-                "decay them all, also pass step_all_rows=True to convert. "
-                f"{LEAVE_IT_OUT}",
-                RuntimeWarning,
-                stacklevel=2,
-            )
-
-
-def _base_rate(group: Group) -> float:
-    """The rate that a scheduler starts from."""
-    return float(group["initial_lr" if "initial_lr" in group else "lr"])
-
-
-def _holds_only_anchors(group: Group) -> bool:
-    anchors = {id(it.anchor) for it in live_modules()}
-    return all(id(it) in anchors or not it.requires_grad for it in group["params"])
+def tables_in(groups: Sequence[Group]) -> list[Weight]:
+    return [it for group in groups for it in group["params"] if type(it) is Weight]
 
 
 def refuse_closures(dense: torch.optim.Optimizer) -> None:
@@ -159,97 +52,169 @@ def refuse_closures(dense: torch.optim.Optimizer) -> None:
         )
 
 
-_CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
+class Gate:
+    """Takes the place of one optimizer's ``_init_group``."""
+
+    def __init__(self, rule: Optimizer) -> None:
+        self._rule: Any = ref(rule)
+        self.step: Step | None = None
+        self.hidden: dict[Tensor, Tensor | None] = {}
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __call__(self, group: Group, *lists: Any, **more: Any) -> Any:
+        rule, others = self._rule(), [it for it in group["params"] if type(it) is not Weight]
+        self.pass_tables([group])
+        return type(rule)._init_group(rule, group | {"params": others}, *lists, **more)
+
+    def pass_tables(self, groups: Sequence[Group]) -> None:
+        if self.step:
+            self.step.reach_rule(self._rule())
+        for weight in tables_in(groups):
+            if type(gradient := weight.grad) is Rows:
+                self._rule().state[
+                    weight
+                ]  # `torch.distributed.checkpoint` wants an entry for each parameter.
+                if gradient.source.stage is Stage.PUSHED:
+                    gradient.source.stage = Stage.SPENT
 
 
-def step_dense(
-    dense: torch.optim.Optimizer, step: Callable[[], object], checked: Sequence[TableModule]
-) -> None:
-    """Takes a dense ``step``, without a second look at anchors that have just been ``checked``."""
-    token = _CHECKED.set(frozenset(checked))
-    try:
-        step()
-    except BaseException:
-        _take_back(dense)  # PyTorch runs no hook after a step that raises.
-        raise
-    finally:
-        _CHECKED.reset(token)
-        for module in checked:
-            module._gradients.note_dense_step()
+class Step:
+    """One step of a dense optimizer. It calls ``action`` when the first of its rules is about to begin."""
+
+    def __init__(self, owner: Optimizer, dense: Optimizer, action: Callable[[Optimizer], None]) -> None:
+        self.owner, self._action, self.gates = ref(owner), action, _gates_of(dense)
+        self._has_acted = False
+        for gate in self.gates:
+            gate.step = self
+
+    def reach_rule(self, rule: Optimizer) -> None:
+        if not self._has_acted:
+            self._has_acted = True
+            self._action(rule)
+
+    def end(self) -> None:
+        for gate in self.gates:
+            gate.step = None
 
 
-@torch.compiler.disable  # type: ignore[untyped-decorator]
-def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
-    if not MODULES:
-        return None
-    closure: Callable[..., Any] | None = args[1] if len(args) > 1 else kwargs.get("closure")
-    if not callable(closure) or hasattr(optimizer, "_table_modules"):
-        _hand_over(optimizer)
-        return None
+def _gates_of(optimizer: Optimizer, outer: Sequence[Optimizer] = ()) -> list[Gate]:
+    """Those of all the rules that a step ends in. Raises if a rule that is not PyTorch's holds a table.
 
-    def closure_then_hand_over(*args: Any, **kwargs: Any) -> Any:
-        _take_back(optimizer)  # Some optimizers call it several times.
-        loss = closure(*args, **kwargs)
-        _hand_over(optimizer)
-        return loss
+    Nobody can tell whether such a rule's ``grad.mul_(c)`` is clipping, which the rows need too, or a part of
+    its own arithmetic.
+    """
+    if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
+        return [gate]
+    if _has_pytorchs_rule(type(optimizer)):
+        gate = vars(optimizer)["_init_group"] = Gate(optimizer)
+        return [gate]
+    attributes = [it for key, it in vars(optimizer).items() if key not in ("state", "param_groups")]
+    inner = [it for it in dict.fromkeys(_optimizers_in(attributes, 3)) if it not in (optimizer, *outer)]
+    passed_on = {weight for it in inner for weight in tables_in(it.param_groups)}
+    for weight in tables_in(optimizer.param_groups):
+        if weight.requires_grad and weight not in passed_on:
+            raise WeightError(
+                f"{type(optimizer).__name__} has a rule of its own, which cannot reach the rows of "
+                f"{weight.source.names}. Make it from embank.torch.dense_parameters(model)."
+            )
+    return [gate for it in inner if not _is_ours(it) for gate in _gates_of(it, (optimizer, *outer))]
 
-    if len(args) > 1:
-        return (args[0], closure_then_hand_over, *args[2:]), kwargs
-    return args, kwargs | {"closure": closure_then_hand_over}
+
+@cache
+def _has_pytorchs_rule(kind: Any) -> bool:
+    """A subclass that replaces ``step`` has it only if it calls some other ``step``."""
+    module = getattr(getattr(kind, "_init_group", None), "__module__", "")
+    if not (module.startswith("torch.optim.") or issubclass(kind, torch.optim.SparseAdam)):
+        return False
+    added = [vars(it) for it in kind.__mro__ if not it.__module__.startswith("torch.optim")]
+    methods = [inspect.unwrap(it) for members in added for it in members.values() if inspect.isfunction(it)]
+    return not any("step" in it for it in added) or any("step" in it.__code__.co_names for it in methods)
 
 
-def _hand_over(optimizer: torch.optim.Optimizer) -> None:
-    """Checks the anchors that ``optimizer`` holds, and makes their gradients plain tensors for its step."""
-    pushed: Sequence[TableModule] = getattr(optimizer, "_table_modules", ())
-    modules, held = live_modules(), list[TableModule]()
-    if not pushed and modules:
-        parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
-        held = list({key: it for it in modules if (key := id(stepped_anchor(it))) in parameters}.values())
-        checked = _CHECKED.get()
-        check_anchors([it for it in held if it not in checked])
-    if waiting := {it._gradients for it in modules if it._gradients.is_waiting}:
-        ours, theirs = {it._gradients for it in pushed}, {it._gradients for it in held}
-        for gradients in waiting - ours:
-            gradients.note_step(holds_anchor=gradients in theirs)
-    if not held:
+def _optimizers_in(value: Any, depth: int) -> Iterator[Optimizer]:
+    if isinstance(value, Optimizer):
+        yield value
+    elif depth and isinstance(value, list | tuple | dict):
+        for it in value.values() if isinstance(value, dict) else value:
+            yield from _optimizers_in(it, depth - 1)
+
+
+def _is_ours(optimizer: Optimizer) -> bool:
+    return isinstance(vars(optimizer).get("_trainer"), Trainer)
+
+
+def _take_for_the_rows(holder: Callable[[], Any], rule: Optimizer) -> None:
+    """A separate dense optimizer is about to move its weights. The rows must step on the same gradient.
+
+    If they have yet to, it is set aside for them, since many loops clear one optimizer before the next steps.
+    """
+    if (dense := holder()) is None:
         return
-    # In PyTorch too, clipping between the steps of two optimizers is too late for the first.
-    late = [it._gradients.names for it in held if it._gradients.was_changed_after_push()]
-    if late and (_CHECKED.get() or is_step_replaced(optimizer)):
-        raise too_late(late[0])
-    wrap_hooks(optimizer)
-    unscale_as_asked(optimizer, held)
-    stepping = STEPPING[optimizer] = {}
-    holder, refuses_dense_gradients = ref(optimizer), isinstance(optimizer, torch.optim.SparseAdam)
-    for module in held:
-        anchor, module._gradients.dense = stepped_anchor(module), holder
-        module._value.before_step("dense")
-        _refit_state(optimizer, anchor)
-        stepping[module] = AnchorGradient.unwatch(anchor)
-        if refuses_dense_gradients:
-            anchor.grad = None
+    sources = {it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups)}
+    by_optimizer: dict[Any, list[Any]] = {}
+    for bank, source in sources.items():
+        pushed, bank.pushed = bank.pushed, None
+        is_changed = pushed and not (source and source is pushed() and source.stage is Stage.PUSHED)
+        if is_changed or (source and source.stage is Stage.PASSED_BY):
+            raise WeightError(
+                f"the rows of {bank.names} have already taken this step, on another gradient than the dense "
+                "optimizer has now. Step the dense optimizer first, or give it to embank.torch.Optimizer as "
+                f"`dense`. {LEAVE_IT_OUT}"
+            )
+        if source and len(source.values):
+            if not (ours := bank.trainer and bank.trainer.optimizer()):
+                raise WeightError(
+                    f"the rows of {bank.names} have a gradient but are not being trained: make an "
+                    "embank.torch.Optimizer of this model, and call its step() too. To leave the rows as "
+                    "they are, call requires_grad_(False) on their module."
+                )
+            by_optimizer.setdefault(ours, []).append(bank)
+    for ours, banks in by_optimizer.items():
+        ours._before_separate_step(dense, banks)
 
-
-def _refit_state(optimizer: torch.optim.Optimizer, anchor: Tensor) -> None:
-    """A state may have been saved when an anchor was one number. Its values never mattered."""
-    state = getattr(optimizer, "state", {}).get(anchor)
-    if isinstance(state, dict) and any(getattr(it, "shape", None) == (1, 1) for it in state.values()):
-        if "sum" in state:  # Adagrad does not make its state again.
-            state["sum"] = torch.ones_like(anchor)
-        else:
-            state.clear()
+    taken = [it for it in sources.values() if it and it.stage in (Stage.FRESH, Stage.SPENT)]
+    unscale_as_asked(rule, taken)
+    for source in taken:
+        bank, kept = source.bank, Sparse(source.bank, source.batches, source.values).inherit([source])
+        bank.due, source.stage = total([bank.due, kept] if bank.due else [kept]), Stage.SET_ASIDE
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
-    stepping = STEPPING.pop(optimizer, {})
-    put_back(list(stepping), [stepped_anchor(it) for it in stepping])
-    for module, watched in stepping.items():
-        module._gradients.note_dense_step()
-        if watched is not None and not getattr(watched, "was_dropped", False):
-            stepped_anchor(module).grad = watched
-            AnchorGradient.watch(watched, module._gradients)
+def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
+    Trainer.steps += 1
+    if not MODULES or _is_ours(optimizer):
+        return None
+    # An optimizer that wraps this one may have begun the step.
+    if tables_in(optimizer.param_groups) and not any(
+        it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)
+    ):
+        Step(optimizer, optimizer, partial(_take_for_the_rows, ref(optimizer)))
+    if isinstance(optimizer, torch.optim.SparseAdam) and "_init_group" in vars(optimizer):
+        closure = args[1] if len(args) > 1 else kwargs.get("closure")
+        return args[:1], kwargs | {"closure": partial(_close_and_hide, optimizer, closure)}
+    return None
 
 
-register_optimizer_step_pre_hook(own_hook(_before_any_step))
-register_optimizer_step_post_hook(own_hook(_take_back))
+def _close_and_hide(optimizer: Any, closure: Callable[[], Any] | None) -> Any:
+    """``SparseAdam`` alone has no ``_init_group``. Its rule begins when its closure returns."""
+    loss, gate = closure and closure(), optimizer._init_group
+    with torch.no_grad():
+        gate.pass_tables(optimizer.param_groups)
+    for weight in tables_in(optimizer.param_groups):
+        if weight.grad is not None:
+            gate.hidden[weight], weight.grad = weight.grad, None
+    return loss
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _after_any_step(optimizer: Optimizer, *_args: Any) -> None:
+    if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
+        if gate.step and not _is_ours(gate.step.owner() or optimizer):
+            gate.step = None
+        while gate.hidden:
+            weight, gradient = gate.hidden.popitem()
+            weight.grad = gradient
+
+
+register_optimizer_step_pre_hook(_before_any_step)
+register_optimizer_step_post_hook(_after_any_step)

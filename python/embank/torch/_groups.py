@@ -15,9 +15,14 @@ class Groups:
 
     Schedulers know a group by its place, and users the newest by its being last. So the tables' groups stay
     behind the dense ones that were there at first, and later ones come after them.
+
+    A table's weight is in its own group unless a dense group has it. A frozen one is in none, so that it can
+    be added in a new group like any parameter. If it gets a gradient without that, it joins its own group.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, weights: dict[torch.Tensor, int]) -> None:
+        """Each of the ``weights`` comes with the number of its first table."""
+        self._weights, self._placed = weights, set[torch.Tensor]()
         self.tables: list[Group] = []
         self.first_table = 0
         self._dense: torch.optim.Optimizer | None = None
@@ -30,6 +35,17 @@ class Groups:
         self.get()
         self._dense, self._is_complete = dense, True
         self.first_table = len(dense.param_groups) if dense else 0
+        self._place([it for it in self._weights if it.requires_grad])
+
+    def added_later(self) -> list[Group]:
+        return list(self._dense.param_groups)[self.first_table :] if self._dense else []
+
+    def _place(self, trained: list[torch.Tensor]) -> None:
+        held = {it for group in self._dense.param_groups for it in group["params"]} if self._dense else ()
+        if (placed := self._placed.union(trained).difference(held)) != self._placed:
+            self._placed = placed
+            for number, group in enumerate(self.tables):
+                group["params"] = [it for it, its in self._weights.items() if its == number and it in placed]
 
     def get(self) -> list[Group]:
         """The very objects, so that whatever a scheduler sets reaches the dense optimizer."""
@@ -37,6 +53,8 @@ class Groups:
         if len(ours) != len(before) or any(map(operator.is_not, ours, before)):
             self._all = list(before)  # If the change is refused, it is also undone.
             self.set(ours)
+        if self._is_complete:
+            self._place([it for it in self._weights if it.grad is not None])
         dense = self._dense.param_groups if self._dense else []
         ours[:] = self._as_given_out = dense[: self.first_table] + self.tables + dense[self.first_table :]
         self._all = ours

@@ -19,10 +19,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from embank.torch._anchor import is_in_backward
-from embank.torch._lookup import ID_TYPES, Ids, fetch, ids_of, key_of
-from embank.torch._pooling import prepare
-from embank.torch._table_module import Request, TableModule, Watch, begin_calls
+from embank.torch._lookup import ID_TYPES, Ids, batches_of, fetch, ids_of, key_of
+from embank.torch._table_module import Request, TableModule, Watch, begin_calls, prepare
+from embank.torch._tracing import is_in_backward, refuse_capture
 
 Path = tuple[Any, ...]
 """The keys that lead from a batch to one of its parts."""
@@ -117,8 +116,8 @@ class FetchTogether:
         self._guessed: dict[int, tuple[Guesser, list[Request], Watch]] = {}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        """An earlier build pickled only one guesser."""
-        vars(self).update({"_evaluation_guesser": Guesser(state["_modules"])} | state)
+        """A deep copy of the model may have plain modules in place of the tables'."""
+        vars(self).update(state, _modules=[it for it in state["_modules"] if isinstance(it, TableModule)])
 
     def attach(self, model: nn.Module) -> None:
         model.register_forward_pre_hook(self._before, with_kwargs=True)
@@ -144,6 +143,7 @@ class FetchTogether:
         # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
         if is_in_backward() or all(module._calls.ready for module in self._modules):
             return
+        refuse_capture()
         trains = any(module._is_training_call() for module in self._modules)
         if trains:
             self._forget_in_a_new_job()
@@ -172,7 +172,7 @@ class FetchTogether:
         client, lookups = modules[0].tables[0].client, [it for call in calls for it in call.lookups]
 
         def wait() -> None:
-            fetch(client, lookups, for_training=training)
+            fetch(lookups, for_training=training)
             for call in calls:
                 call.wait = None
             prepare(modules, calls)
@@ -182,7 +182,7 @@ class FetchTogether:
             module._calls.ready.append(call)
         if training and not all(call.was_prefetched for call in calls):
             # The rows then travel while the model computes whatever comes before its first table.
-            client.prefetch_many([(it.table, it.batch) for it in lookups], steps_ahead=0)
+            client.prefetch_many(batches_of(lookups), steps_ahead=0)
         else:
             wait()
 

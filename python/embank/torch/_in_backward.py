@@ -10,9 +10,10 @@ from torch import nn
 
 from embank import Error
 from embank.torch._dense import dense_parameters
-from embank.torch._gradients import after_backward
-from embank.torch._table_module import TableModule
+from embank.torch._gradient import Stage, gradient_of
+from embank.torch._tracing import after_backward
 from embank.torch._vote import Vote
+from embank.torch._weight import Weight
 
 # The pass goes on if the other ranks are later than this, and the push then follows DDP's all-reduce.
 _VOTE_IN_PASS_S = 0.02
@@ -29,7 +30,7 @@ ROWS_HAVE_STEPPED = (
 
 
 class EarlyPush:
-    """Calls the method ``push`` once a backward pass has computed all the modules' gradients.
+    """Calls the method ``push`` once a backward pass has computed all the weights' gradients.
 
     With a ``vote``, every rank must first have called ``cast`` and found nothing wrong.
     """
@@ -37,27 +38,31 @@ class EarlyPush:
     def __init__(
         self,
         model: nn.Module,
-        modules: Sequence[TableModule],
+        weights: Sequence[Weight],
         push: Callable[[], None],
         cast: Callable[[bool], None],
     ) -> None:
         self._push, self._cast = WeakMethod(push), WeakMethod(cast)
-        self._gradients = [module._gradients for module in modules]
+        self._tables = weights
         self.vote: Vote | None = None
         self.has_agreed = False
         """Whether the ranks have voted for the step under way, which a retry must not do again."""
         self._has_pushed = self._awaits_vote = False
         self._error: Exception | None = None
         self._weights, self._has_refused = list(dense_parameters(model)), False
-        anchors = list({id(module.anchor): module.anchor for module in modules}.values())
-        # A frozen module may be trained later, and only a tensor that requires a gradient takes a hook.
-        frozen = [anchor.requires_grad_() for anchor in anchors if not anchor.requires_grad]
-        hook = torch.autograd.graph.register_multi_grad_hook(anchors, self._on_computed)
-        for anchor in frozen:
-            anchor.requires_grad_(False)
-        for module in modules:
-            module._gradients.early_push = hook
-        _keep_out_of_ddp(model, modules)
+        self._pass, self._awaited = -1, 0
+        # A frozen table may be trained later, and only a tensor that requires a gradient has a node.
+        frozen = [it.requires_grad_() for it in weights if not it.requires_grad]
+        self._nodes = [torch.autograd.graph.get_gradient_edge(it).node for it in weights]
+        for weight in frozen:
+            weight.requires_grad_(False)
+        hook = WeakMethod(self._on_accumulated)
+        self._hooks = [it.register_hook(lambda *_: (found := hook()) and found()) for it in self._nodes]
+
+    def stop(self) -> None:
+        """A later optimizer has taken over."""
+        for hook in self._hooks:
+            hook.remove()
 
     def end_step(self, is_scaled: bool, timeout: float) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
@@ -73,16 +78,20 @@ class EarlyPush:
         if error:
             self._has_refused = True
             raise error
-        late = [it.names for it in self._gradients if it.is_waiting]
+        late = [
+            it.names
+            for it in map(gradient_of, self._tables)
+            if it and it.stage is Stage.FRESH and len(it.values)
+        ]
         if has_pushed and late:
             raise RuntimeError(
-                f"the gradients of {late[0]} came after the push in the backward pass, probably because "
-                "their module's parameter was replaced. With in_backward=True, make the optimizer after that."
+                f"the gradients of {late[0]} came after the push in the backward pass, as when .grad is "
+                "assigned. Turn in_backward off for that, and make the optimizer after any call of to()."
             )
         return has_pushed
 
     def finds_nan(self) -> bool:
-        """Whether DDP has brought another rank's NaN. It leaves the anchors out, so all weights tell."""
+        """Whether DDP has brought another rank's NaN. It leaves the tables out, so the other weights tell."""
         was_refused, self._has_refused = self._has_refused, False
         return not was_refused and not self._has_finite_gradients()
 
@@ -96,8 +105,13 @@ class EarlyPush:
         """The step will be tried again, and must not then count twice."""
         self._has_pushed, self._has_refused = has_pushed, True
 
-    def _on_computed(self, _gradients: object) -> None:
-        if not self._push():
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _on_accumulated(self) -> None:
+        """Autograd has stored one table's gradient. The last one that this pass reaches sets off the push."""
+        if self._pass != (now := torch._C._current_graph_task_id()):
+            self._pass, self._awaited = now, sum(map(torch._C._will_engine_execute_node, self._nodes))
+        self._awaited -= 1
+        if self._awaited:
             return
         if self._has_pushed:
             raise RuntimeError(
@@ -139,16 +153,3 @@ class EarlyPush:
             RuntimeError,
         ) as error:  # Raising here would leave DDP's all-reduce unfinished.
             self._error = error
-
-
-def _keep_out_of_ddp(model: nn.Module, modules: Sequence[TableModule]) -> None:
-    """An anchor gets its gradient last, and would hold back the bucket that it is in.
-
-    Without a ``GradScaler`` there is no overflow for it to tell the other ranks of.
-    """
-    anchors = {id(module.anchor) for module in modules}
-    trained = {name: id(it) in anchors for name, it in model.named_parameters() if it.requires_grad}
-    if not all(trained.values()):  # DDP refuses a model that leaves it nothing.
-        ignored = [*getattr(model, "_ddp_params_and_buffers_to_ignore", ())]
-        ignored += [name for name, is_anchor in trained.items() if is_anchor]
-        vars(model)["_ddp_params_and_buffers_to_ignore"] = ignored

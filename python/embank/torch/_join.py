@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 
 from torch.distributed.algorithms.join import JoinHook
@@ -11,7 +11,6 @@ from torch.distributed.algorithms.join import JoinHook
 import embank
 from embank.torch._exchange import Exchange
 from embank.torch._job import Membership
-from embank.torch._table_module import TableModule
 from embank.torch._vote import Vote
 
 _LOOK_FOR_A_NORM_EVERY_S = 0.01
@@ -30,11 +29,10 @@ class EmptySteps(JoinHook):
         self,
         membership: Membership,
         exchange: Exchange | Vote,
-        modules: Sequence[TableModule],
         before_step: Callable[[], None],
     ) -> None:
         self._before_step = before_step
-        self._membership, self._exchange, self._modules = membership, exchange, modules
+        self._membership, self._exchange = membership, exchange
         self._thread: threading.Thread | None = None
         self._clipping: threading.Thread | None = None
         self._is_over = threading.Event()
@@ -59,8 +57,6 @@ class EmptySteps(JoinHook):
         if self._clipping:  # Before any rank can go on, and announce a norm that is for this rank's own call.
             self._clipping.join()
             self._clipping = None
-        for module in self._modules:
-            module._value.adopt(module.anchor)
         # A thread may have handed over one step more than the last ranks, and be waiting with another.
         last_step = max(self._membership.ranks.gather(job.next_step + (2 if is_last_joiner else 1)))
         if thread:

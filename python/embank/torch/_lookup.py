@@ -4,84 +4,75 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from itertools import accumulate, islice, pairwise
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from embank import Batch, Client, Table, _native
+from embank import Batch, Table, _native
 from embank._batch import Values
 from embank.torch._job import flush_before_read
+from embank.torch._tracing import refuse_capture
+
+if TYPE_CHECKING:
+    from embank.torch._bank import Bank
 
 Ids = NDArray[np.int64]
 Key = tuple[bytes, ...]
 """A call is recognised by its flat ids for each table. They are copied: a loader may reuse its buffer."""
+
 ID_TYPES = torch.int32, torch.int64, torch.uint64
 
 
 @dataclass(eq=False, slots=True)
 class Lookup:
-    """What one call of a module needs from one table.
+    """What one call of a module needs from one bank.
 
     Only ``forward`` copies anything to a GPU, and it keeps no copy here. So a prefetch cannot race with the
     model's kernels, and a remembered call takes no GPU memory.
     """
 
-    table: Table
-    batch: Batch
-    """The ids without padding, deduplicated."""
+    bank: Bank
+    batches: Sequence[Batch]
+    """Each table's ids without padding, deduplicated."""
     size: int
-    """How many rows that batch has."""
+    """How many rows those batches have."""
     indices: Ids
     """For each id, its index in ``rows``."""
     has_padding: bool
     rows: Values = field(init=False)
-    """Set by :func:`fetch`. The padding's row comes after the batch's, and is zero."""
-    uploaded: Sequence[Tensor] | None = None
-    """``rows`` and ``indices`` on a GPU, if they went there with other tables' and are yet to be used."""
+    """Set by :func:`fetch`: one table's after the other's. The padding's row comes last, and is zero."""
 
-    def allocate(self) -> Values:
-        """Makes ``rows``, and returns the part that is to be fetched."""
-        self.rows = np.empty((self.size + self.has_padding, self.table.dim), np.float32)
-        if not self.has_padding:
-            return self.rows
-        self.rows[-1] = 0
-        return self.rows[:-1]
+    def allocate(self) -> list[Values]:
+        """Makes ``rows``, and returns each table's part of it."""
+        self.rows = np.empty((self.size + self.has_padding, self.bank.shape[1]), np.float32)
+        if len(self.batches) == 1 and not self.has_padding:
+            return [self.rows]
+        self.rows[self.size :] = 0
+        return [
+            self.rows[start:end] for start, end in pairwise(accumulate(map(len, self.batches), initial=0))
+        ]
 
 
 class Call:
-    """One call of a module: a lookup in each of its tables."""
+    """One call of a module: a lookup in each of its banks."""
 
-    __slots__ = (
-        "__weakref__",
-        "fetched_by",
-        "is_for_training",
-        "key",
-        "lookups",
-        "output",
-        "place",
-        "wait",
-        "was_prefetched",
-    )
+    was_prefetched = False
+    fetched_by, is_for_training = 0, False
+    """If its rows were fetched before its module was called: the ``id`` of who did that, and for what."""
+    wait: Callable[[], None] | None = None
+    """Fills in the rows, if they have only been asked for."""
+    prepared: Any = None
+    """The rows as the module is expected to want them, if that was worked out together with other modules'."""
 
     def __init__(self, key: Key, lookups: list[Lookup]) -> None:
         self.key, self.lookups = key, lookups
-        self.was_prefetched = False
-        self.fetched_by, self.is_for_training = 0, False
-        """If its rows were fetched before its module was called: the ``id`` of who did that, and for what."""
-        self.wait: Callable[[], None] | None = None
-        """Fills in the rows, if they have only been asked for."""
-        self.output: Tensor | None = None
-        """What the module is expected to return, if that has been worked out together with other modules'."""
-        self.place: object = None
-        """The stream that has that output, or the lookups' uploaded rows."""
 
     def forget_prepared(self) -> None:
-        """Drops what was made ready for the module's ``forward``."""
-        self.output = self.wait = self.place = None
-        for lookup in self.lookups:
-            lookup.uploaded = None
+        self.prepared = self.wait = None
 
 
 def key_of(ids_by_table: Sequence[Ids]) -> Key:
@@ -92,8 +83,8 @@ def ids_of(key: Key) -> list[Ids]:
     return [np.frombuffer(ids, np.int64) for ids in key]
 
 
-def deduplicate(wanted: Sequence[tuple[Sequence[Table], Key, int | None]]) -> list[Call]:
-    """Makes a call of each module's tables, its ids for them, and the id that it takes for padding."""
+def deduplicate(wanted: Sequence[tuple[Sequence[Bank], Key, int | None]]) -> list[Call]:
+    """Makes a call of each module's banks, its ids for their tables, and the id that it takes for padding."""
     ids: list[Ids] = []
     masks: list[NDArray[np.bool_] | None] = []
     for _, key, padding in wanted:
@@ -101,31 +92,45 @@ def deduplicate(wanted: Sequence[tuple[Sequence[Table], Key, int | None]]) -> li
             masks.append(real := None if padding is None else flat.view(np.uint64) != padding % 2**64)
             ids.append(flat if real is None else flat[real])
     found = zip(masks, _native.deduplicate(ids, torch.get_num_threads()), strict=True)
-    return [Call(key, [_lookup_in(it, *next(found)) for it in tables]) for tables, key, _ in wanted]
+    return [
+        Call(key, [_lookup_in(it, list(islice(found, len(it.tables)))) for it in banks])
+        for banks, key, _ in wanted
+    ]
 
 
-def _lookup_in(table: Table, real: NDArray[np.bool_] | None, found: tuple[_native.Batch, Ids]) -> Lookup:
-    """``real`` says which ids are not padding, and the batch that was ``found`` has only those."""
-    batch, inverse = found
-    indices = inverse
-    if real is not None:
-        indices = np.full(len(real), len(batch), dtype=np.int64)
-        indices[real] = inverse
-    return Lookup(table, Batch._of(batch, inverse.shape), len(batch), indices, real is not None)
+def _lookup_in(bank: Bank, found: list[tuple[Any, tuple[_native.Batch, Ids]]]) -> Lookup:
+    """Each table comes with a mask of the ids that are not padding, and its batch has only those."""
+    size, start, batches, indices = sum(len(batch) for _, (batch, _) in found), 0, [], []
+    for real, (batch, inverse) in found:
+        places = inverse + start if start else inverse
+        if real is not None:
+            places, real_places = np.full(len(real), size, dtype=np.int64), places
+            places[real] = real_places
+        batches.append(Batch._of(batch, inverse.shape))
+        indices.append(places)
+        start += len(batch)
+    joined = indices[0] if len(indices) == 1 else np.concatenate(indices)
+    return Lookup(bank, batches, size, joined, found[0][0] is not None)
 
 
-def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool) -> None:
-    """Fills in the rows of all the lookups, in one exchange with each server."""
-    wanted, out = [(it.table, it.batch) for it in lookups], [it.allocate() for it in lookups]
+def batches_of(lookups: Sequence[Lookup]) -> list[tuple[Table, Batch]]:
+    return [pair for it in lookups for pair in zip(it.bank.tables, it.batches, strict=True)]
+
+
+def fetch(lookups: Sequence[Lookup], *, for_training: bool) -> None:
+    """Fills in the rows of all the lookups, in one native call and one exchange with each server."""
+    wanted, out = batches_of(lookups), [part for it in lookups for part in it.allocate()]
+    client = lookups[0].bank.client
     if for_training:
         client.lookup_many(wanted, out=out)
     else:
-        flush_before_read([it.table for it in lookups])
+        flush_before_read([table for table, _ in wanted])
         client.read_many(wanted, out=out)
 
 
 def host_ids(input: Tensor) -> Ids:
     """``input`` as flat 64-bit ids in host memory. Ids on a GPU cost a synchronisation."""
+    refuse_capture()
     if not isinstance(input, Tensor) or input.dtype not in ID_TYPES:
         given = input.dtype if isinstance(input, Tensor) else type(input).__name__
         raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")

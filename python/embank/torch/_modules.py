@@ -6,16 +6,18 @@ import math
 from functools import partial
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
 from embank import Table
+from embank.torch._bank import Bank
 from embank.torch._device import to_device
 from embank.torch._lookup import Ids, host_ids
-from embank.torch._operator import traceable_lookup
-from embank.torch._pooling import bag_lengths, expand, pool
-from embank.torch._table_module import TableModule
+from embank.torch._operator import new_port, traceable_lookup
+from embank.torch._pooling import bag_lengths, pool
+from embank.torch._table_module import TableModule, check_table
 
 # PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
 _UNSUPPORTED: dict[str, tuple[object, str]] = {
@@ -43,7 +45,8 @@ class _OneTable(TableModule):
         dtype: torch.dtype | None,
         options: dict[str, Any],
     ) -> None:
-        super().__init__([table], padding_idx=padding_idx, device=device, dtype=dtype)
+        super().__init__({"weight": Bank([check_table(self, table)])}, device, dtype)
+        self.padding_idx = padding_idx
         options.pop("sparse", None)  # Only the rows in use ever get a gradient.
         for name in options.keys() - _UNSUPPORTED.keys():
             raise TypeError(f"{type(self).__name__} has no option {name!r}")
@@ -64,9 +67,9 @@ class _OneTable(TableModule):
     def _ids_by_table(self, input: Tensor) -> list[Ids]:
         return [host_ids(input)]
 
-    def _in_own_dtype(self, output: Tensor) -> Tensor:
-        dtype = self.anchor.dtype
-        return output if output.dtype == dtype else output.to(dtype)
+    def _follow_weights(self) -> None:
+        super()._follow_weights()
+        self._port = new_port(self._banks[0], self._key)
 
 
 class Embedding(_OneTable):
@@ -106,7 +109,7 @@ class Embedding(_OneTable):
             output = traceable_lookup(self, input)[0].view(*input.shape, self.embedding_dim)
         else:
             output = self._eager_forward(input)
-        output = self._in_own_dtype(output)
+        output = self._cast(output)
         may_change = self._follows_padding and torch.compiler.is_compiling()
         if self.padding_idx is None or (not may_change and self._pads_with_zeros):
             return output
@@ -115,8 +118,8 @@ class Embedding(_OneTable):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor) -> Tensor:
-        [rows] = self._pull([host_ids(input)])
-        return expand(rows, input.shape)
+        [((rows, _), _)] = self._pull([host_ids(input)], [input.shape])
+        return rows
 
 
 class EmbeddingBag(_OneTable):
@@ -173,11 +176,11 @@ class EmbeddingBag(_OneTable):
         if weights is not None:
             if weights.shape != input.shape:
                 raise ValueError(f"per_sample_weights must have the input's shape, {tuple(input.shape)}")
-            if weights.dtype != self.anchor.dtype and not torch.is_autocast_enabled(self.anchor.device.type):
-                raise RuntimeError(f"per_sample_weights must have the module's dtype, {self.anchor.dtype}")
-            weights = to_device(weights, self.anchor.device).reshape(-1)
+            if self._cast(weights) is not weights and not torch.is_autocast_enabled(self._device.type):
+                raise RuntimeError(f"per_sample_weights must have the module's dtype, {self._dtype}")
+            weights = to_device(weights, self._device).reshape(-1)
         forward = self._traceable_forward if torch.compiler.is_compiling() else self._eager_forward
-        return self._in_own_dtype(forward(input, offsets, weights))
+        return self._cast(forward(input, offsets, weights))
 
     def extra_repr(self) -> str:
         return f"{super().extra_repr()}, mode={self.mode!r}"
@@ -185,8 +188,12 @@ class EmbeddingBag(_OneTable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
         ids, lengths = host_ids(input), bag_lengths(input, offsets, self.include_last_offset)
-        [rows] = self._pull([ids])
-        return pool(rows, lengths, mode=self.mode, weights=weights)
+        if weights is None and (lengths is None or (len(lengths) == len(ids) and lengths.all())):
+            [((rows, _), _)] = self._pull([ids], [ids.shape])
+            return rows
+        [pulled] = self._pull([ids], [None])
+        lengths = np.ones(len(ids), np.int64) if lengths is None else lengths
+        return pool(*pulled, lengths, mode=self.mode, weights=weights)
 
     def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
         rows, is_padding = traceable_lookup(self, input, (offsets, self.include_last_offset))

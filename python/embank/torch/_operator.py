@@ -2,23 +2,29 @@
 
 The number of distinct rows depends on the ids, and a compiled graph wants shapes that follow from its
 inputs' shapes. So the operator returns a vector for every id, and the graph pools those.
+
+A graph sees neither a weight nor its gradient. It gets the module's *port*, a plain tensor whose autograd node
+leads to the weight. The graph's backward pass leaves the rows' gradient for that node to pass on.
 """
 
 from __future__ import annotations
 
 from itertools import count
 from typing import Any
+from weakref import WeakValueDictionary
 
 import torch
 from torch import Tensor
 
-from embank.torch._anchor import WIDTH, anchor_gradient
-from embank.torch._device import to_device
-from embank.torch._gradients import BackwardPass, will_accumulate
+from embank.torch import _device
+from embank.torch._autograd import new_gradient
+from embank.torch._bank import Bank
+from embank.torch._ddp import SIGNAL_SCALE
+from embank.torch._gradient import Sparse, largest_of, total
 from embank.torch._lookup import host_ids, key_of
-from embank.torch._pooling import bag_lengths, on_device
-from embank.torch._table_module import MODULES, TableModule, new_calls
-from embank.torch._tracing import refuse_export
+from embank.torch._pooling import bag_lengths
+from embank.torch._table_module import MODULES, new_calls
+from embank.torch._tracing import after_backward, refuse_compiled_autograd, refuse_export
 
 # A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.
 _OPTIONS: dict[str, Any] = (
@@ -28,25 +34,59 @@ _OPTIONS: dict[str, Any] = (
 _BACKWARD_CALLS = count()
 
 
+class _Parts(list[Sparse]):
+    """The gradients that one backward pass has left for one port. Only that pass keeps them alive."""
+
+
+_ARRIVED: WeakValueDictionary[tuple[int, int], _Parts] = WeakValueDictionary()
+
+
+def new_port(bank: Bank, key: int) -> Tensor:
+    """For the module with that ``key``. It also leads to a frozen weight, which may be trained later."""
+    weight = bank.weight()
+    is_trained = weight.requires_grad
+    with torch.inference_mode(False), torch.enable_grad():
+        port: Tensor = _Port.apply(weight.requires_grad_(), bank.signal, key)
+    weight.requires_grad_(is_trained)
+    return port
+
+
+class _Port(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: Any, weight: Any, _signal: Tensor | None, key: int) -> Tensor:
+        ctx.weight, ctx.key = weight.source.bank.weight, key
+        ctx.set_materialize_grads(False)
+        return torch.zeros(1, dtype=torch.float32, device=weight.device)
+
+    @staticmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def backward(ctx: Any, _gradient: Tensor | None) -> tuple[Tensor | None, Tensor | None, None]:
+        if not (parts := _ARRIVED.pop((torch._C._current_graph_task_id(), ctx.key), None)):
+            return None, None, None
+        found = total(parts)
+        signal = largest_of([found.values])[0] * SIGNAL_SCALE if ctx.needs_input_grad[1] else None
+        return new_gradient(ctx.weight(), found.batches, found.values), signal, None
+
+
 def traceable_lookup(
-    module: TableModule, ids: Tensor, bags: tuple[Tensor | None, bool] | None = None
+    module: Any, ids: Tensor, bags: tuple[Tensor | None, bool] | None = None
 ) -> tuple[Tensor, Tensor]:
     """Returns float32 of shape ``(ids.numel(), dim)``, and which of those ids are padding.
 
     ``bags`` are the offsets and ``include_last_offset``, if they are to be checked.
     """
-    refuse_export(*module._gradients.names)
+    refuse_export(*module._table_names)
     offsets, include_last_offset = bags or (None, None)
     training, dim, with_grad = module._is_training_call(), module.tables[0].dim, torch.is_grad_enabled()
     rows, is_padding, _ = _lookup(
-        module.anchor, ids, offsets, include_last_offset, module._key, dim, training, with_grad
+        module._port, ids, offsets, include_last_offset, module._key, dim, training, with_grad
     )
     return rows, is_padding
 
 
 @torch.library.custom_op("embank::lookup", mutates_args=(), **_OPTIONS)
 def _lookup(
-    anchor: Tensor,
+    port: Tensor,
     ids: Tensor,
     offsets: Tensor | None,
     include_last_offset: bool | None,
@@ -57,60 +97,58 @@ def _lookup(
 ) -> tuple[Tensor, Tensor, Tensor]:
     if include_last_offset is not None:
         bag_lengths(ids, offsets, include_last_offset)
-    flat = host_ids(ids)
-    call = MODULES[key]._call_for(key_of([flat]), training, with_grad, has_graph=False)
+    flat, module = host_ids(ids), MODULES[key]
+    module._weights()
+    call = module._call_for(key_of([flat]), training, with_grad, has_graph=False)
     [lookup] = call.lookups
-    rows, indices = on_device(call, lookup, anchor)
+    if _device.is_in_host_memory(port):
+        rows, indices = torch.from_numpy(lookup.rows), torch.from_numpy(lookup.indices)
+    else:
+        rows, indices = _device.upload([[lookup.rows], [lookup.indices]], port.device)
     # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
-    return rows.index_select(0, indices), indices == len(lookup.batch), torch.from_numpy(flat.copy())
+    return rows.index_select(0, indices), indices == lookup.size, torch.from_numpy(flat.copy())
 
 
 @_lookup.register_fake
-def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, *_modes: bool) -> Any:
+def _(port: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, *_modes: bool) -> Any:
     size = ids.numel()
     rows, is_padding = (
-        anchor.new_empty(size, dim, dtype=torch.float32),
-        anchor.new_empty(size, dtype=torch.bool),
+        port.new_empty(size, dim, dtype=torch.float32),
+        port.new_empty(size, dtype=torch.bool),
     )
     return rows, is_padding, torch.empty(size, dtype=torch.int64, device="cpu")
 
 
 @torch.library.custom_op("embank::lookup_gradient", mutates_args=(), **_OPTIONS)
-def _lookup_backward(
-    gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype, height: int, number: int
-) -> Tensor:
-    """Returns the anchor's gradient, which is also what keeps the compiler from dropping the call.
+def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, number: int) -> Tensor:
+    """Returns a gradient for the port, which only keeps the compiler from dropping the call.
 
     The compiler takes the operator for a pure function, and would merge two calls with equal arguments,
     though each adds to the rows' gradient. So every call has a ``number`` of its own.
     """
-    module, flat, backward = MODULES[key], key_of([host_ids(ids)]), BackwardPass.current()
-    inputs = (node for node, _ in torch._C._current_autograd_node().next_functions)
-    anchors = (node for node in inputs if getattr(node, "variable", None) is module.anchor)
-    if all(will_accumulate(module, node) for node in anchors):
-        [lookup] = (module._calls.find_earlier(flat) or new_calls([(module, flat)])[0]).lookups
-        indices = to_device(torch.from_numpy(lookup.indices), gradient.device)
-        of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
-            0, indices, gradient
-        )
-        gradient = of_rows[:-1]
-        backward.accumulate(module, 0, lookup.batch, gradient)
-    return anchor_gradient(gradient, dtype, height).to(dtype)
+    refuse_compiled_autograd()
+    module, flat = MODULES[key], key_of([host_ids(ids)])
+    [lookup] = (module._calls.find_earlier(flat) or new_calls([(module, flat)])[0]).lookups
+    indices = _device.to_device(torch.from_numpy(lookup.indices), gradient.device)
+    sums = gradient.new_zeros(lookup.size + 1, gradient.shape[1]).index_add_(0, indices, gradient)
+    parts = _ARRIVED.setdefault((torch._C._current_graph_task_id(), key), _Parts())
+    parts.append(Sparse(lookup.bank, lookup.batches, sums[:-1]))
+    after_backward(parts.clear)
+    return gradient.new_zeros(1)
 
 
 @_lookup_backward.register_fake
-def _(gradient: Tensor, _ids: Tensor, _key: int, dtype: torch.dtype, height: int, _number: int) -> Tensor:
-    return gradient.new_empty(height, WIDTH, dtype=dtype)
+def _(gradient: Tensor, _ids: Tensor, _key: int, _number: int) -> Tensor:
+    return gradient.new_empty(1)
 
 
 def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
-    ctx.key, ctx.dtype, ctx.height = inputs[4], inputs[0].dtype, inputs[0].shape[0]
+    ctx.key = inputs[4]
     ctx.save_for_backward(output[2])
 
 
 def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:
-    ids, number = ctx.saved_tensors[0], next(_BACKWARD_CALLS)
-    return _lookup_backward(gradient, ids, ctx.key, ctx.dtype, ctx.height, number), *[None] * 7
+    return _lookup_backward(gradient, ctx.saved_tensors[0], ctx.key, next(_BACKWARD_CALLS)), *[None] * 7
 
 
 _lookup.register_autograd(_backward, setup_context=_save_for_backward)

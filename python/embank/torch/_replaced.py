@@ -7,7 +7,7 @@ from weakref import WeakSet
 
 from torch import nn
 
-from embank.torch._anchor import WeightError
+from embank.torch._errors import WeightError
 from embank.torch._table_module import TableModule
 
 # Where TorchRec's collections keep the list of their configs. A sharded one keeps that of its original.

@@ -45,13 +45,13 @@ class Snapshot:
 
         All rows are read once the lookups before this one have cost as much as that does.
         """
-        period, ids = self._current(), lookup.batch.distinct
+        period, ids = self._current(), lookup.batches[0].distinct
         if ids.max(initial=0) >= self._size or not self._may_keep():
             return False
         if period.rows is None and period.rows_spent < self._size + _ROWS_A_REQUEST:
             period.rows_spent += len(ids) + _ROWS_A_REQUEST
             return False
-        lookup.allocate()[:] = self.take()[ids]
+        lookup.allocate()[0][:] = self.take()[ids]
         return True
 
     def drop(self) -> None:

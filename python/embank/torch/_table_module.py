@@ -1,15 +1,13 @@
-"""The base of every module: its calls, its gradients, and what it does when it is saved or copied."""
+"""The base of every module: its weights, its calls, and what it does when it is moved, saved or copied."""
 
 from __future__ import annotations
 
 import copy
+import math
 import threading
-import warnings
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
-from contextvars import ContextVar
-from itertools import count
+from collections.abc import Callable, Mapping, Sequence
+from itertools import count, islice
 from typing import Any
 from weakref import WeakValueDictionary, ref
 
@@ -17,37 +15,34 @@ import torch
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
-from embank import Batch, Table
-from embank.torch import _anchor, _device, _fingerprint, _fsdp
-from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
-from embank.torch._gradients import PendingGradients
-from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
-from embank.torch._old_checkpoints import allow_old_anchors
-from embank.torch._past import past_of
-from embank.torch._pooling import Rows, prepare
-from embank.torch._sharded import is_managed, is_sharded
-from embank.torch._tracing import refuse_export
-from embank.torch._uncopied import note_fingerprint, refuse_uncopied
-from embank.torch._weight import cannot_write
+from embank import Table
+from embank.torch import _device, _rules  # noqa: F401 (`_rules` only installs itself)
+from embank.torch._autograd import Fetched, Wanted, attach
+from embank.torch._bank import Bank
+from embank.torch._errors import LEAVE_IT_OUT, WeightError, is_accepting
+from embank.torch._fsdp import Unit, UnitFinder, keep_from_fsdp
+from embank.torch._loading import load_module
+from embank.torch._lookup import Call, Ids, Key, Lookup, batches_of, deduplicate, fetch, key_of
+from embank.torch._state_dict import entry_for
+from embank.torch._tracing import is_in_backward, refuse_export
+from embank.torch._weight import Weight, cannot_write, new_weight
+
+Shapes = list[tuple[int, ...] | None]
+"""For each of a module's banks, the form in which it wants the rows: see ``Wanted.shape``."""
 
 MAX_BATCHES_AHEAD = 32
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
+_NOT_COPIED = "_calls", "_fsdp", "_port"
 _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
 
-_NOTED: ContextVar[list[TableModule] | None] = ContextVar("noted", default=None)
-
 
 class TableModule(nn.Module):
-    """A module that looks rows up in tables.
-
-    Its only parameter is the anchor, a few numbers that never reach the output. Through it the rows follow
-    ``to()``, ``requires_grad_()``, ``zero_grad()`` and clipping, and DDP has something to synchronise.
-    """
+    """A module that looks rows up in tables. It has one parameter, a ``Weight``, for each of its banks."""
 
     _takes_tensor = False
     """Whether ``forward``'s first argument is simply a tensor of ids."""
@@ -55,46 +50,16 @@ class TableModule(nn.Module):
     """If not, ``padding_idx`` is looked up like any other id."""
     _follows_padding = False
     """Whether a lookup may change that, when a compiled graph is already running."""
+    _has_unstored_padding = False
+    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
+
+    padding_idx: int | None = None
 
     def __init__(
-        self,
-        tables: Sequence[Table],
-        *,
-        padding_idx: int | None,
-        device: torch.device | str | None,
-        dtype: torch.dtype | None,
+        self, banks: Mapping[str, Bank], device: torch.device | str | None, dtype: torch.dtype | None
     ) -> None:
         super().__init__()
-        for table in tables:
-            if not isinstance(table, Table):
-                raise TypeError(
-                    f"{type(self).__name__} takes an embank table, not {type(table).__name__}: "
-                    "make one with client.table(name, dim=..., optimizer=..., init=...). "
-                    "It needs no row count."
-                )
-        self.tables = tuple(tables)
-        self.padding_idx = padding_idx
-        self.register_parameter(_anchor.NAME, _anchor.new_anchor(device, dtype))
-        self._value = _anchor.AnchorValue(self.tables)
-        _anchor.put_back([self])
-        self._gradients = PendingGradients([table.name for table in tables])
-        self._calls = _Calls(len(tables))
-        self._pickled_with: list[_fingerprint.Fingerprint] = []
-        self._register()
-        allow_old_anchors()
-
-    @property
-    def anchor(self) -> Tensor:
-        """The parameter that stands in for the rows."""
-        return self._parameters[_anchor.NAME]  # type: ignore[return-value]
-
-    @property
-    def weight(self) -> Tensor:
-        raise AttributeError  # PyTorch then asks `__getattr__`, which says why.
-
-    @weight.setter
-    def weight(self, _value: object) -> None:
-        raise cannot_write(self.tables[0].name)
+        self._adopt({name: new_weight(bank, dtype, device) for name, bank in banks.items()})
 
     def prefetch(self, input: Any, steps_ahead: int = 1) -> None:
         """Announces a later ``forward(input)``, as :meth:`embank.Table.prefetch` does, and returns at once.
@@ -106,136 +71,142 @@ class TableModule(nn.Module):
 
     def reset_parameters(self) -> None:
         """Does nothing to rows that still have the first values of their table's ``init``, or else raises."""
-        if self._gradients.has_had_gradient:
-            raise cannot_write(self.tables[0].name)
+        for bank in self._banks:
+            if bank.last_gradient_at >= 0:
+                raise cannot_write(bank)
 
     def register_parameter(self, name: str, param: nn.Parameter | None) -> None:
-        if name != "weight":
-            super().register_parameter(name, param)
-        elif param is None or param is not getattr(self, "weight", None):
-            raise cannot_write(self.tables[0].name)
-
-    def state_dict(self, *args: Any, **kwargs: Any) -> Any:
-        allow_old_anchors()  # For a loader that was imported after this module was made.
-        return super().state_dict(*args, **kwargs)
-
-    def get_extra_state(self) -> Tensor:
-        _note(self)
-        if _fingerprint.current_check() and not _fingerprint.are_rows_saved_apart():
-            _anchor.refuse_changes(self)
-        return note_fingerprint(self.tables, _fingerprint.encode(self._fingerprints()))
-
-    def set_extra_state(self, state: Tensor) -> None:
-        _note(self)
-        refuse_uncopied(self.tables, state)
-        if check := _fingerprint.current_check():
-            fingerprints = _fingerprint.decode(state, len(self.tables))
-            for table, saved in zip(self.tables, fingerprints, strict=True):
-                check(table, saved)
-            self._calls.recent = [Batch(saved.sample) for saved in fingerprints]
-            self._follow_rows()
-        for table in self.tables:
-            past_of(table).last_move = None
-        self._pickled_with = []
-
-    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
-        if f"{prefix}_extra_state" in state_dict or not _fingerprint.current_check():
-            _fingerprint.note_settled(self.tables)
-        # Without a fingerprint, `strict=False` would let the dense weights load without a word.
-        keys = [key for key in state_dict if key.startswith(prefix)]
-        if keys and f"{prefix}_extra_state" not in keys and _fingerprint.current_check():
-            raise _fingerprint.RowsMismatch(
-                f"the state dict has {keys[0]!r}, but does not say which rows {self._gradients.names} had. "
-                "Bring an nn.Embedding's weights to the cluster with Client.import_table. To load the dense "
-                "weights alone, pass strict=False inside `with embank.torch.accept_current_rows():`."
-            )
-        saved, anchor = state_dict.get(prefix + _anchor.NAME), self.anchor
-        if isinstance(saved, Tensor) and saved.shape != anchor.shape:  # It was one number at first.
-            like = torch.zeros_like(anchor) if is_sharded(anchor) else saved.new_zeros(anchor.shape)
-            state_dict[prefix + _anchor.NAME] = like
-        try:
-            super()._load_from_state_dict(state_dict, prefix, *args)
-        finally:
-            _anchor.renew_hooks(self.anchor)
-            _anchor.put_back([self])  # The fingerprint says whether the rows are the same.
-
-    def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> TableModule:
-        """This is ``to()``, which converts the gradient too, and ``to_empty()``, which leaves any value."""
-        _anchor.refuse_changes(self)
-        is_watched = AnchorGradient.unwatch(self.anchor) is not None
-        super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
-        _anchor.renew_hooks(self.anchor)
-        if is_watched and self.anchor.grad is not None:
-            AnchorGradient.watch(self.anchor.grad, self._gradients)
-        _anchor.put_back([self])
-        return self
-
-    def __getattr__(self, name: str) -> Any:
-        if name == "weight":
-            raise AttributeError(
-                f"{type(self).__name__} has no weight: its rows are on the cluster. Read them "
-                "with table.read(ids), or choose their first values with client.table(init=...)."
-            )
-        return super().__getattr__(name)
+        if name in self._names and param is not self._parameters.get(name):
+            raise cannot_write(self._banks[self._names.index(name)])
+        super().register_parameter(name, param)
 
     def __getstate__(self) -> dict[str, Any]:
-        state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
-        return state | {"_pickled_with": self._pickled_with or self._fingerprints()}
+        """A pickled module shares the rows, as one that is sent to a worker must. It gets new weights."""
+        state = {key: it for key, it in super().__getstate__().items() if key not in _NOT_COPIED}  # type: ignore[no-untyped-call]
+        forms = [(it.dtype, it.device, it.requires_grad) for it in self._weights().values()]
+        return state | {"_parameters": self._parameters | dict(zip(self._names, forms, strict=True))}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__(state)  # type: ignore[no-untyped-call]
-        if (anchor := self.anchor).shape == (1, 1):  # As it was at first.
-            anchor.data = _anchor.new_anchor(anchor.device, anchor.dtype).data
-            self._value.expected = _anchor.AnchorValue(self.tables).expected
-            self._value.set_tag(0)
-        elif not hasattr(self._value, "tag"):  # Nor had it a tag until later.
-            self._value.set_tag(0)
-        self._register()
+        forms, pairs = state["_parameters"], zip(self._names, self._banks, strict=True)
+        self._adopt({name: new_weight(bank, *forms[name]) for name, bank in pairs})
+        self.tables = state["tables"]
 
-    def __deepcopy__(self, memo: dict[int, Any]) -> TableModule:
-        if _fingerprint.current_check():
-            warnings.warn(
-                f"this copy of the model shares the live rows of {self._gradients.names}, so it is neither "
-                "a snapshot nor a moving average of them. Take a snapshot with embank.torch.save. If sharing "
-                "is what you want, copy inside `with embank.torch.accept_current_rows():`.",
-                RuntimeWarning,
-                stacklevel=2,
+    def __deepcopy__(self, memo: dict[int, Any]) -> nn.Module:
+        if not is_accepting():
+            raise WeightError(
+                f"the rows of {self._table_names} are too many for a copy of the model to hold. Take a "
+                "snapshot with embank.torch.save. For a copy that shares the live rows, copy inside "
+                "`with embank.torch.accept_current_rows():`."
             )
         twin = memo[id(self)] = type(self).__new__(type(self))
-        state = super().__getstate__()  # type: ignore[no-untyped-call]
-        twin.__setstate__(copy.deepcopy(state, memo))
-        twin._value.is_checked = False  # Its owner knows that it shares the rows, and may average the rest.
+        twin.__setstate__(copy.deepcopy(self.__getstate__(), memo))
         return twin
 
-    def _follow_rows(self) -> None:
+    def _adopt(self, weights: Mapping[str, Weight]) -> None:
+        """Makes these the module's parameters."""
+        self._names, self._banks = list(weights), [it.source.bank for it in weights.values()]
+        self._parameters.update(weights)  # type: ignore[arg-type]
+        self.tables: tuple[Table, ...] = tuple(table for it in self._banks for table in it.tables)
+        self._table_names = [it.name for it in self.tables]
+        self._calls, self._fsdp, self._key = _Calls(), UnitFinder(), next(_KEYS)
+        MODULES[self._key] = self
+        for bank in self._banks:
+            bank.modules.add(self)
+        keep_from_fsdp(self)
+        self._follow_weights()
+
+    def _weights(self) -> dict[str, Weight]:
+        weights = {name: bank.weight() for name, bank in zip(self._names, self._banks, strict=True)}
+        for name, weight in weights.items():
+            if weight is None or self._parameters.get(name) is not weight:
+                raise WeightError(
+                    f"the weight of {self._table_names} was replaced, as by functional_call or pruning, but "
+                    f"a lookup always gives the rows on the cluster. {LEAVE_IT_OUT}"
+                )
+        return weights
+
+    def _follow_weights(self) -> None:
+        """Notes what ``forward`` needs to know of the weights, which a compiled graph must not touch."""
+        weight = self._banks[0].weight()
+        self._dtype: torch.dtype = weight.dtype
+        self._device: torch.device = weight.device
+
+    def _follow_padding(self, only_if_unsure: bool = False) -> None:
         """Called when the table may have got other rows than this module has seen."""
 
-    def _register(self) -> None:
-        self._key = next(_KEYS)
-        MODULES[self._key] = self
+    def _takes_padding_for_zeros(self) -> bool:
+        return True
+
+    def _follow_fsdp(self) -> Unit | None:
+        """Does what FSDP2 would have done to the weights, had it not left them out."""
+        if unit := self._fsdp.find(self):
+            if not self._banks[0].is_under_fsdp and self._device.type == "cpu" != unit.device.type:
+                self.to(unit.device)
+            for bank in self._banks:
+                bank.is_under_fsdp = True
+                if bank.trainer:
+                    bank.trainer.fsdp_units.add(unit)
+        return unit
+
+    def _cast(self, output: Tensor) -> Tensor:
+        dtype = _dtype_under_fsdp(self._key) or self._dtype
+        return output if output.dtype == dtype else output.to(dtype)
+
+    def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> TableModule:
+        """This is ``to()``. It changes where lookups go, and the rows stay on the cluster."""
+        weights = self._weights()
+        self._parameters.update(dict.fromkeys(weights))
+        try:  # For whatever else a subclass holds.
+            super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
+        finally:
+            self._parameters.update(weights)  # type: ignore[arg-type]
+        for weight, bank in zip(weights.values(), self._banks, strict=True):
+            like = fn(torch.empty(0, dtype=weight.dtype, device=weight.device))
+            if (like.dtype, like.device) != (weight.dtype, weight.device):
+                gradient, weight.grad = weight.grad, None
+                with torch.inference_mode(False):
+                    moved = Weight.of(weight.source, bank.shape, like.dtype, like.device)
+                    Tensor.data.__set__(weight, moved)  # type: ignore[attr-defined]
+                if gradient is not None:
+                    weight.grad = converted = gradient.to(like)
+                    if hasattr(gradient, "source"):
+                        converted.source.stage = gradient.source.stage  # type: ignore[attr-defined]
+                bank.era += 1
+                for module in bank.modules:
+                    module._follow_weights()
+        return self
+
+    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
+        super()._save_to_state_dict(destination, prefix, keep_vars)  # type: ignore[no-untyped-call]
+        if not keep_vars:
+            destination.update({prefix + name: entry_for(it) for name, it in self._weights().items()})
+
+    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
+        load_module(self, state_dict, prefix, *args)
 
     def _ids_by_table(self, input: Any) -> list[Ids]:
-        """The flat ids that ``forward(input)`` looks up in each of ``self.tables``."""
+        """The flat ids that ``forward(input)`` looks up in each table of each bank."""
         raise NotImplementedError
 
-    def _pull(self, ids: list[Ids]) -> list[Rows]:
-        """The rows of these ids, for each table."""
-        refuse_export(*self._gradients.names)
-        anchor, with_grad = self.anchor, torch.is_grad_enabled()
-        has_graph = with_grad and anchor.requires_grad
+    def _pull(self, ids: list[Ids], shapes: Shapes) -> list[tuple[Fetched, Lookup]]:
+        """The rows of these ids, for each bank."""
+        refuse_export(*self._table_names)
+        weights, with_grad = list(self._weights().values()), torch.is_grad_enabled()
+        has_graph = with_grad and any(it.requires_grad for it in weights)
         call = self._call_for(key_of(ids), self.training and with_grad, with_grad, has_graph)
-        return [Rows(self, anchor, call, number) for number in range(len(ids))]
+        (made_for, fetched), call.prepared = call.prepared or (None, []), None
+        self._calls.shapes = shapes
+        if made_for != _purpose(weights, shapes):
+            fetched = attach(_wanted(weights, call, shapes))
+        return list(zip(fetched, call.lookups, strict=True))
 
     def _call_for(self, key: Key, training: bool, with_grad: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
-        self._gradients.follow_bucket()
-        if with_grad and self.anchor.requires_grad:  # A compiled lookup has no graph here, but gets one.
-            self._refuse_smaller_group()
-            self._gradients.expect_pass(self.anchor, is_managed(self))
-            if is_managed(self):
-                _fsdp.watch_reductions(self)
-        calls = self._calls
+        unit, calls = self._follow_fsdp(), self._calls
+        if with_grad:  # A compiled lookup has no graph here, but gets one.
+            self._refuse_smaller_group(unit)
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
         call = calls.find_earlier(key) if is_in_backward() else None
@@ -252,39 +223,24 @@ class TableModule(nn.Module):
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:
-        fetch(self.tables[0].client, call.lookups, for_training=training)
-        if len(call.lookups) > 1:
-            prepare([self], [call])
+        fetch(call.lookups, for_training=training)
 
     def _before_lookup(self, training: bool) -> None:
-        """Raises if something was done to the anchor that was meant for the rows."""
-        if self._pickled_with:
-            self._check_unpickled()
-        anchor, names = self.anchor, self._gradients.names
-        if type(anchor) is Tensor:
-            raise WeightError(
-                f"the parameter that stands in for the rows of {names} was replaced by a tensor, as by "
-                f"functional_call, but a lookup always gives the rows on the cluster. {_anchor.LEAVE_IT_OUT}"
-            )
-        if _device.is_in_host_memory(anchor) or not training:  # A GPU is waited for only before a step.
-            _anchor.refuse_changes(self)
-        if training:
-            _anchor.refuse_hooks(self)
+        for bank in self._banks:
+            bank.before_use()
+            bank.saved.before_lookup(bank)
 
-    def _refuse_smaller_group(self) -> None:
+    def _refuse_smaller_group(self, unit: Unit | None) -> None:
         """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
-        membership = self._gradients.membership
+        membership = self._banks[0].membership
         if not membership or not membership.assumes_all_ranks:
             return
-        size = membership.ranks.size
-        if ddp := DistributedDataParallel._active_ddp_module:
-            size = ddp.process_group.size()
-        elif is_managed(self) and (mesh := getattr(_fsdp.stepped_anchor(self), "device_mesh", None)):
-            size = mesh.size()
-        if size < membership.ranks.size:
+        ddp = DistributedDataParallel._active_ddp_module
+        size = ddp.process_group.size() if ddp else unit and unit.ranks()
+        if size and size < membership.ranks.size and any(it.weight().requires_grad for it in self._banks):
             raise WeightError(
                 f"DDP or FSDP averages this model's gradients over {size} of the {membership.ranks.size} "
-                f"ranks, but those of {self._gradients.names} would be averaged over all. Give the same "
+                f"ranks, but those of {self._table_names} would be averaged over all. Give the same "
                 "group to embank.torch.Optimizer, as `group`. If all ranks are meant to train these rows "
                 "together, pass group=torch.distributed.group.WORLD."
             )
@@ -292,24 +248,37 @@ class TableModule(nn.Module):
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()
 
-    def _fingerprints(self) -> list[_fingerprint.Fingerprint]:
-        pairs = zip(self.tables, self._calls.recent, strict=True)
-        return [_fingerprint.take_if_readable(table, recent) for table, recent in pairs]
 
-    def _check_unpickled(self) -> None:
-        """Only a warning, since a model that is sent to several workers is meant to share its rows."""
-        fingerprints, self._pickled_with = self._pickled_with, []
-        if _fingerprint.current_check() is None:
-            return
-        for table, saved in zip(self.tables, fingerprints, strict=True):
-            now = _fingerprint.take_afresh(table, saved)
-            if not _fingerprint.is_same(saved, now):
-                warnings.warn(
-                    f"a pickled model does not hold the rows of embank's tables. This one was pickled with "
-                    f"{saved}, but finds other rows: {now}. Keep a model with embank.torch.save.",
-                    RuntimeWarning,
-                    stacklevel=2,
-                )
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def _dtype_under_fsdp(key: int) -> torch.dtype | None:
+    module = MODULES[key]
+    return unit.dtype if (unit := module._fsdp.find(module)) else None
+
+
+def prepare(modules: Sequence[TableModule], calls: Sequence[Call]) -> None:
+    """Does together what these modules, whose rows have been fetched, would each do in its ``forward``.
+
+    Each is expected to want its rows in the same form as the last time.
+    """
+    expected, wanted = [], []
+    for module, call in zip(modules, calls, strict=True):
+        pairs = zip(shapes := module._calls.shapes, call.lookups, strict=False)
+        if shapes and all(it is None or math.prod(it) == len(lookup.indices) for it, lookup in pairs):
+            weights = [it.weight() for it in module._banks]
+            expected.append((call, _purpose(weights, shapes)))
+            wanted += _wanted(weights, call, shapes)
+    fetched = iter(attach(wanted))
+    for call, purpose in expected:
+        call.prepared = purpose, list(islice(fetched, len(call.lookups)))
+
+
+def _wanted(weights: list[Weight], call: Call, shapes: Shapes) -> list[Wanted]:
+    return [Wanted(it, call, *rest) for it, *rest in zip(weights, call.lookups, shapes, strict=True)]
+
+
+def _purpose(weights: list[Weight], shapes: Shapes) -> object:
+    """Rows that were made ready for one purpose must not be used for another."""
+    return shapes, _device.place_of(weights[0]), torch.is_grad_enabled(), [it.requires_grad for it in weights]
 
 
 class Watch:
@@ -350,18 +319,16 @@ class _Calls(threading.local):
     Each thread has its own attributes, for the ``forward`` that it is in. All threads share the slots.
     """
 
-    __slots__ = ("_earlier", "_expected", "_lock", "_without_graph", "recent")
+    __slots__ = ("_earlier", "_expected", "_lock", "_without_graph")
 
-    def __init__(self, tables: int) -> None:
+    def __init__(self) -> None:
         self.ready: list[Call] = []
         """Calls whose rows were asked for at the start of the model's ``forward``."""
-        self.expanded_to: tuple[int, ...] | None = None
-        """If the latest call gave a row for each id, on the CPU: the shape of those ids."""
+        self.shapes: Shapes = []
+        """How the latest call wanted its rows."""
         if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
             return
         self._lock = threading.Lock()
-        self.recent: list[Batch | None] = [None] * tables
-        """For each table, ids that are in use, for its fingerprint."""
         self._expected: deque[Call] = deque(maxlen=MAX_BATCHES_AHEAD + 1)
         self._earlier: list[ref[Call]] = []
         self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
@@ -399,9 +366,6 @@ class _Calls(threading.local):
             self._earlier.append(ref(call))
         if is_training and not has_graph:
             self._without_graph.append(call)
-        for index, lookup in enumerate(call.lookups):
-            if lookup.size and (is_training or self.recent[index] is None):
-                self.recent[index] = lookup.batch
 
     def forget(self) -> None:
         """After a step. Rows that were fetched ahead, or for an earlier pass, would lack it."""
@@ -414,9 +378,6 @@ class _Calls(threading.local):
         with self._lock:
             return next((call for it in reversed(self._earlier) if (call := it()) and call.key == key), None)
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _Calls, (len(self.recent),)
-
 
 Request = tuple[TableModule, Key]
 """A module, and its ids for each of its tables."""
@@ -424,7 +385,7 @@ Request = tuple[TableModule, Key]
 
 def new_calls(requests: Sequence[Request]) -> list[Call]:
     return deduplicate(
-        [(it.tables, key, it.padding_idx if it._pads_with_zeros else None) for it, key in requests]
+        [(it._banks, key, it.padding_idx if it._pads_with_zeros else None) for it, key in requests]
     )
 
 
@@ -446,7 +407,7 @@ def expect_calls(requests: Sequence[Request]) -> list[Call]:
 
 
 def announce(calls: Sequence[Call], steps_ahead: int) -> None:
-    if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
+    if wanted := batches_of([it for call in calls for it in call.lookups]):
         wanted[0][0].client.prefetch_many(wanted, steps_ahead=steps_ahead)
 
 
@@ -460,21 +421,13 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     return modules
 
 
-@contextmanager
-def adding_modules_to(models: nn.ModuleList) -> Iterator[None]:
-    """Finds those that ``models`` lacks, and whose fingerprints the block takes or loads."""
-    token = _NOTED.set(noted := list[TableModule]())
-    try:
-        yield
-    finally:
-        _NOTED.reset(token)
-    known = set(models.modules())
-    models.extend(it for it in dict.fromkeys(noted) if it not in known)
-
-
-def _note(module: TableModule) -> None:
-    if (noted := _NOTED.get()) is not None:
-        noted.append(module)
+def check_table(module: nn.Module, table: Table) -> Table:
+    if not isinstance(table, Table):
+        raise TypeError(
+            f"{type(module).__name__} takes an embank table, not {type(table).__name__}: make one with "
+            "client.table(name, dim=..., optimizer=..., init=...). It needs no row count."
+        )
+    return table
 
 
 def live_modules() -> list[TableModule]:

@@ -1,16 +1,40 @@
-"""Tells what is tracing a model. PyTorch's public answers differ from one version to the next."""
+"""Tells in which of PyTorch's modes the code runs, and refuses those that would replay it without the rows."""
 
 from __future__ import annotations
 
 import sys
-import traceback
+from collections.abc import Callable
 
 import torch
 from torch._guards import CompileContext
 
-from embank.torch._anchor import WeightError
+from embank.torch._errors import WeightError
 
 _PROXY = torch._C._TorchDispatchModeKey.PROXY
+
+
+def is_in_backward() -> bool:
+    return bool(torch._C._current_graph_task_id() != -1)
+
+
+def after_backward(callback: Callable[[], object]) -> None:
+    torch.autograd.Variable._execution_engine.queue_callback(callback)  # type: ignore[arg-type]
+
+
+def refuse_capture() -> None:
+    if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+        raise WeightError(
+            "a CUDA graph cannot capture a lookup: each replay would give the same rows, without asking the "
+            "cluster. Look the rows up outside the graph, and capture the rest of the model."
+        )
+
+
+def refuse_compiled_autograd() -> None:
+    if getattr(sys.modules.get("torch._dynamo.compiled_autograd"), "in_compiled_autograd_region", False):
+        raise WeightError(
+            "compiled autograd replays a backward pass without its graph, which the rows' gradient needs. "
+            "Turn torch._dynamo.config.compiled_autograd off. torch.compile itself works."
+        )
 
 
 @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
@@ -27,29 +51,20 @@ def refuse_export(*tables: str) -> None:
         )
 
 
-def is_asked_by_the_compiler() -> bool:
-    """In older versions ``is_compiling()`` is true in the code that is traced, but not in the compiler's."""
-    return CompileContext.try_get() is not None
-
-
-def _is_compiling() -> bool:
-    return torch.compiler.is_compiling() or is_asked_by_the_compiler()
-
-
 def _is_exporting() -> bool:
-    """2.6 has no ``is_exporting()``, so there only the callers tell."""
+    """2.6 has no ``is_exporting()``. There a strict export is the compiler's, and any other is a trace."""
     if getattr(torch.compiler, "is_exporting", lambda: False)():
         return True
-    return _is_compiling() and any(
-        frame.f_globals.get("__name__") == "torch.export._trace"
-        for frame, _ in traceback.walk_stack(sys._getframe())
-    )
+    if CompileContext.try_get() is None:
+        return False
+    tracer = getattr(sys.modules["torch._dynamo.symbolic_convert"].tls, "current_tx", None)
+    return bool(tracer and tracer.export)
 
 
 def _is_tracing() -> bool:
     """By ``torch.jit.trace`` or ``make_fx``. The compiler uses the latter too."""
     return torch.jit.is_tracing() or (  # type: ignore[attr-defined,no-untyped-call]
-        not _is_compiling()
+        CompileContext.try_get() is None
         and (
             torch._C._get_dispatch_mode(_PROXY) is not None
             or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None  # type: ignore[no-untyped-call]

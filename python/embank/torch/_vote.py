@@ -62,7 +62,7 @@ class Vote:
 
     def answer(self) -> None:
         """For a rank that has run out of data: agrees, if the others are waiting with a vote."""
-        if self._exchange.is_called():
+        if self._exchange.awaited() is not None:
             self.cast(True, in_join=True)
             self._work.wait()
             self._work = None
@@ -75,7 +75,7 @@ class Vote:
             if not store.check([key]) or int(store.get(key)) < self._number
         ]
         return Unavailable(
-            f"under in_backward=True this step still waits for the ranks {late[:8]} to say that their "
+            f"this step still waits for the ranks {late[:8]} to say that their "
             "gradients are finite. Every rank must call step() equally often."
         )
 

@@ -8,7 +8,7 @@ from torch import nn
 
 import embank.torch
 from scenarios.actions import clip
-from scenarios.outcomes import each_of, needs_small_tables
+from scenarios.outcomes import each_of, needs_small_tables, refused
 from scenarios.run import ALL_IDS, DIM, LR, ROWS, Model
 
 compile_whole = partial(torch.compile, backend="aot_eager", fullgraph=True)
@@ -45,6 +45,7 @@ def test_a_compiled_model_that_reads_the_weight(run):
     run.start(wrap=wrap).train()
 
 
+@refused
 def test_torch_export(run):
     return torch.export.export(run.start().model, (ALL_IDS,)).module()(ALL_IDS).detach()
 

@@ -1,0 +1,154 @@
+"""A bank: the tables behind one parameter, and all that the layer knows about them."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any
+from weakref import WeakSet
+
+import numpy as np
+from numpy.typing import NDArray
+
+from embank import Table
+from embank._batch import Values, Versions
+from embank.torch._errors import WeightError
+from embank.torch._job import Membership, flush_before_read
+from embank.torch._record import BankRecord
+from embank.torch._snapshot import Snapshot
+
+if TYPE_CHECKING:
+    from torch import Tensor
+
+    from embank.torch._gradient import Sparse
+    from embank.torch._table_module import TableModule
+    from embank.torch._trainer import Trainer
+
+UNBOUNDED = 2**40
+"""The height of the weight of a table that has no ``num_embeddings``."""
+
+
+class Bank:
+    """One table, or all those of one width in a collection. Tied modules share a bank."""
+
+    def __init__(
+        self,
+        tables: Sequence[Table],
+        height: int = UNBOUNDED,
+        is_small: bool = False,
+        steps_all_rows: bool = False,
+    ) -> None:
+        self.tables, self.names, self.client = tuple(tables), [it.name for it in tables], tables[0].client
+        self.height, self.shape = height, (height, tables[0].dim)
+        self.is_small = is_small
+        """Whether the rows up to ``height`` may be read as one matrix."""
+        self.steps_all_rows = steps_all_rows
+        self.weight: Callable[[], Any] = _nothing
+        """A weak reference to the parameter."""
+        self.modules: WeakSet[TableModule] = WeakSet()
+        self.snapshot, self.saved = Snapshot(tables[0], height), BankRecord()
+        self.is_copy = False
+        """Whether it belongs to a deep copy that shares the original's rows."""
+        self.is_superseded = False
+        """Whether a later ``convert`` has given its table to another model."""
+        self.trains_padding = False
+        """Whether a gradient has been written as a whole matrix, and so may have moved a padding's row."""
+        self.era = 0
+        """Rises whenever the dense weights in an uncopied state dict may stop following the model."""
+
+        self.trainer: Trainer | None = None
+        """That of the latest ``Optimizer``."""
+        self.first_step = 0
+        """Where the next job begins. A restore may come before the optimizer is made."""
+        self.holder: Callable[[], Any] = _nothing
+        """A weak reference to the separate dense optimizer that last stepped with the weight in its groups."""
+        self.due: Sparse | None = None
+        """The gradient that this optimizer has set aside for the rows' step."""
+        self.pushed: Callable[[], Sparse | None] | None = None
+        """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
+        self.steps_missed, self.last_gradient_at = 0, -1
+
+        self.signal: Tensor | None = None
+        """The parameter that DDP averages in place of the weight: see ``_ddp.py``."""
+        self.is_under_fsdp = False
+
+    @property
+    def membership(self) -> Membership | None:
+        """This rank's place in the job that trains the tables, if there are several ranks."""
+        return self.trainer.membership if self.trainer else None
+
+    def flush(self) -> None:
+        flush_before_read(self.tables)
+
+    def before_use(self) -> None:
+        if self.is_superseded:
+            raise WeightError(
+                f"a later convert has given the table {self.names[0]!r} to another model. To use both "
+                "models, give each its own `prefix`. If they are meant to share their rows, convert the "
+                "second inside `with embank.torch.accept_current_rows():`."
+            )
+
+    def may_keep_rows(self) -> bool:
+        """A model that is not trained here may well be watching another process's training."""
+        return self.is_small and self.trainer is not None
+
+    def matrix(self) -> Values:
+        """A copy of a small table's rows, as evaluation would see them."""
+        self.before_use()
+        self.saved.before_lookup(self)
+        for module in self.modules:
+            module._follow_padding(only_if_unsure=True)
+        return self._with_padding(
+            self.snapshot.take().copy() if self.may_keep_rows() else self.snapshot.read()[0]
+        )
+
+    def read(self) -> tuple[Values, bool]:
+        """A small table's rows, read afresh, and whether it also has rows from ``height`` on."""
+        self.before_use()
+        self.flush()
+        for module in self.modules:
+            module._follow_padding()
+        # Counted before and after, since others may be adding or removing rows meanwhile.
+        rows = self.client.table_stats(self.names[0])[0]
+        values, versions = self.snapshot.read()
+        found = np.count_nonzero(is_stored(versions))
+        has_rows_beyond = found < rows and found < self.client.table_stats(self.names[0])[0]
+        return self._with_padding(values), bool(has_rows_beyond)
+
+    def rows_changed(self) -> None:
+        """After a load or a restore, which outdates whatever the modules have read."""
+        self.snapshot.drop()
+        for module in self.modules:
+            module._calls.ready.clear()
+            module._follow_padding()
+
+    def drop_gradient(self) -> None:
+        self.due = self.pushed = None
+        if (weight := self.weight()) is not None:
+            weight.grad = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Bank, self._settings(), {"saved": self.saved.for_pickle(self)}
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> Bank:
+        twin = Bank(*self._settings())
+        twin.is_copy = True
+        return twin
+
+    def _settings(self) -> tuple[Sequence[Table], int, bool, bool]:
+        return self.tables, self.height, self.is_small, self.steps_all_rows
+
+    def _with_padding(self, values: Values) -> Values:
+        for module in self.modules:
+            if module.padding_idx is not None and module._takes_padding_for_zeros():
+                values[module.padding_idx] = 0
+        return values
+
+
+def is_stored(versions: Versions) -> NDArray[np.bool_]:
+    """Which of the ids that were read with these versions have a row."""
+    stored: NDArray[np.bool_] = versions % 2**36 != 0
+    return stored
+
+
+def _nothing() -> None:
+    return None

@@ -1,0 +1,112 @@
+"""The rows take only a rate from their optimizer. This reports other settings that were meant for them."""
+
+from __future__ import annotations
+
+import math
+import warnings
+from collections.abc import Sequence
+from weakref import WeakKeyDictionary
+
+import torch
+
+from embank import Adam, Table
+from embank.torch._errors import LEAVE_IT_OUT, WeightError
+from embank.torch._groups import Group
+from embank.torch._weight import Weight
+
+
+class Settings:
+    """Compares each table's parameter group with its rule, and with the dense group that holds its weight."""
+
+    def __init__(self, tables: Sequence[Table], groups: list[Group], all_rows: set[str]) -> None:
+        """The tables in ``all_rows`` were converted with ``step_all_rows``."""
+        self._rules, self._all_rows = {it.name: it.optimizer for it in tables}, all_rows
+        self._decaying = {it.name for it in tables if getattr(it.optimizer, "weight_decay", 0)}
+        self._first_groups = {it["table"]: it | {"lr": float(it["lr"])} for it in groups}
+        self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
+        self._changed, self._scheduled = set[str](), set[str]()
+        """The tables whose user has given them another rate, and those that have a scheduler."""
+        self._has_warned = False
+
+    def check_tables(self, groups: list[Group]) -> None:
+        """The rows take only the rate from their group. Raises for anything else that was set there."""
+        for group in groups:
+            name = group["table"]
+            rule, first = self._rules[name], self._first_groups[name]
+            if _base_rate(group) != first["lr"]:
+                self._changed.add(name)
+            if "initial_lr" in group:
+                self._scheduled.add(name)
+            for key in group.keys() & ("weight_decay", "maximize", "lr_decay", "eps"):
+                actual = getattr(rule, key, group[key] if key == "eps" else 0)
+                if not math.isclose(group[key], actual, rel_tol=1e-6):
+                    raise WeightError(
+                        f"{key}={group[key]} was set on the parameter group of the table {name!r}, but its "
+                        f"rows take only the rate from there. All else is fixed by their {rule}. Choose that "
+                        "when you make the table, and set this on the other groups alone."
+                    )
+            if isinstance(rule, Adam) and name in self._all_rows:
+                key = "betas" if "betas" in first else "momentum"
+                found = tuple(group[key]) if key == "betas" else group[key]
+                own = rule.betas if key == "betas" else rule.betas[0]
+                if found != own and group[key] != first[key]:
+                    raise WeightError(
+                        f"the {key} of the table {name!r} were changed, but its rows keep {rule.betas}, and "
+                        "would not train as under PyTorch's Adam. Give OneCycleLR or CyclicLR "
+                        "cycle_momentum=False."
+                    )
+
+    def check(self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]]) -> None:
+        """``tables`` has the groups of each weight's tables, by its ``id``."""
+        first_rates = self._first_rates.setdefault(dense, {})
+        for number, group in enumerate(dense.param_groups):
+            if group.get("lr") is not None and number not in first_rates:
+                first_rates[number] = _base_rate(group)
+        for number, group in enumerate(dense.param_groups):
+            held = [table for it in group["params"] for table in tables.get(id(it), ())]
+            if held and (group.get("maximize") or group.get("weight_decay")):
+                self._check_options(group, [table["table"] for table in held])
+            if not held or number not in first_rates:
+                continue
+            rate, first = float(group["lr"]), first_rates[number]
+            # One rate for the whole model says nothing about the rows, whose rule may need quite another.
+            is_singled_out = len(set(first_rates.values())) > 1 and (
+                first != dense.defaults.get("lr") or _holds_only_tables(group)
+            )
+            for table in held:
+                name = table["table"]
+                if name in self._changed or math.isclose(table["lr"], rate, rel_tol=1e-6):
+                    continue
+                # A scheduler only scales the rate that a table had.
+                is_missed = is_singled_out and not math.isclose(_base_rate(table), first, rel_tol=1e-6)
+                if is_missed or (rate != first and name not in self._scheduled):
+                    raise WeightError(
+                        f"the dense optimizer's group that holds the table {name!r} was set to a "
+                        f"rate of {rate:g}, but the rows take theirs, {table['lr']:g}, from a group of "
+                        "their own in embank.torch.Optimizer. Set it there first, and then make schedulers "
+                        f"on that optimizer. {LEAVE_IT_OUT}"
+                    )
+
+    def _check_options(self, group: Group, names: list[str]) -> None:
+        if group.get("maximize"):
+            raise WeightError(f"maximize=True cannot reach the rows of {names}. Negate the loss instead.")
+        names = [name for name in names if name not in self._decaying]
+        if group.get("weight_decay") and names and not self._has_warned:
+            self._has_warned = True
+            warnings.warn(
+                f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows "
+                "in use, give their own optimizer one, as in embank.Adagrad(lr, weight_decay=...). To "
+                "decay them all, also pass step_all_rows=True to convert. "
+                f"{LEAVE_IT_OUT}",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+
+
+def _base_rate(group: Group) -> float:
+    """The rate that a scheduler starts from."""
+    return float(group["initial_lr" if "initial_lr" in group else "lr"])
+
+
+def _holds_only_tables(group: Group) -> bool:
+    return all(type(it) is Weight or not it.requires_grad for it in group["params"])

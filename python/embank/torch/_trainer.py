@@ -1,0 +1,139 @@
+"""What a gradient has to know of the optimizer that will push it: above all, who has its other parts."""
+
+from __future__ import annotations
+
+import math
+import warnings
+from collections import Counter
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+from weakref import WeakSet, ref
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from embank.torch._bank import Bank
+from embank.torch._exchange import Exchange
+from embank.torch._fsdp import Unit, divisor_of
+from embank.torch._gradient import Rows, Sparse, Stage
+from embank.torch._job import Membership
+from embank.torch._ranks import Ranks
+from embank.torch._vote import Vote
+
+# Optimizers that do not hold a table may well step more often than its rows do.
+_UNRELATED_STEPS_BEFORE_WARNING = 32
+
+
+class Trainer:
+    """One rank's part in an optimizer's job. The banks keep it, and it keeps neither them nor the optimizer."""
+
+    steps = 0
+    """How many steps the optimizers of this process have begun, of whatever kind."""
+
+    def __init__(
+        self, optimizer: Any, banks: Sequence[Bank], ranks: Ranks, *, average: bool, in_backward: bool
+    ) -> None:
+        self.optimizer, self.ranks, self.average, self.in_backward = (
+            ref(optimizer),
+            ranks,
+            average,
+            in_backward,
+        )
+        self.membership: Membership | None = None
+        self.exchange: Exchange | None = None
+        """There is one if several ranks step together."""
+        self.fsdp_units: set[Unit] = set()
+        self.has_stepped = False
+        """Whether it has done so since the last backward pass."""
+        self._banks = WeakSet(banks)
+        users = Counter((it.client, name) for it in banks for name in it.names)
+        self._sharing = WeakSet(it for it in banks if any(users[it.client, name] > 1 for name in it.names))
+
+    @cached_property
+    def vote(self) -> Vote:
+        """The first use waits for all ranks."""
+        assert self.exchange
+        return Vote(self.exchange, self.ranks)
+
+    def is_in_join(self) -> bool:
+        return bool((optimizer := self.optimizer()) and optimizer._join_config.enable)
+
+    def divisor(self) -> float:
+        """What the sum of the ranks' parts is divided by."""
+        return divisor_of(self.fsdp_units, self.ranks.size) if self.average else 1
+
+    def other_parts(self, bank: Bank) -> str | None:
+        if self.ranks.size > 1:
+            return "other ranks"
+        if bank in self._sharing:
+            return "other modules"
+        return None if self.divisor() == 1 else "FSDP and its divide factor"
+
+    def averages_over(self, group: dist.ProcessGroup) -> bool:
+        if not self.average or (self.ranks.size > 1 and not self.exchange):
+            return False
+        ours: Any = self.ranks.group or dist.group.WORLD
+        return dist.get_process_group_ranks(group) == dist.get_process_group_ranks(ours)
+
+    def can_find_norm(self, bank: Bank) -> bool:
+        return self.exchange is not None and bank not in self._sharing
+
+    def norms(self, sources: Sequence[Sparse], order: float) -> list[Tensor]:
+        """Of each joint gradient. Every rank must ask for the same ones, or all that do ask raise."""
+        assert self.exchange and self.membership
+        parts = [(name, *part) for it in sources for name, part in zip(it.names, it.by_table(), strict=True)]
+        if self.is_in_join():
+            powers = self.exchange.powers_in_join(parts, order)
+        else:
+            names, step = [it.names for it in sources], self.membership.job.next_step
+            group = self.exchange.meet(f"the {float(order)}-norm of {names} in step {step}")
+            powers = self.exchange.powers(parts, order, group, torch.device("cpu"))
+        by_source = [powers[[self.exchange.numbers[name] for name in it.names]] for it in sources]
+        norms = [it.max() if order == math.inf else it.sum() ** (1 / order) for it in by_source]
+        return list(torch._foreach_div(norms, self.divisor()))
+
+    def needs_vote(self) -> bool:
+        """FSDP2 reduces nothing that could tell the other ranks of a NaN in this one's rows."""
+        return bool(self.exchange and self.fsdp_units and not self.in_backward)
+
+    def all_agree(self, is_sound: bool) -> bool:
+        """After a timeout, a second call waits for the same vote."""
+        assert self.exchange
+        if not self.vote.is_open:
+            self.vote.cast(is_sound, in_join=False)
+        if (outcome := self.vote.outcome(self.exchange.timeout())) is None:
+            raise self.vote.not_complete()
+        return outcome
+
+    def drop_used_gradients(self) -> None:
+        """A table that no dense optimizer holds needs no ``zero_grad()``: a step uses its gradient up."""
+        self.has_stepped = False
+        for bank in self._banks:
+            bank.pushed, weight = None, bank.weight()
+            gradient = None if weight is None else weight.grad
+            if type(gradient) is Rows and gradient.source.stage in (
+                Stage.PUSHED,
+                Stage.USED_UP,
+                Stage.ABSENT,
+            ):
+                weight.grad = None
+
+
+def note_gradient(bank: Bank) -> None:
+    """Hears that a backward pass is about to hand autograd a gradient for the bank."""
+    if bank.trainer and bank.trainer.has_stepped:
+        bank.trainer.drop_used_gradients()
+    if bank.last_gradient_at == Trainer.steps:
+        return
+    missed, bank.last_gradient_at = bank.steps_missed, Trainer.steps
+    bank.steps_missed += 1
+    if missed == (_UNRELATED_STEPS_BEFORE_WARNING if bank.trainer and not bank.due else 2):
+        warnings.warn(
+            f"the rows of {bank.names} get gradients but are not being trained: call step() on an "
+            "embank.torch.Optimizer of this model in every step. To leave the rows as they are, call "
+            "requires_grad_(False) on their module.",
+            RuntimeWarning,
+            stacklevel=2,
+        )
