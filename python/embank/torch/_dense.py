@@ -111,7 +111,8 @@ def _gates_of(optimizer: Optimizer, outer: Sequence[Optimizer] = ()) -> list[Gat
     attributes = [it for key, it in vars(optimizer).items() if key not in ("state", "param_groups")]
     inner = [it for it in dict.fromkeys(_optimizers_in(attributes, 3)) if it not in (optimizer, *outer)]
     passed_on = {weight for it in inner for weight in tables_in(it.param_groups)}
-    for weight in tables_in(optimizer.param_groups):
+    # ZeRO passes the rest on to other ranks' rules.
+    for weight in () if hasattr(optimizer, "_partition_parameters") else tables_in(optimizer.param_groups):
         if weight.requires_grad and weight not in passed_on:
             raise WeightError(
                 f"{type(optimizer).__name__} has a rule of its own, which cannot reach the rows of "

@@ -184,9 +184,9 @@ def _for_each(op: Any, args: Any, kwargs: Options) -> Any:
             sizes = [it.source.largest for it in ours if it.source.largest is not None]
             return op(values + sizes, *args[1:], **kwargs)
         if name == "norm" and (order := args[1] if len(args) > 1 else 2) > 0:
-            norms = list(op([it if it.numel() else it.new_zeros(1) for it in values], order, **kwargs))
-            for place, norm in _joint_norms(tensors, order).items():
-                norms[place] = norm
+            joint = _joint_norms(tensors, order)
+            own = op([it if it.numel() else it.new_zeros(1) for it in values], order, **kwargs)
+            norms = [joint.get(place, it) for place, it in enumerate(own)]
             pairs = zip(norms, tensors, strict=True)
             return [norm.to(it.device, kwargs.get("dtype") or it.dtype) for norm, it in pairs]
     if not hasattr(Tensor, name) or name.rstrip("_") in ("norm", "addcmul", "addcdiv"):

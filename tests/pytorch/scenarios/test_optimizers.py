@@ -18,7 +18,6 @@ from scenarios.outcomes import (
     each_of,
     needs_rows_in_the_state_dict,
     raises,
-    raises_late,
     refused,
 )
 from scenarios.run import DENSE_RULES, LR, ORDERS, Model, only_tables
@@ -185,7 +184,7 @@ def test_lbfgs(run):
     run.start(partial(torch.optim.LBFGS, max_iter=2), "dense first").dense.step(closure)
 
 
-@raises_late()
+@refused
 def test_a_subclass_that_replaces_pytorchs_rule(run):
     class Replacing(torch.optim.SGD):
         step = Foreign.step
@@ -193,7 +192,7 @@ def test_a_subclass_that_replaces_pytorchs_rule(run):
     run.start(partial(Replacing, lr=LR)).train()
 
 
-@raises_late()
+@refused
 def test_a_subclass_whose_rule_passes_the_tables_by(run):
     class Replacing(torch.optim.SGD):
         def step(self, closure=None):
