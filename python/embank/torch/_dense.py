@@ -18,6 +18,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from embank.torch._bank import Bank
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._gradient import Rows, Sparse, Stage, gradient_of, total, unscale_as_asked
 from embank.torch._groups import Group
@@ -144,17 +145,18 @@ def _is_ours(optimizer: Optimizer) -> bool:
     return isinstance(vars(optimizer).get("_trainer"), Trainer)
 
 
-def _take_for_the_rows(holder: Callable[[], Any], rule: Optimizer) -> None:
+def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any], rule: Optimizer) -> None:
     """A separate dense optimizer is about to move its weights. The rows must step on the same gradient.
 
     If they have yet to, it is set aside for them, since many loops clear one optimizer before the next steps.
+    ``pushed_before`` has each bank's ``pushed`` from before the hooks, whose backward passes would end it.
     """
     if (dense := holder()) is None:
         return
     sources = {it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups)}
     by_optimizer: dict[Any, list[Any]] = {}
     for bank, source in sources.items():
-        pushed, bank.pushed = bank.pushed, None
+        pushed, bank.pushed = bank.pushed or pushed_before.get(bank), None
         is_changed = pushed and not (source and source is pushed() and source.stage is Stage.PUSHED)
         if is_changed or (source and source.stage is Stage.PASSED_BY):
             raise WeightError(
@@ -185,13 +187,12 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
     Trainer.steps += 1
     if not MODULES or _is_ours(optimizer):
         return None
+    closure, tables = args[1] if len(args) > 1 else kwargs.get("closure"), tables_in(optimizer.param_groups)
     # An optimizer that wraps this one may have begun the step.
-    if tables_in(optimizer.param_groups) and not any(
-        it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)
-    ):
-        Step(optimizer, optimizer, partial(_take_for_the_rows, ref(optimizer)))
+    if tables and not any(it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)):
+        pushed = {} if closure else {it.source.bank: it.source.bank.pushed for it in tables}
+        Step(optimizer, optimizer, partial(_take_for_the_rows, ref(optimizer), pushed))
     if isinstance(optimizer, torch.optim.SparseAdam) and "_init_group" in vars(optimizer):
-        closure = args[1] if len(args) > 1 else kwargs.get("closure")
         return args[:1], kwargs | {"closure": partial(_close_and_hide, optimizer, closure)}
     return None
 

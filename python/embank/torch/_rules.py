@@ -200,6 +200,11 @@ def _for_each(op: Any, args: Any, kwargs: Options) -> Any:
 
 def _joint_norms(tensors: list[Any], order: float) -> dict[int, Tensor]:
     """This is how ``clip_grad_norm_`` asks. Once DDP has averaged the dense gradients, all ranks answer."""
+    if any(type(it) is Rows and it.source.bank.is_under_fsdp for it in tensors):
+        raise WeightError(
+            "PyTorch cannot take one norm of gradients that FSDP2 has sharded and of a table's, of which "
+            f"other ranks may have parts. Clip with embank.torch.clip_grad_norm_. {LEAVE_IT_OUT}"
+        )
     parts = {at: it.source for at, it in enumerate(tensors) if type(it) is Rows and it.source.other_parts()}
     if not parts:
         return {}
