@@ -48,7 +48,7 @@ class RankPool:
 def _serve(rank, size, folder, pipe):
     torch.set_num_threads(1)
     allow_fsdp_on_cpu()
-    patience = timedelta(seconds=90)
+    patience = timedelta(seconds=45)
     dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=size, timeout=patience)
     while True:
         script, place = pipe.recv()
