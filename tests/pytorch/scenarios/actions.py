@@ -124,7 +124,7 @@ def multiplying_the_gradient(module, factor):
 
 def train_with_an_overflow(run, unscales=True, **options):
     """Under a `GradScaler`, with an overflow in rank 0's rows in the second step. Returns the last scale."""
-    scaler = torch.amp.GradScaler("cpu", init_scale=1024)
+    scaler = torch.amp.GradScaler(run.place.device, init_scale=1024)
     for step in range(4):
         run.dense.zero_grad()
         overflows = step == 1 and run.rank == 0

@@ -1,5 +1,6 @@
 """Makes a test of each function that takes `run`."""
 
+import os
 from functools import partial
 from inspect import signature
 
@@ -32,10 +33,14 @@ def rank_pools():
 
 
 @pytest.fixture
-def run(request, shared_client, rank_pools, name, tmp_path):
+def run(request, shared_client, rank_pools, name, tmp_path, monkeypatch):
     """Where the script is to run. `pytest_pyfunc_call` gives it a `Run` in place of this."""
     ranks, has_large_tables = request.param
-    place = Place(shared_client.address, f"{name}.", str(tmp_path), has_large_tables, shares_cache=ranks < 3)
+    device = os.environ.get("TEST_DEVICE", "cpu") if request.node.get_closest_marker("on_device") else "cpu"
+    if (device := device.rpartition(",")[2]) == "cpu-as-gpu":
+        monkeypatch.setattr("embank.torch._device.is_in_host_memory", lambda _: False)
+    options = {"shares_cache": ranks < 3, "device": device.removesuffix("-as-gpu")}
+    place = Place(shared_client.address, f"{name}.", str(tmp_path), has_large_tables, **options)
     yield place, rank_pools.get(ranks)
     for table in shared_client.tables():
         if table.name.startswith(place.prefix):

@@ -37,6 +37,7 @@ class Place:
     folder: str
     has_large_tables: bool
     shares_cache: bool = True
+    device: str = "cpu"
 
 
 class Model(nn.Module):
@@ -105,7 +106,8 @@ class Run:
     def start(self, dense=None, order="one optimizer", rule="sgd", wrap=None, model=None, **options):
         """Converts a model, wraps it, and makes its optimizers unless `order` is None."""
         self.rule = rule
-        self.model = self.convert(Model() if model is None else model)
+        model = Model() if model is None else model
+        self.model = self.convert(model if self.place.device == "cpu" else model.to(self.place.device))
         self.all_is_well()
         self.call = wrap(self.model) if wrap else self.model
         if order:
@@ -129,7 +131,7 @@ class Run:
 
     def loss(self, **options):
         ids, targets = torch.randint(ROWS, (8, 3), generator=self.data), torch.randn(8, generator=self.data)
-        return (self.call(ids, **options).float() - targets).square().mean()
+        return (self.call(ids.to(self.place.device), **options).float().cpu() - targets).square().mean()
 
     def step(self):
         for optimizer in self.optimizers:
@@ -167,7 +169,7 @@ class Run:
                 dist.barrier()
         else:
             found += [self.model.users.weight, self.model.items.weight]
-        return torch.cat([whole(it).detach().float().flatten() for it in found])
+        return torch.cat([whole(it).detach().float().cpu().flatten() for it in found])
 
 
 def whole(tensor):

@@ -3,6 +3,7 @@
 import io
 from functools import partial
 
+import pytest
 import torch
 
 from scenarios.actions import (
@@ -15,8 +16,10 @@ from scenarios.actions import (
     train_with,
     train_with_an_overflow,
 )
-from scenarios.outcomes import each_of, needs_small_tables, raises, raises_late, refused
+from scenarios.outcomes import each_of, needs_small_tables, raises_late, refused
 from scenarios.run import LR, ORDERS
+
+pytestmark = pytest.mark.on_device
 
 each_action = each_of("action", ACTIONS, {"norm of cat": needs_small_tables})
 
@@ -89,8 +92,7 @@ CHANGES = {
     "fill_(0)": lambda it: it.fill_(0),
     "round to bfloat16": lambda it: it.copy_(it.bfloat16()),
     "_foreach_add_": lambda it: torch._foreach_add_([it], [it.clone()], alpha=2),
-    "a tensor with one number": lambda it: it.mul_(torch.tensor([0.5])),
-    "through NumPy": lambda it: it.numpy().__imul__(0.5),
+    "a tensor with one number": lambda it: it.mul_(torch.tensor([0.5], device=it.device)),
 }
 CHANGES_OF_ALL_ROWS = {
     "centre each row": lambda it: it.sub_(it.mean(-1, keepdim=True)),
@@ -99,7 +101,7 @@ CHANGES_OF_ALL_ROWS = {
 }
 
 
-@each_of("change", CHANGES, {"through NumPy": [raises(ValueError), needs_small_tables]})
+@each_of("change", CHANGES)
 def test_change_the_gradient(run, change):
     run.start().train(each_gradient(CHANGES[change]))
 
@@ -113,7 +115,7 @@ def test_change_all_rows_of_the_gradient(run, change):
 @needs_small_tables
 def test_noise_on_the_gradient(run):
     run.start().train(
-        each_gradient(lambda it: it.add_(torch.randn(it.shape, generator=run.data), alpha=0.01))
+        each_gradient(lambda it: it.add_(torch.randn(it.shape, generator=run.data).to(it.device), alpha=0.01))
     )
 
 

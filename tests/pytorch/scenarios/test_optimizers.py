@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 import torch
+from torch.distributed.optim import _apply_optimizer_in_backward
 from torch.optim import lr_scheduler
 
 import embank
@@ -22,6 +23,8 @@ from scenarios.outcomes import (
     refused,
 )
 from scenarios.run import DENSE_RULES, LR, ORDERS, Model, only_tables
+
+pytestmark = pytest.mark.on_device
 
 KINDS = "Adam", "AdamW", "RMSprop", "Adadelta", "Adamax", "NAdam", "RAdam", "ASGD", "Rprop", "Adafactor"
 
@@ -45,7 +48,7 @@ def test_sparse_adam(run, order):
 
 
 def test_an_optimizer_from_before_convert(run):
-    model = Model()
+    model = Model().to(run.place.device)
     dense = DENSE_RULES["adagrad"](model.parameters())
     run.start(lambda _: dense, rule="adagrad", model=model).train()
 
@@ -172,6 +175,12 @@ class Foreign(torch.optim.Optimizer):
 @each_of("order", ["one optimizer", "dense first"])
 def test_a_foreign_optimizer_holds_the_tables(run, order):
     run.start(Foreign, order).train()
+
+
+@refused
+def test_an_optimizer_that_is_attached_to_the_backward_pass(run):
+    _apply_optimizer_in_backward(torch.optim.SGD, run.start().model.users.parameters(), {"lr": 15.0})
+    run.train()
 
 
 @refused

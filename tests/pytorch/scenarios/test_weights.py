@@ -5,7 +5,7 @@ from contextlib import suppress
 import torch
 from torch import nn
 
-from scenarios.actions import clip, embanks_clip
+from scenarios.actions import clip, each_gradient, embanks_clip
 from scenarios.outcomes import (
     differs,
     differs_and_warns,
@@ -94,6 +94,12 @@ def test_take_the_weights_memory(run):
     other = torch.zeros(ROWS, DIM)
     other.data = run.start().model.users.weight
     return other.sum()
+
+
+@raises(ValueError)
+@needs_small_tables
+def test_write_to_the_gradient_through_numpy(run):
+    run.start().train(each_gradient(lambda it: it.numpy().__imul__(0.5)))
 
 
 @differs_and_warns
