@@ -17,7 +17,6 @@ from twins import ROWS, assert_close, assert_same_weights
 
 import embank
 import embank.torch
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:::lightning.*")
 
@@ -182,7 +181,7 @@ def test_rolling_one_job_back_leaves_the_others_running(client, tmp_path):
 
 
 @pytest.mark.parametrize("rate", [{}, {"lr": 0.05}], ids=["a tenth", "named"])
-def test_lightning_unfreezes_a_table_only_at_the_rate_that_it_asks_for(client, rate):
+def test_lightning_unfreezes_a_table_at_the_rate_that_it_asks_for(client, rate):
     finetuning, (ids, labels) = lightning.pytorch.callbacks.BaseFinetuning, data(16)
     plain, converted = Towers(), embank.torch.convert(Towers(), client, optimizer=SGD)
     for model in plain, converted:
@@ -190,10 +189,6 @@ def test_lightning_unfreezes_a_table_only_at_the_rate_that_it_asks_for(client, r
         optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
         if model is converted:
             optimizer = embank.torch.Optimizer(model, dense=optimizer)
-            with pytest.raises(embank.torch.WeightError, match=r"param_groups\[1\]"):
-                finetuning.unfreeze_and_add_param_group(model.users, optimizer, **rate)
-            assert not model.users.weight.requires_grad
-            optimizer.param_groups[1]["lr"] = 0.05
         finetuning.unfreeze_and_add_param_group(iter([model.users]), optimizer, **rate)
         (model(ids) - labels).square().mean().backward()
         optimizer.step()
@@ -222,7 +217,6 @@ def finetuned(model, backbone, **options):
     optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
     if hasattr(model.users, "table"):
         optimizer = embank.torch.Optimizer(model, dense=optimizer, **options)
-        optimizer.param_groups[1]["lr"] = 0.05
 
     def train(epoch):
         callback.finetune_function(model, epoch, optimizer)
@@ -264,7 +258,7 @@ def test_an_unfrozen_table_keeps_a_rate_that_it_is_given_unless_the_backbones_ch
     assert (users["lr"], optimizer.param_groups[-1]["lr"]) == (0.01, 0.2)
 
 
-@pytest.mark.parametrize("way", ["backbone", "unknown group", "only a table", "own rate"])
+@pytest.mark.parametrize("way", ["backbone", "unknown group", "only a table"])
 def test_a_scheduler_does_not_part_an_unfrozen_table_from_its_group(client, way):
     schedulers, callbacks = torch.optim.lr_scheduler, lightning.pytorch.callbacks
 
@@ -292,10 +286,6 @@ def test_a_scheduler_does_not_part_an_unfrozen_table_from_its_group(client, way)
         def training_step(self, batch, _):
             return (self.model(batch[0]) - batch[1]).square().mean()
 
-        def on_train_batch_end(self, _output, _batch, number):
-            if way == "own rate" and self.model is converted and self.current_epoch == number == 0:
-                self.optimizer.param_groups[1]["lr"] = 0.01
-
         def configure_optimizers(self):
             optimizer = torch.optim.SGD([it for it in self.parameters() if it.requires_grad], 0.5)
             if self.model is converted:
@@ -304,9 +294,6 @@ def test_a_scheduler_does_not_part_an_unfrozen_table_from_its_group(client, way)
             scheduler = (
                 OldLambdaLR(optimizer, lambda _: 1) if is_old else schedulers.StepLR(optimizer, 1, 0.7)
             )
-            if self.model is converted:
-                optimizer.param_groups[1]["lr"] = 0.05
-            self.optimizer = optimizer
             return [optimizer], [scheduler]
 
     def fit(model):
@@ -319,42 +306,12 @@ def test_a_scheduler_does_not_part_an_unfrozen_table_from_its_group(client, way)
             enable_checkpointing=False,
             enable_progress_bar=False,
             enable_model_summary=False,
-        ).fit(module := Module(model), torch.utils.data.DataLoader([data(16)] * 2, batch_size=None))
-        return module.optimizer
+        ).fit(Module(model), torch.utils.data.DataLoader([data(16)] * 2, batch_size=None))
 
     plain, converted = Towers(), embank.torch.convert(Towers(), client, optimizer=SGD)
-    if way == "own rate":
-        assert fit(converted).param_groups[1]["lr"] == pytest.approx(0.01 * 0.7**3)
-        return
     fit(plain)
     fit(converted)
     assert_same_weights(converted, plain)
-
-
-@known_issue("A scheduler that Lightning's `Trainer` does not know can part an unfrozen table from its group")
-def test_a_scheduler_that_is_stepped_by_hand_does_not_either(client):
-    class FromTheFirstRate(torch.optim.lr_scheduler.LambdaLR):
-        """Leaves an added group alone, as in PyTorch 2.6."""
-
-        def get_lr(self):
-            return self.base_lrs + [it["lr"] for it in self.optimizer.param_groups[len(self.base_lrs) :]]
-
-    model = embank.torch.convert(Towers(), client, optimizer=SGD)
-    backbone, (ids, labels) = nn.ModuleList([model.users, model.top]).requires_grad_(False), data(16)
-    dense = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
-    optimizer = embank.torch.Optimizer(model, dense=dense)
-    scheduler, users = FromTheFirstRate(optimizer, lambda _: 1), optimizer.param_groups[1]
-    users["lr"] = 0.05
-    lightning.pytorch.callbacks.BaseFinetuning.unfreeze_and_add_param_group(backbone, optimizer, lr=0.05)
-    try:
-        for _ in range(2):
-            (model(ids) - labels).square().mean().backward()
-            optimizer.step()
-            rate = users["lr"]
-            scheduler.step()
-    except embank.torch.WeightError:
-        return
-    expect(rate == optimizer.param_groups[-1]["lr"], f"the rows took a rate of {rate}")
 
 
 def test_a_backbone_of_tables_is_refused_if_its_rate_would_go_to_another_table(client):

@@ -92,7 +92,7 @@ def test_tables_on_the_meta_device_follow_their_init_fn(client):
 
 
 @pytest.mark.parametrize("is_root", [True, False])
-@pytest.mark.parametrize("kind", ["EmbeddingBag"])
+@pytest.mark.parametrize("kind", ["EmbeddingBag", "Embedding"])
 def test_sharding_a_converted_collection_is_refused(client, tmp_path, kind, is_root):
     tables = configs(getattr(torchrec, f"{kind}Config"))
     collection = getattr(torchrec, f"{kind}Collection")(tables, device=torch.device("meta"))

@@ -35,7 +35,7 @@ class RankPool:
 
     def _start(self):
         context = multiprocessing.get_context("forkserver")
-        context.set_forkserver_preload(["embank.torch", "torch._dynamo"])
+        context.set_forkserver_preload(["embank.torch", "torch._dynamo", "torch.distributed.fsdp", "pytest"])
         self._folder = tempfile.TemporaryDirectory()
         for rank in range(self.size):
             ours, theirs = context.Pipe()

@@ -115,7 +115,7 @@ class Run:
         return self
 
     def optimize(self, dense=None, order="one optimizer", **options):
-        """`dense` makes an optimizer from a list of all the parameters, of which the tables are the first two."""
+        """`dense` makes an optimizer from all the parameters, of which the tables are the first two."""
         self.dense = (dense or DENSE_RULES[self.rule])(list(self.model.parameters()))
         self.optimizers = [self.dense]
         if self.is_converted and order == "one optimizer":
