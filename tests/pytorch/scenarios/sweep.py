@@ -97,6 +97,8 @@ def _outcome(function, arguments, ranks, first, expected):
         return "differs"
     for result, wanted, *found in zip(results[0], expected, *values, strict=True):
         if isinstance(getattr(result, "source", None), Sparse) and result.is_floating_point():
+            if result.dtype != result.source_dtype() and len(ranks) > 1:
+                continue  # A part's bits as another type do not add up, and reading them raises.
             found = [sum(found) / len(found)]
         if not all(_is_same(it, wanted) for it in found):
             return _kind_of_difference(found[0], wanted)

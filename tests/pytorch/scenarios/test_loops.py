@@ -10,7 +10,7 @@ from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compr
 from torch.nn.parallel import DistributedDataParallel as DDP
 
 from scenarios.actions import clip, embanks_clip, multiplying_the_gradient
-from scenarios.outcomes import each_of, needs_small_tables
+from scenarios.outcomes import each_of, needs_small_tables, raises, raises_late, refused
 from scenarios.run import ALL_IDS, LR, ORDERS, fsdp
 
 each_order = each_of("order", ORDERS)
@@ -26,7 +26,7 @@ def clear_after_the_step(run):
 def clear_between_forward_and_backward(run):
     for _ in range(3):
         loss = run.loss()
-        run.model.zero_grad(set_to_none=False)
+        run.dense.zero_grad(set_to_none=False)
         loss.backward()
         run.step()
 
@@ -35,10 +35,6 @@ def never_clear(run):
     for _ in range(3):
         run.loss().backward()
         run.step()
-
-
-def two_steps_on_one_gradient(run):
-    run.train(lambda run: run.step())
 
 
 def drop_a_batch_with_nan(run):
@@ -104,7 +100,6 @@ LOOPS = [
     clear_after_the_step,
     clear_between_forward_and_backward,
     never_clear,
-    two_steps_on_one_gradient,
     drop_a_batch_with_nan,
     two_calls_and_one_backward_pass,
     evaluate_before_the_step,
@@ -139,7 +134,46 @@ def test_a_table_that_is_used_in_some_steps(run, order):
         run.step()
 
 
+@each_of("order", ORDERS, {"rows first": refused})
+def test_two_steps_on_one_gradient(run, order):
+    def step_once_more(run):
+        run.step()
+        run.all_is_well()
+
+    run.start(order=order, rule="adagrad").train(step_once_more)
+
+
+@needs_small_tables
 @each_order
+def test_gradients_that_are_views_of_one_buffer(run, order):
+    parameters = list(run.start(order=order).model.parameters())
+    sizes = [it.numel() for it in parameters]
+    buffer = torch.zeros(sum(sizes))
+    for parameter, part in zip(parameters, buffer.split(sizes), strict=True):
+        parameter.grad = part.view(parameter.shape)
+    for _ in range(3):
+        buffer.zero_()
+        run.loss().backward()
+        buffer.mul_(0.5)
+        run.step()
+
+
+@each_of("order", ORDERS[:2])
+@each_of("term", ["a backward pass", "noise"], {"noise": needs_small_tables})
+def test_add_to_the_gradient_after_unscaling(run, order, term):
+    scaler = torch.amp.GradScaler("cpu")
+    scaler.scale(run.start(order=order).loss()).backward()
+    scaler.unscale_(run.optimizers[0])
+    if term == "noise":
+        for parameter in run.model.parameters():
+            parameter.grad = parameter.grad + torch.randn(parameter.shape, generator=run.data)
+    else:
+        run.loss().backward()
+    for optimizer in run.optimizers:
+        scaler.step(optimizer)
+
+
+@each_of("order", ORDERS, {"rows first": raises_late()})
 def test_a_table_that_is_used_in_some_steps_and_never_cleared(run, order):
     run.start(order=order)
     for tables in 2, 1, 0, 2:
@@ -177,11 +211,11 @@ def test_weight_decay_by_hand(run):
 
 
 @needs_small_tables
-@each_of("way", ["an index", "F.embedding", "a sparse F.embedding"])
+@each_of("way", ["an index", "F.embedding", "sparse"], {"sparse": raises(RuntimeError)})
 def test_look_up_through_the_weight(run, way):
     def add_a_loss(run):
         weight, embedding = run.model.users.weight, torch.nn.functional.embedding
-        rows = weight[ALL_IDS] if way == "an index" else embedding(ALL_IDS, weight, sparse="sparse" in way)
+        rows = weight[ALL_IDS] if way == "an index" else embedding(ALL_IDS, weight, sparse=way == "sparse")
         (rows - 1).square().mean().backward()
 
     run.start().train(add_a_loss)

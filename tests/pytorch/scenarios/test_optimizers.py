@@ -80,14 +80,6 @@ def test_in_backward(run):
     run.start(order="dense first", in_backward=True).train()
 
 
-def test_two_steps_with_one_gradient(run):
-    def step_once_more(run):
-        run.step()
-        run.all_is_well()
-
-    run.start().train(step_once_more)
-
-
 def test_a_dense_optimizer_that_was_copied_or_pickled(run):
     run.start(order="dense first").train()
     with embank.torch.accept_current_rows() if run.is_converted else nullcontext():

@@ -32,11 +32,10 @@ def gradients_of(module, ranks=1):
 
 
 @pytest.mark.parametrize(
-    ("size", "ranks", "matches"), [("small", 1, 3000), ("large", 1, 1000), ("small", 2, 500)]
+    ("size", "ranks", "matches"), [("small", 1, 3000), ("large", 1, 1800), ("small", 2, 600)]
 )
 def test_every_function_on_a_gradient(module, ranks, matches):
     calls = sweep(all_functions(), gradients_of(module, ranks))
-    print({outcome: len(it) for outcome, it in calls.items()})
     assert len(calls.pop("matches")) > matches
     for allowed in "raises", "unused rows stay zero", *["each part is rounded"] * (ranks > 1):
         calls.pop(allowed, None)
@@ -51,7 +50,6 @@ def test_every_function_on_a_weight(module, matches):
         return [[module.weight.detach(), FIRST_ROWS.flip(0)]]
 
     calls = sweep(all_functions(), make)
-    print({outcome: len(it) for outcome, it in calls.items()})
     assert len(calls.pop("matches")) > matches and calls.pop("raises")
     assert not calls
 
