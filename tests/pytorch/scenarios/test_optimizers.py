@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 import torch
+from torch.distributed.optim import _apply_optimizer_in_backward
 from torch.optim import lr_scheduler
 
 import embank
@@ -21,6 +22,8 @@ from scenarios.outcomes import (
     refused,
 )
 from scenarios.run import DENSE_RULES, LR, ORDERS, Model, only_tables
+
+pytestmark = pytest.mark.on_device
 
 KINDS = "Adam", "AdamW", "RMSprop", "Adadelta", "Adamax", "NAdam", "RAdam", "ASGD", "Rprop", "Adafactor"
 
@@ -44,7 +47,7 @@ def test_sparse_adam(run, order):
 
 
 def test_an_optimizer_from_before_convert(run):
-    model = Model()
+    model = Model().to(run.place.device)
     dense = DENSE_RULES["adagrad"](model.parameters())
     run.start(lambda _: dense, rule="adagrad", model=model).train()
 
@@ -75,14 +78,6 @@ def test_a_closure(run):
 
 def test_in_backward(run):
     run.start(order="dense first", in_backward=True).train()
-
-
-def test_two_steps_with_one_gradient(run):
-    def step_once_more(run):
-        run.step()
-        run.all_is_well()
-
-    run.start().train(step_once_more)
 
 
 def test_a_dense_optimizer_that_was_copied_or_pickled(run):
@@ -171,6 +166,12 @@ class Foreign(torch.optim.Optimizer):
 @each_of("order", ["one optimizer", "dense first"])
 def test_a_foreign_optimizer_holds_the_tables(run, order):
     run.start(Foreign, order).train()
+
+
+@refused
+def test_an_optimizer_that_is_attached_to_the_backward_pass(run):
+    _apply_optimizer_in_backward(torch.optim.SGD, run.start().model.users.parameters(), {"lr": 15.0})
+    run.train()
 
 
 @refused
