@@ -42,14 +42,15 @@ def random_feature(samples=5):
 def test_outputs_and_weights_match_pytorch(make_table, device, form, weighted):
     rule = embank.Adagrad(lr=0.05)
     users, items = make_table(dim=4, optimizer=rule), make_table(dim=8, optimizer=rule)
-    tables = {"item": items, "user": users, "seen": items}
-    modes = {"item": "sum", "user": "sum", "seen": "sum" if weighted else "mean"}
+    shops = make_table(dim=8, optimizer=rule, init=embank.Normal(0, 0.5, seed=1))
+    tables = {"item": items, "user": users, "shop": shops, "seen": items}
+    modes = {"shop": "sum", "item": "sum", "user": "sum", "seen": "sum" if weighted else "mean"}
     ours = EmbeddingBagCollection(tables, mode=modes, is_weighted=weighted, device=device)
-    weights = {table: weight_of(table).requires_grad_() for table in (users, items)}
+    weights = {table: weight_of(table).requires_grad_() for table in (users, items, shops)}
     optimizers = [Optimizer(ours), torch.optim.Adagrad(weights.values(), lr=0.05)]
 
     for _ in range(30):
-        features = {name: random_feature() for name in ("seen", "unknown", "user", "item")}
+        features = {name: random_feature() for name in ("seen", "unknown", "user", "item", "shop")}
         expected = {}
         for name, table in tables.items():
             ids, offsets, scales = features[name]
@@ -58,7 +59,7 @@ def test_outputs_and_weights_match_pytorch(make_table, device, form, weighted):
         if form is dict and not weighted:
             features = {name: feature[:2] for name, feature in features.items()}
         pooled = ours(form(features))
-        assert (pooled.keys(), pooled.length_per_key()) == (["item", "user", "seen"], [8, 4, 8])
+        assert (pooled.keys(), pooled.length_per_key()) == (["item", "user", "shop", "seen"], [8, 4, 8, 8])
         for name in tables:
             assert_close(pooled[name], expected[name])
         loss_of(pooled.values()).backward()

@@ -90,12 +90,13 @@ def test_bad_offsets_are_refused_wherever_they_are(make_table, device, mode, tra
             bag(torch.arange(4), torch.tensor(offsets, device=place))
 
 
-def test_the_rows_of_finished_steps_are_not_kept(make_table, device):
+def test_no_rows_are_kept_once_the_gradient_is_cleared(make_table, device):
     embedding = Embedding(make_table(dim=256), device=device)
     sparse, before = Optimizer(embedding), bytes_in_tensors(device)
     for _ in range(8):
         embedding(torch.arange(1024)).sum().backward()  # A mebibyte of rows.
         sparse.step()
+    embedding.zero_grad()
     assert bytes_in_tensors(device) - before < 1 << 19
 
 
@@ -195,10 +196,50 @@ def test_an_overflow_shows_only_in_the_table_that_has_it(client, device):
         gradients = [torch.ones_like(it) for it in outputs]
         gradients[3][0, 0, 0] = gradients[4][0, 0, 0] = torch.inf  # The second is the padding's.
         torch.autograd.backward(outputs, gradients)
-        assert [it.grad.isfinite().unique().item() for it in model.parameters()] == [
+        assert [it.grad.isfinite().all().item() for it in model.parameters()] == [
             True,
             True,
             True,
             False,
             True,
         ]
+
+
+def test_all_tables_of_one_width_share_an_autograd_node(client, make_table, device):
+    def lookup_nodes(outputs):
+        nodes, waiting = set(), [it.grad_fn for it in outputs]
+        while waiting:
+            if (node := waiting.pop()) and node not in nodes:
+                nodes.add(node)
+                waiting += [it for it, _ in node.next_functions]
+        return sum(it.name() == "_LookupBackward" for it in nodes)
+
+    model, ids = convert(Fields().to(device), client), random_ids(5, 33, 2)
+    assert [lookup_nodes(model(ids)) for _ in range(2)] == [5, 2]
+    bags = EmbeddingBagCollection(
+        {"a": make_table(), "b": make_table(dim=5), "c": make_table()}, device=device
+    )
+    assert lookup_nodes([bags({"a": ids[0], "b": ids[1], "c": ids[2]}).values()]) == 2
+
+
+@pytest.mark.filterwarnings("ignore:The CUDA Graph is empty")
+@pytest.mark.parametrize("kind", ["embedding", "bag", "collection", "fetched together", "compiled"])
+def test_a_lookup_raises_while_a_cuda_graph_is_captured(client, make_table, device, monkeypatch, kind):
+    ids = random_ids(5, 3, 2)
+    torch.compiler.reset()
+    module, input = {
+        "embedding": (Embedding(make_table(), device=device), ids),
+        "bag": (EmbeddingBag(make_table(), device=device), ids[0]),
+        "collection": (EmbeddingBagCollection({"a": make_table()}, device=device), {"a": ids[0]}),
+        "fetched together": (convert(Fields().to(device), client), ids),
+        "compiled": (torch.compile(Embedding(make_table(), device=device), backend="aot_eager"), ids),
+    }[kind]
+    module(input), module(input)
+    if device.type == "cuda":
+        capture = torch.cuda.graph(torch.cuda.CUDAGraph())
+    else:
+        capture = nullcontext()
+        monkeypatch.setattr(torch.cuda, "is_initialized", lambda: True)
+        monkeypatch.setattr(torch.cuda, "is_current_stream_capturing", lambda: True)
+    with pytest.raises(embank.torch.WeightError, match="CUDA graph"), capture:
+        module(input)

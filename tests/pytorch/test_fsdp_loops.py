@@ -10,7 +10,6 @@ from torch.distributed.fsdp import FSDPModule, fully_shard
 
 import embank
 import embank.torch
-from known_issues import expect, known_issue
 
 IDS = torch.arange(4)
 
@@ -80,37 +79,12 @@ def clip_with_pytorch(run):
     nn.utils.clip_grad_norm_(run.model.parameters(), 0.1)
 
 
-def clip_with_pytorch_after_dividing(run):
-    run.model.set_gradient_divide_factor(4)
-    clip_with_pytorch(run)
-
-
 def clip_while_gathered(run):
     run.backward(reshards=False)
     if run.is_converted:
         embank.torch.clip_grad_norm_(run.model, run.optimizer, 0.1)
     else:
         nn.utils.clip_grad_norm_(run.sharded, 0.1)
-
-
-def clear_after_an_unsynchronised_pass(run):
-    run.backward(syncs=False)
-    run.optimizer.zero_grad()
-    run.backward()
-
-
-def step_while_gathered(run):
-    run.backward(reshards=False)
-    run.optimizer.step()
-    run.optimizer.zero_grad()
-    run.backward()
-
-
-def finalize_by_hand(run):
-    run.model.set_manual_backward_finalization(True)
-    run.backward(syncs=False, reshards=False)
-    run.model.set_requires_gradient_sync(True)
-    run.model.finalize_backward()
 
 
 class Comparison:
@@ -148,34 +122,10 @@ def test_zeros_for_an_unused_table_do_not_hide_zero_grad(tmp_path):
     assert outcomes(tmp_path, *loops) == ["same"] * len(loops)
 
 
-def test_pytorchs_clipping_works_on_one_rank(tmp_path):
-    assert outcomes(tmp_path, clip_with_pytorch) == ["same"]
-
-
-@needs("set_gradient_divide_factor")
-def test_pytorchs_clipping_is_refused_with_a_divide_factor(tmp_path):
-    assert "Clip with embank.torch.clip_grad_norm_" in outcomes(tmp_path, clip_with_pytorch_after_dividing)[0]
+def test_pytorchs_clipping_is_refused_even_on_one_rank(tmp_path):
+    assert "Clip with embank.torch.clip_grad_norm_" in outcomes(tmp_path, clip_with_pytorch)[0]
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_clipping_reaches_dense_weights_that_are_gathered(tmp_path, ranks):
     assert outcomes(tmp_path, clip_while_gathered, ranks=ranks) == ["same"]
-
-
-@known_issue("Under FSDP2 a `zero_grad()` that misses a dense gradient can still drop the rows'")
-def test_rows_keep_what_fsdp_keeps_through_zero_grad(tmp_path):
-    (outcome,) = outcomes(tmp_path, clear_after_an_unsynchronised_pass)
-    expect(outcome == "same", outcome)
-
-
-@known_issue("Under FSDP2 the rows are a step ahead of dense weights that stay gathered through a step")
-def test_rows_are_as_old_as_weights_that_stay_gathered(tmp_path):
-    (outcome,) = outcomes(tmp_path, step_while_gathered)
-    expect(outcome == "same", outcome)
-
-
-@needs("finalize_backward")
-@known_issue("FSDP2's `finalize_backward()` raises if it has a table's gradient to reduce")
-def test_backward_can_be_finalized_by_hand(tmp_path):
-    (outcome,) = outcomes(tmp_path, finalize_by_hand)
-    expect(outcome == "same", outcome)

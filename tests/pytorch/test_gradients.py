@@ -1,6 +1,7 @@
 """The rows' gradient lives and dies as a parameter's does, and whatever misses it says so."""
 
 import copy
+import gc
 
 import pytest
 import torch
@@ -37,8 +38,7 @@ def pushed(table):
 def test_autograd_grad_stores_no_gradient(table, model):
     loss = model(ONE).sum()
     torch.autograd.grad(loss, list(model[1].parameters()), retain_graph=True)
-    with pytest.raises(embank.torch.WeightError, match=r"autograd\.grad.*dense_parameters"):
-        torch.autograd.grad(loss, list(model.parameters()), retain_graph=True)
+    assert torch.autograd.grad(loss, list(model.parameters()), retain_graph=True)[0].sum() == 1
     loss.backward()
     Optimizer(model).step()
     assert pushed(table) == 1
@@ -50,8 +50,7 @@ def test_a_compiled_models_gradient_is_a_parameters_too(table, model):
     (100 * compiled(ONE)).sum().backward()
     model.zero_grad()
     torch.autograd.grad(10 * compiled(ONE).sum(), list(model[1].parameters()))
-    with pytest.raises(embank.torch.WeightError, match=r"autograd\.grad"):
-        torch.autograd.grad(10 * compiled(ONE).sum(), list(model.parameters()))
+    assert torch.autograd.grad(10 * compiled(ONE).sum(), list(model.parameters()))[0].sum() == 10
     with embank.torch.accept_current_rows():
         teacher = torch.compile(copy.deepcopy(model), backend="aot_eager", fullgraph=True)
     (compiled(ONE) + 1000 * teacher(ONE)).sum().backward()
@@ -154,19 +153,28 @@ def test_activation_checkpointing_reuses_the_rows_of_any_number_of_calls(make_ta
     assert_close(scale.grad, first.sum(0))
 
 
-@pytest.mark.parametrize("mistake", ["no optimizer", "no step", "another model's", "another model's only"])
-def test_rows_that_are_never_stepped_bring_a_warning(table, model, mistake):
-    optimizers = [] if mistake == "another model's only" else [torch.optim.SGD(model.parameters(), lr=0)]
-    if mistake == "no step":
+@pytest.mark.parametrize("mistake", ["no optimizer", "a dropped optimizer", "another model's"])
+def test_a_dense_step_raises_if_no_optimizer_trains_the_rows_that_it_holds(table, model, mistake):
+    _other = Optimizer(Embedding(table)) if mistake == "another model's" else None
+    if mistake == "a dropped optimizer":
         Optimizer(model)
-    elif mistake != "no optimizer":
-        optimizers.append(Optimizer(Embedding(table)))
+        gc.collect()
+    model(ONE).sum().backward()
+    model[1].weight.grad += 1
+    with pytest.raises(embank.torch.WeightError, match=f"{table.name}.* not being trained"):
+        torch.optim.SGD(model.parameters(), lr=1).step()
+    assert model[1].weight == 1
+
+
+@pytest.mark.parametrize("mistake", ["no step", "another model's only"])
+def test_rows_that_are_never_stepped_bring_a_warning(table, model, mistake):
+    sparse = Optimizer(model if mistake == "no step" else Embedding(table))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0) if mistake == "no step" else sparse
     with pytest.warns(RuntimeWarning, match=f"{table.name}.* not being trained") as caught:
         for _ in range(5):
             model.zero_grad()
             model(ONE).sum().backward()
-            for optimizer in optimizers:
-                optimizer.step()
+            optimizer.step()
     assert len(caught) == 1
 
 

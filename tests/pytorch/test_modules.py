@@ -221,7 +221,9 @@ def test_a_module_copies_and_pickles_without_its_rows(make_table):
     embedding.prefetch(ids)
     pickled = pickle.dumps(embedding)
     assert len(pickled) < 5000
-    with pytest.warns(RuntimeWarning, match="shares the live rows"):
+    with pytest.raises(embank.torch.WeightError, match="shares the live rows"):
+        copy.deepcopy(embedding)
+    with embank.torch.accept_current_rows():
         assert_close(copy.deepcopy(embedding)(ids), expected)
     unpickled = pickle.loads(pickled)
     with unpickled.table.client:
@@ -242,8 +244,8 @@ def test_mistakes_get_errors_that_say_what_to_do(make_table):
         EmbeddingBag(table, include_last_offset=True)(torch.arange(4), torch.tensor([0, 3]))
     with pytest.raises(RuntimeError, match="the module's dtype"):  # As PyTorch's does.
         EmbeddingBag(table, mode="sum")(torch.arange(4), torch.tensor([0]), torch.ones(4).double())
-    with pytest.raises(AttributeError, match=r"table\.read"):
-        _ = Embedding(table, sparse=True, max_norm=None).weight
+    with pytest.raises(embank.torch.WeightError, match=r"table\.read"):
+        Embedding(table, sparse=True, max_norm=None).weight.sum()
     with pytest.raises(TypeError, match=r"not torch\.float32"):
         Embedding(table)(torch.zeros(3))
     with pytest.raises(TypeError, match="the model itself"):

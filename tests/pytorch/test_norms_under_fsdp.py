@@ -1,6 +1,4 @@
-"""On one rank under FSDP2, a hook of the dense optimizer clips by a sum of squares, which lacks the rows."""
-
-from functools import partial
+"""On one rank under FSDP2, a hook of the dense optimizer clips by a sum of squares."""
 
 import pytest
 import torch
@@ -10,15 +8,14 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
 import embank
-from embank.torch import Optimizer, WeightError, convert
-from known_issues import expect, known_issue
+from embank.torch import Optimizer, convert
 
 
 def train(as_number, client=None):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Embedding(8, 4), nn.Linear(4, 1))
     if client:
-        convert(model, client, optimizer=embank.Sgd(0.5))
+        convert(model, client, optimizer=embank.Sgd(0.5), prefix=str(as_number))
     fully_shard(model, mesh=init_device_mesh("cpu", (1,)))
     parameters = list(model.parameters())
 
@@ -35,17 +32,11 @@ def train(as_number, client=None):
     return model(torch.arange(8)).detach()
 
 
-def is_right_or_refused(as_number, table, _rank):
-    try:
-        return torch.allclose(train(as_number), train(as_number, table.client), atol=1e-6)
-    except WeightError:
-        return True
+def clip_by_hand(table, _rank):
+    torch.testing.assert_close(train(True, table.client), train(True))
+    with pytest.raises(RuntimeError, match="DTensor"):  # As for any parameter that FSDP2 ignores.
+        train(False, table.client)
 
 
-MISSES_THE_ROWS = known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-
-
-@pytest.mark.parametrize("as_number", [False, pytest.param(True, marks=MISSES_THE_ROWS)])
-def test_it_clips_as_pytorch_does_or_is_refused(client, tmp_path, as_number):
-    [is_right] = on_ranks(1, partial(is_right_or_refused, as_number), client.table("unused", 1), tmp_path)
-    expect(is_right, "other weights, and no error")
+def test_it_clips_as_pytorch_does(client, tmp_path):
+    on_ranks(1, clip_by_hand, client.table("unused", 1), tmp_path)

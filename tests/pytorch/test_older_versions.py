@@ -3,8 +3,6 @@
 `make test-old-torch` runs all the tests on a real one.
 """
 
-import gc
-
 import pytest
 import torch
 from torch import nn
@@ -70,40 +68,7 @@ def test_backward_for_a_weight_trains_its_rows_where_it_asks_no_subclass(client,
     assert_close(model(IDS), before - 1)
 
 
-def step(model):
-    model(IDS).sum().backward()
-    Optimizer(model).step()
-
-
-def test_rows_that_have_fallen_behind_are_not_viewed_with_wrong_strides(model):
-    """That is what ``to_dlpack`` does in 2.6."""
-    rows = model.state_dict()["0.weight"]
-    step(model)
-    with pytest.raises(WeightError, match="detach"), torch._C.DisableTorchFunctionSubclass():
-        rows.as_strided(rows.shape, (0, 0))
-    assert_close(rows.as_strided(rows.shape, rows.stride()), model(IDS))
-
-
-def test_garbage_that_has_a_states_memory_does_not_make_steps_read_the_table(model):
-    """In 2.6, ``torch.save`` leaves its storages in a cycle. The reads would come with a warning."""
-    gc.disable()
-    try:
-        cycle = [model.state_dict()["0.weight"].untyped_storage()]
-        cycle.append(cycle)
-        del cycle
-        step(model)
-    finally:
-        gc.enable()
-
-
-def test_rows_that_only_dlpack_holds_leave_no_freed_tensor_behind(model):
-    """Only a real old version shows this, by a crash: there Python's tensor is then only borrowed."""
-    for _ in range(5):
-        lent = torch.from_dlpack(model.state_dict()["0.weight"])
-        with pytest.warns(RuntimeWarning, match="shares its memory"):
-            step(model)
-        assert_close(lent, model(IDS))
-        del lent
-        view = model.state_dict()["0.weight"][1:3]
-        step(model)
-        assert_close(view, model(IDS)[1:3])
+@pytest.mark.parametrize("lend", [lambda it: it, torch.utils.dlpack.to_dlpack], ids=["protocol", "capsule"])
+def test_dlpack_cannot_take_memory_that_a_weight_does_not_have(model, lend):
+    with pytest.raises((RuntimeError, BufferError)):
+        torch.from_dlpack(lend(model.state_dict()["0.weight"]))

@@ -93,11 +93,12 @@ def clip_in_both_ways(table, rank):
     optimizer.step()
     optimizer.zero_grad()
     model(torch.tensor([[rank]])).sum().backward()
-    with pytest.raises(embank.Error, match=r"other ranks.*embank\.torch\.clip_grad_norm_"):
-        nn.utils.clip_grad_norm_([it for group in optimizer.param_groups for it in group["params"]], 0.1)
+    norm = embank.torch.clip_grad_norm_(model, optimizer, 1e9)
+    parameters = [it for group in optimizer.param_groups for it in group["params"]]
+    torch.testing.assert_close(nn.utils.clip_grad_norm_(parameters, 0.1), norm)
 
 
-def test_clipping_by_each_ranks_own_norm_raises(client, tmp_path, monkeypatch):
+def test_pytorchs_clipping_finds_the_joint_norm_under_ddp(client, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONWARNINGS", "error::RuntimeWarning,ignore:staleness may have hurt")
     on_ranks(2, clip_in_both_ways, client.table("unused", 1), tmp_path)
 
@@ -139,7 +140,7 @@ def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_al
         raise embank.Unavailable("no answer")
 
     model, plain = small_twins(client)
-    optimizer = Optimizer(model, dense=ByHand(model.parameters(), {"lr": 1.0}))
+    optimizer = Optimizer(model, dense=ByHand(embank.torch.dense_parameters(model), {"lr": 1.0}))
     with monkeypatch.context() as patch, pytest.raises(embank.Unavailable):
         patch.setattr(client, "update_many", time_out)
         take_step(model, optimizer)
@@ -211,12 +212,12 @@ def test_zero_grad_drops_a_failed_pass_whose_gradient_a_callback_had_used(client
     assert_same_weights(model, plain)
 
 
-def test_a_failed_pass_adds_nothing_to_the_rows_though_a_callback_has_read_their_norm(client):
+def test_a_failed_pass_leaves_the_gradients_that_it_has_stored_as_in_pytorch(client):
     model, plain = small_twins(client)
-    optimizer = Optimizer(model)
-    with pytest.raises(ZeroDivisionError):
-        backward_with(model, lambda: (log(model), 1 / 0))
-    optimizer.step()
+    for it, optimizer in (model, Optimizer(model)), (plain, torch.optim.SGD(plain[0].parameters(), 1.0)):
+        with pytest.raises(ZeroDivisionError):
+            backward_with(it, lambda it=it: (log(it), 1 / 0))
+        optimizer.step()
     assert_same_weights(model, plain)
 
 
@@ -277,21 +278,13 @@ def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client, is_stepped, t
         take_step(it, *[optimizer] * is_stepped)
         kept = [weight.grad for weight in it.parameters()]
         (it if through == "model" else optimizer).zero_grad(set_to_none)
-        norms = norm_of(kept[0], it)
+        norms = [kept[0].norm()]
         loss_of(it(torch.arange(3))).backward()
         for gradient in kept:
             gradient.mul_(0.5)
-        norms += [*norm_of(kept[0], it), next(it.parameters()).grad.norm()]
+        norms += [kept[0].norm(), next(it.parameters()).grad.norm()]
         optimizer.step()
         return norms
-
-    def norm_of(kept, it):
-        if not (is_stepped and set_to_none):
-            return [kept.norm()]
-        if it is model:
-            with pytest.raises(embank.torch.WeightError, match="kept past a step"):
-                kept.norm()
-        return []
 
     expected = halve_the_kept_ones(plain, torch.optim.SGD(plain.parameters(), 1.0))
     found = halve_the_kept_ones(model, Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0)))

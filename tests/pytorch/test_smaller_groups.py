@@ -78,3 +78,27 @@ def test_a_compiled_model_must_be_given_its_smaller_group_too(client, tmp_path):
 
 def test_so_must_one_that_trains_in_eval_mode(client, tmp_path):
     assert all(on_ranks(2, partial(is_refused_when_compiled, False), client.table("unused", 1), tmp_path))
+
+
+def group_without_a_default():
+    store, gloo = dist.HashStore(), dist.ProcessGroup.BackendType.GLOO
+    options = dist.ProcessGroupGloo._Options()
+    options._devices = [dist.ProcessGroupGloo.create_device(hostname="127.0.0.1")]
+    group = dist.ProcessGroup(store, 0, 1)
+    group._set_default_backend(gloo)
+    group._register_backend(torch.device("cpu"), gloo, dist.ProcessGroupGloo(store, 0, 1, options))
+    return group
+
+
+@pytest.mark.skipif(torch.__version__ < "2.7", reason="DDP itself needs the default group")
+def test_ddp_may_have_a_group_of_its_own_and_no_default_one_as_under_torchft(client):
+    plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
+    for it in plain, model:
+        parallel = DistributedDataParallel(it, process_group=group_without_a_default(), init_sync=False)
+        dense = torch.optim.SGD(it.parameters(), 0.5)
+        optimizer = Optimizer(it, dense=dense) if it is model else dense
+        for _ in range(3):
+            optimizer.zero_grad()
+            step(parallel, optimizer)
+    assert_close(model(IDS), plain(IDS))

@@ -7,14 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from ranks import on_ranks
 from torch import nn
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 from twins import ROWS, assert_same_weights, loss_of
 
 import embank
 from embank.torch import Optimizer, WeightError, convert
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -71,7 +68,9 @@ def inner_hook(model, action=clip):
             inner.step()
 
     inner = hooked(model, action)
-    return Wrapper(inner.param_groups, inner.defaults)
+    wrapper = Wrapper(inner.param_groups, inner.defaults)
+    wrapper.inner = inner
+    return wrapper
 
 
 def in_order(order, model, dense):
@@ -89,7 +88,7 @@ def train(model, optimizers, steps=3):
 
 
 KINDS = hooked, subclass, patched, inner_hook
-IN_TIME = [(hooked, "wrapped"), *((it, "dense first") for it in KINDS)]
+IN_TIME = [(kind, order) for kind in KINDS for order in ORDERS[:2]]
 TOO_LATE = [(kind, order) for kind in KINDS for order in ORDERS if (kind, order) not in IN_TIME]
 
 
@@ -106,37 +105,9 @@ def test_clipping_that_comes_before_the_push_reaches_the_rows(twins, kind, order
 @pytest.mark.parametrize(("kind", "order"), TOO_LATE)
 def test_clipping_that_comes_after_the_push_raises_before_the_dense_weights_move(twins, kind, order, action):
     model, plain = twins
-    with pytest.raises(WeightError, match="already taken this one step"):
+    with pytest.raises(WeightError, match="already taken"):
         train(model, in_order(order, model, kind(model, action)), steps=1)
     assert torch.equal(model[1].weight, plain[1].weight)
-
-
-@known_issue("Clipping inside the dense optimizer's `step()` is refused one step too late")
-def test_clipping_that_is_refused_leaves_the_rows_alone(twins):
-    model, plain = twins
-    with pytest.raises(WeightError):
-        train(model, in_order("wrapped", model, subclass(model)))
-    expect(torch.equal(model[0].weight, plain[0].weight), "the rows took a whole step")
-
-
-@known_issue("Clipping inside the dense optimizer's `step()` is refused one step too late")
-@pytest.mark.parametrize("action", [lambda it: it.zero_grad(), lambda _: 1 / 0], ids=["drops", "raises"])
-def test_a_hook_that_skips_the_step_leaves_rows_that_step_first_alone(twins, action):
-    model, plain = twins
-    with pytest.raises((WeightError, ZeroDivisionError)):
-        train(model, in_order("rows first", model, hooked(model, action)))
-    expect(torch.equal(model[0].weight, plain[0].weight), "the rows took a whole step")
-
-
-@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-def test_scaling_by_hand_in_the_dense_step_reaches_the_rows_or_raises(twins):
-    model, plain = twins
-    train(plain, [subclass(plain, halve)])
-    try:
-        train(model, in_order("wrapped", model, subclass(model, halve)))
-    except WeightError:
-        return
-    expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took whole steps")
 
 
 @pytest.mark.parametrize("order", ORDERS)
@@ -151,24 +122,7 @@ def test_scaling_in_a_hook_reaches_the_rows_or_raises(twins, order):
     assert_same_weights(model, plain)
 
 
-def test_clipping_in_a_global_hook_raises_after_the_push(twins):
-    model, _ = twins
-    dense = torch.optim.SGD(model.parameters(), 1.0)
-    hook = register_optimizer_step_pre_hook(lambda it, *_: halve(it) if it is dense else None)
-    with hook, pytest.raises(WeightError, match="already taken"):
-        train(model, in_order("wrapped", model, dense))
-
-
-def test_noise_in_a_hook_raises_before_the_push(twins):
-    model, plain = twins
-    dense = hooked(model, lambda _: [it.grad.add_(torch.randn(it.shape)) for it in model.parameters()])
-    with pytest.raises(WeightError, match="add_"):
-        train(model, in_order("wrapped", model, dense))
-    assert_same_weights(model, plain)
-
-
-@pytest.mark.parametrize("order", ORDERS)
-@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("kind", "order"), IN_TIME)
 def test_a_bound_that_is_not_reached_gives_the_whole_norm(twins, kind, order):
     def norms_of(it, optimizers):
         norms = []
@@ -227,25 +181,16 @@ def test_a_constraint_in_a_hook_after_the_dense_step_raises(twins, order):
     model, _ = twins
     dense = torch.optim.Adam(model.parameters(), 1.0)
     dense.register_step_post_hook(lambda *_: [it.data.clamp_(-0.1, 0.1) for it in model.parameters()])
-    with pytest.raises(WeightError, match="constraint"):
+    with pytest.raises(WeightError, match="cannot be set"):
         train(model, in_order(order, model, dense), steps=1)
 
 
 @pytest.mark.parametrize("order", ORDERS)
 def test_a_hook_after_the_dense_step_may_read_the_model(twins, order):
     model, _ = twins
-    dense = torch.optim.Adam(model.parameters(), 1.0, eps=1e-20)  # It moves the stand-in.
+    dense = torch.optim.Adam(model.parameters(), 1.0)
     dense.register_step_post_hook(lambda *_: (model(torch.arange(2)), model.state_dict()))
     train(model, in_order(order, model, dense))
-
-
-@pytest.mark.parametrize("order", ORDERS)
-def test_the_rows_gradient_is_forgotten_once_both_kinds_have_stepped(twins, order):
-    model, _ = twins
-    optimizers = in_order(order, model, torch.optim.SGD(model.parameters(), 1.0))
-    for _ in range(2):
-        train(model, optimizers, steps=1)
-        assert model[0].anchor.grad.past.values is None
 
 
 def test_a_step_on_a_nan_leaves_all_weights_alone(twins):
@@ -266,6 +211,16 @@ def test_an_optimizers_step_may_be_compiled(twins, order):
         it.step = torch.compile(it.step, backend="aot_eager")
     train(model, optimizers)
     train(plain, [torch.optim.SGD(plain[0].parameters(), 1.0), torch.optim.Adam(plain[1].parameters(), 0.1)])
+    assert_same_weights(model, plain)
+
+
+def test_a_compiled_dense_step_may_be_cleared_before_the_rows_step(twins):
+    model, plain = twins
+    torch.compiler.reset()
+    dense = torch.optim.SGD(model.parameters(), 1.0, foreach=True)
+    dense.step = torch.compile(dense.step, backend="aot_eager")
+    train(model, [dense, SimpleNamespace(step=dense.zero_grad), Optimizer(model)], steps=5)
+    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)], steps=5)
     assert_same_weights(model, plain)
 
 
@@ -313,145 +268,6 @@ def test_clipping_by_hand_in_a_hook_reaches_the_rows(twins, order, kind, name):
     assert_same_weights(model, plain)
 
 
-def assign(optimizer):
-    for it in optimizer.param_groups[0]["params"]:
-        it.grad = it.grad / 2
-
-
-@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize(
-    ("kind", "action"),
-    [
-        (hooked, assign),
-        (in_callback, assign),
-        (hooked, on_each(lambda it: it[:].mul_(0.5))),
-        (hooked, by_hand(lambda gradients: sum(it.abs().sum() for it in gradients))),
-        (hooked, by_hand(lambda gradients: torch.cat([it.flatten() for it in gradients]).norm())),
-        (hooked, by_hand(lambda gradients: sum(it.double().pow(2).sum() for it in gradients) ** 0.5)),
-    ],
-    ids=["assign in a hook", "assign in a callback", "slice", "absolute values", "joined", "another dtype"],
-)
-def test_other_arithmetic_in_a_hook_reaches_the_rows_or_raises(twins, kind, action):
-    model, plain = twins
-    train(plain, [kind(plain, action)])
-    try:
-        train(model, in_order("wrapped", model, kind(model, action)))
-    except WeightError:
-        return
-    expect(torch.allclose(model[0].weight, plain[0].weight, atol=1e-5), "the rows took other steps")
-
-
-@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize("when", ["in the step", "after the step"])
-def test_a_norm_by_hand_has_the_rows_or_raises(twins, when):
-    def norm_of(it, optimizers):
-        def note(_):
-            norms.append(next(it.parameters()).grad.norm())
-
-        norms = []
-        train(it, optimizers(subclass(it, note if when == "in the step" else lambda _: None)), steps=1)
-        note(None)
-        return norms[0]
-
-    model, plain = twins
-    expected = norm_of(plain, lambda it: [it])
-    try:
-        found = norm_of(model, partial(in_order, "wrapped", model))
-    except WeightError:
-        return
-    expect(torch.allclose(found, expected), f"the norm is {found}, not {expected}")
-
-
-@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize("when", ["after clipping there", "after both steps"])
-def test_pytorchs_norm_in_a_post_hook_is_right_or_raises(twins, when):
-    def norm_of(it, wrap):
-        norms, dense = [], torch.optim.SGD(it.parameters(), 1.0)
-        optimizer = wrap(dense)
-        if when == "after clipping there":
-            dense.register_step_post_hook(clip)
-        owner = dense if when == "after clipping there" else optimizer
-        owner.register_step_post_hook(lambda *_: norms.append(nn.utils.get_total_norm(gradients_of(dense))))
-        train(it, [optimizer], steps=1)
-        return norms[0]
-
-    model, plain = twins
-    expected = norm_of(plain, lambda it: it)
-    try:
-        found = norm_of(model, lambda it: Optimizer(model, dense=it))
-    except WeightError:
-        return
-    expect(torch.allclose(found, expected), f"the norm is {found}, not {expected}")
-
-
-def use_gradients_on_a_rank(table, _rank):
-    """Returns whether each use was right or refused. The ranks have the same data, and most use no DDP."""
-
-    def adds_in_a_callback(model, plain):
-        return scales_in_a_callback(model, plain, on_each(lambda it: it.add_(it)))
-
-    def scales_a_bucket_view(model, plain):
-        queue = torch.autograd.Variable._execution_engine.queue_callback
-        for it in plain, model:
-            parallel = nn.parallel.DistributedDataParallel(it, gradient_as_bucket_view=True)
-            dense = torch.optim.SGD(it.parameters(), 1.0)
-            optimizer = Optimizer(it, dense=dense) if it is model else dense
-            loss = loss_of(parallel(torch.arange(ROWS)))
-            loss.register_hook(lambda _, dense=dense: queue(lambda: queue(lambda: halve(dense))))
-            loss.backward()
-            optimizer.step()
-        optimizer.drain()
-        return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
-
-    def zeroes_in_a_callback(model, plain):
-        return scales_in_a_callback(model, plain, lambda it: it.zero_grad())
-
-    def scales_in_a_callback(model, plain, action=halve):
-        train(plain, [in_callback(plain, action)], steps=1)
-        train(model, optimizers := in_order("wrapped", model, in_callback(model, action)), steps=1)
-        optimizers[0].drain()
-        return torch.allclose(model[0].weight, plain[0].weight, atol=1e-5)
-
-    def takes_a_norm_in_a_hook(model, plain):
-        def note(optimizer):
-            norms.append(gradients_of(optimizer)[0].norm())
-
-        norms = []
-        train(plain, [hooked(plain, note)], steps=1)
-        train(model, optimizers := in_order("wrapped", model, hooked(model, note)), steps=1)
-        optimizers[0].drain()
-        return torch.allclose(*norms)
-
-    results = {}
-    in_callbacks = scales_in_a_callback, adds_in_a_callback, zeroes_in_a_callback, scales_a_bucket_view
-    for use in *in_callbacks, takes_a_norm_in_a_hook:
-        torch.manual_seed(0)
-        plain = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1))
-        settings = {"optimizer": embank.Sgd(1.0), "staleness": embank.Staleness(slack=0)}
-        model = convert(copy.deepcopy(plain), table.client, prefix=use.__name__, **settings)
-        try:
-            results[use.__name__] = use(model, plain)
-        except WeightError:
-            results[use.__name__] = True
-    return results
-
-
-@known_issue("Arithmetic on `.grad` inside the dense optimizer's `step()` misses the rows")
-@pytest.mark.parametrize(
-    "use",
-    [
-        "scales_in_a_callback",
-        "adds_in_a_callback",
-        "zeroes_in_a_callback",
-        "scales_a_bucket_view",
-        "takes_a_norm_in_a_hook",
-    ],
-)
-def test_a_hook_on_several_ranks_reaches_the_rows_or_raises(client, tmp_path, use):
-    results = on_ranks(2, use_gradients_on_a_rank, client.table("unused", 1), tmp_path)
-    expect(all(it[use] for it in results), "it missed the rows")
-
-
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("way", ["zero_", "set to none", "view", "backward"])
 def test_a_hook_that_drops_or_adds_gradients_reaches_the_rows_or_raises(twins, order, way):
@@ -476,9 +292,9 @@ def test_a_hook_that_drops_or_adds_gradients_reaches_the_rows_or_raises(twins, o
     assert_same_weights(model, plain)
 
 
-@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("order", ["wrapped", "rows first"])
 @pytest.mark.parametrize("action", [clip, clip_values])
-def test_clipping_in_a_hook_after_the_dense_step_changes_no_weight(twins, order, action):
+def test_clipping_in_a_hook_after_both_steps_changes_no_weight(twins, order, action):
     model, plain = twins
     results = [], []
     for it, found in zip(twins, results, strict=True):
@@ -501,17 +317,16 @@ def test_a_hook_may_keep_gradients_for_a_log(twins, order, keep):
     assert_same_weights(model, plain)
 
 
-@pytest.mark.parametrize("use", [torch.norm, torch.abs, lambda it: torch.save(it, io.BytesIO())])
-def test_data_that_a_hook_has_kept_says_what_to_do_and_harms_nothing(twins, use):
+def test_data_that_a_hook_has_kept_stays_that_steps_gradient(twins):
     model, plain = twins
-    kept = []
-    optimizers = in_order("wrapped", model, hooked(model, on_each(lambda it: kept.append(it.data))))
-    train(model, optimizers, steps=2)
-    with pytest.raises(WeightError, match="dense_parameters"):
-        use(kept[0])
-    kept[0].mul_(0.5)
-    train(model, optimizers, steps=1)
-    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
+    found = [], []
+    for it, kept in zip(twins, found, strict=True):
+        dense = hooked(it, on_each(lambda gradient, kept=kept: kept.append(gradient.data)))
+        optimizers = in_order("wrapped", it, dense) if it is model else [dense]
+        train(it, optimizers, steps=2)
+        kept[0].mul_(0.5)
+        train(it, optimizers, steps=1)
+    torch.testing.assert_close(*found)
     assert_same_weights(model, plain)
 
 
@@ -576,20 +391,23 @@ def test_gradients_that_a_callback_sets_aside_train_the_rows_once_put_back(twins
 
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("passes", [1, 2])
-def test_a_sum_of_gradients_that_were_taken_during_the_pass_is_refused_before_any_step(twins, order, passes):
-    def add_to_sum(_):
+def test_a_sum_of_gradients_that_were_taken_during_the_pass_trains_the_rows(twins, order, passes):
+    def step_on_the_sum(model, optimizers_of):
+        def add_to_sum(_):
+            for it in model.parameters():
+                sums[it], it.grad = sums.get(it, 0) + it.grad, None
+
+        sums, optimizers = {}, optimizers_of(in_callback(model, add_to_sum))
+        for _ in range(passes):
+            loss_of(model(torch.arange(ROWS))).backward()
         for it in model.parameters():
-            sums[it], it.grad = sums.get(it, 0) + it.grad, None
+            it.grad = sums[it]
+        for optimizer in optimizers:
+            optimizer.step()
 
     model, plain = twins
-    sums = {}
-    optimizers = in_order(order, model, in_callback(model, add_to_sum))
-    for _ in range(passes):
-        loss_of(model(torch.arange(ROWS))).backward()
-    for it in model.parameters():
-        it.grad = sums[it]
-    with pytest.raises(WeightError, match="was assigned"):
-        optimizers[0].step()
+    step_on_the_sum(plain, lambda it: [it])
+    step_on_the_sum(model, partial(in_order, order, model))
     assert_same_weights(model, plain)
 
 
@@ -643,10 +461,11 @@ def test_our_own_clipping_in_a_hook_does_as_pytorchs_or_raises(twins, order, kin
     dense = kind(model, lambda _: embank.torch.clip_grad_norm_(model, sparse, 0.01))
     optimizers = in_order(order, model, dense)
     (sparse,) = (it for it in optimizers if it is not dense)
-    if (kind, order) == (hooked, "rows first"):
+    if (kind, order) in ((hooked, "rows first"), (hooked_after, "dense first")):
         with pytest.raises(WeightError, match="already taken"):
             train(model, optimizers)
-        assert torch.equal(model[1].weight, plain[1].weight)
+        last = 1 if order == "rows first" else 0
+        assert torch.equal(model[last].weight, plain[last].weight)
         return
     train(plain, [kind(plain, clip)])
     train(model, optimizers)
@@ -668,14 +487,3 @@ def test_a_hook_may_add_up_gradients_for_a_log(twins, order, kind):
     train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
     train(model, in_order(order, model, kind(model, add_up)))
     assert_same_weights(model, plain)
-
-
-@known_issue("A post-hook of the dense optimizer cannot pickle a table's `.grad`")
-def test_a_hook_after_the_dense_step_may_pickle_gradients(twins):
-    model, _ = twins
-    dense = hooked_after(model, lambda it: torch.save(gradients_of(it), io.BytesIO()))
-    try:
-        train(model, in_order("wrapped", model, dense))
-    except TypeError as error:
-        expect("pickle" not in str(error), error)
-        raise

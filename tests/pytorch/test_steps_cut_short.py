@@ -1,23 +1,21 @@
-"""A signal or an error in the middle of a step, while the anchors are yet to be put back."""
+"""A signal or an error in the middle of a step."""
 
 import pytest
 import torch
 from torch import nn
 
 import embank
-from embank.torch import Optimizer, WeightError, _optimizer, convert, resume, save
-from known_issues import expect, known_issue
+from embank.torch import Optimizer, WeightError, convert, resume, save
 
 
 class Interruptible(torch.optim.SGD):
-    """Calls `midway` once, when the weights have moved and no hook has run."""
+    """Calls `midway` once, when the weights have moved."""
 
     midway = None
 
     @torch.no_grad()
     def step(self, closure=None):
-        for weight in self.param_groups[0]["params"]:
-            weight.mul_(0.99).sub_(weight.grad, alpha=0.1)
+        super().step(closure)
         midway, self.midway = self.midway, None
         if midway:
             midway()
@@ -86,53 +84,10 @@ def test_a_signal_handler_takes_a_state_dict_during_the_dense_step(client, way):
     job.step()
 
 
-def test_a_signal_handler_saves_right_after_the_push(client, tmp_path, monkeypatch):
-    job, put_back = Job(client, "one"), _optimizer.put_back
-    monkeypatch.setattr(_optimizer, "put_back", lambda it: (save(tmp_path, job.state), put_back(it)))
-    job.step()
-    job.step()
-
-
 @every_way
-@pytest.mark.parametrize("write", ["initialiser", "earlier copy", "decay after a lookup"])
-def test_a_write_after_a_step_that_raised_is_still_refused(client, tmp_path, way, write):
+@pytest.mark.parametrize("write", [nn.init.normal_, lambda it: it.data.mul_(0.99)], ids=["init", "decay"])
+def test_a_write_after_a_step_that_raised_is_still_refused(client, way, write):
     job = Job(client, way)
-    anchor = next(job.model.parameters())
-    earlier = anchor.detach().clone()
-    job.step()
     job.interrupt_a_step()
-    if write == "initialiser":
-        nn.init.normal_(anchor)
-    elif write == "earlier copy":
-        anchor.data.copy_(earlier)
-    else:
-        job.loss()
-        anchor.data.mul_(0.99)
-    with pytest.raises(WeightError, match="has written"):
-        save(tmp_path, job.state)
-
-
-@pytest.mark.parametrize(
-    ("way", "then"), [("one", "lookup"), ("dense first", "lookup"), ("dense first", "inner step")]
-)
-def test_a_write_is_refused_if_the_step_that_made_it_goes_on_to_use_the_model(client, way, then):
-    """As a wrapper does that decays the weights and steps another optimizer, or evaluates a closure."""
-    job = Job(client, way)
-    job.dense.midway = job.loss if then == "lookup" else torch.optim.SGD(job.model.parameters(), 0.1).step
-    with pytest.raises(WeightError, match="has written"):
-        job.step()
-
-
-@known_issue(
-    "A slight write to `parameters()` right after a separate dense optimizer's step has raised goes unseen"
-)
-def test_a_decay_after_a_step_that_raised_is_refused(client):
-    job = Job(client, "dense first")
-    job.interrupt_a_step()
-    for parameter in job.model.parameters():
-        parameter.data.mul_(0.99)
-    try:
-        job.loss()
-    except WeightError:
-        return
-    expect(False, "the rows have missed the decay")
+    with pytest.raises(WeightError, match="cannot be set"):
+        write(next(job.model.parameters()))

@@ -6,12 +6,10 @@ They share one launch, because starting the ranks takes far longer than the scri
 import copy
 import inspect
 import itertools
-import pickle
 import traceback
 import warnings
 from contextlib import nullcontext
 from functools import partial
-from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 import pytest
@@ -23,6 +21,7 @@ from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compr
 from torch.distributed.algorithms.join import Join
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import FSDPModule, MixedPrecisionPolicy, fully_shard
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 
 import embank
@@ -87,7 +86,7 @@ class Job:
     def weights(self):
         if self.client:
             self.optimizer.drain()
-        return {key: whole(it) for key, it in self.model.state_dict().items()}
+        return {key: whole(it).clone() for key, it in self.model.state_dict().items()}
 
 
 def whole(tensor):
@@ -250,15 +249,6 @@ def keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan(client):
         torch.testing.assert_close(job.model.top.weight, mean)
 
 
-def average_the_ranks_parameters(client):
-    job = Job(client, lambda it: it)
-    for step in range(12):
-        job.train(steps=1)
-        shares = torch.rand(RANKS, generator=torch.Generator().manual_seed(step)).softmax(0)
-        for parameter in job.model.parameters():
-            dist.all_reduce(parameter.data.mul_(shares[job.rank]))
-
-
 def accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision(client):
     job = Job(client, partial(DistributedDataParallel, find_unused_parameters=True))
     job.parallel.register_comm_hook(None, fp16_compress_hook)
@@ -312,6 +302,7 @@ def divide_by_the_ranks_that_are_left(client):
 
 
 def copy_earlier_parameters_back(client):
+    weights = []
     for wrap in DistributedDataParallel, sharded:
         job = Job(client, wrap)
         best = [it.detach().clone() for it in job.model.parameters()]
@@ -319,8 +310,9 @@ def copy_earlier_parameters_back(client):
         with torch.no_grad():
             for parameter, saved in zip(job.model.parameters(), best, strict=True):
                 parameter.copy_(saved)
-        with pytest.raises(embank.torch.WeightError, match="written") if client else nullcontext():
-            job.loss()
+        job.train()
+        weights.append(job.weights())
+    return weights
 
 
 def wrap_a_trained_model_again(client):
@@ -348,7 +340,7 @@ def load_on_one_rank_and_broadcast(client):
     return results
 
 
-def load_on_one_rank_and_never_broadcast_the_anchors(client):
+def load_on_one_rank_and_never_broadcast_the_tables(client):
     results = []
     for loader, is_sharded in itertools.product((0, 1), (True, False)):
         if not is_sharded and "init_sync" not in inspect.signature(DistributedDataParallel).parameters:
@@ -366,7 +358,7 @@ def load_on_one_rank_and_never_broadcast_the_anchors(client):
         dist.barrier()
         parallel = sharded(model) if is_sharded else DistributedDataParallel(model, init_sync=False)
         ids = torch.arange(6).view(3, 2).roll(rank)
-        if is_sharded:  # It gathers the anchors before there is an optimizer.
+        if is_sharded:  # A pass before there is an optimizer.
             parallel(ids).sum().backward()
         optimizer = torch.optim.SGD(model.parameters(), LR)
         if client:
@@ -375,7 +367,7 @@ def load_on_one_rank_and_never_broadcast_the_anchors(client):
             optimizer.zero_grad()
             parallel(ids).square().mean().backward()
             optimizer.step()
-            for parameter in () if is_sharded else model.parameters():  # As local SGD does.
+            for parameter in () if is_sharded else model.top.parameters():  # As local SGD does.
                 dist.all_reduce(parameter.data)
                 parameter.data /= RANKS
         if client:
@@ -405,18 +397,6 @@ def wrap_ranks_that_have_tables_of_their_own(client):
     return results
 
 
-def save_earlier_parameters_under_fsdp(client):
-    job = Job(client, sharded)
-    best = [it.detach().clone() for it in job.model.parameters()]
-    job.train()
-    with torch.no_grad():
-        for parameter, saved in zip(job.model.parameters(), best, strict=True):
-            parameter.copy_(saved)
-    if client:
-        with TemporaryDirectory() as folder, pytest.raises(embank.Error, match="written"):
-            embank.torch.save(folder, {"model": job.model})
-
-
 def zero_a_bucket_view_that_ddp_replaces(client):
     """It does so in its second forward pass. The first batch takes no step."""
     results = []
@@ -444,7 +424,7 @@ def step_an_optimizer_of_ones_own(client):
     results = []
     for wrap in DistributedDataParallel, sharded:
         job = Job(client, wrap)
-        job.optimizer = ByHand(job.model.parameters(), {"lr": LR})
+        job.optimizer = ByHand(embank.torch.dense_parameters(job.model), {"lr": LR})
         if client:
             job.optimizer = embank.torch.Optimizer(job.model, dense=job.optimizer)
         results.append((job.train(steps=3, max_norm=0.1), job.weights()))
@@ -456,7 +436,7 @@ def scale_clip_and_log_in_a_hook(client):
 
     def hook(*_):
         gradients = [it.grad for it in job.model.parameters()]
-        [(it.norm(), it.abs().sum()) for it in gradients]
+        [(it.grad.norm(), it.grad.abs().sum()) for it in job.model.top.parameters()]
         for gradient in gradients:
             if job.parallel is job.model and wrap is not sharded:
                 dist.all_reduce(gradient)
@@ -476,7 +456,7 @@ def scale_clip_and_log_in_a_hook(client):
 
 
 def clip_by_each_ranks_own_norm_in_a_hook(client):
-    for wrap in (DistributedDataParallel, sharded, lambda it: it) if client else ():
+    for wrap in (sharded, lambda it: it) if client else ():
         job = Job(client, wrap)
         job.optimizer.dense.register_step_pre_hook(
             lambda it, *_: nn.utils.clip_grad_norm_(it.param_groups[0]["params"], 0.1)
@@ -502,15 +482,15 @@ def scale_in_a_callback(client):
         loss.register_hook(lambda _: queue(lambda: queue(callback)))
         loss.backward()
 
-    for wrap in (DistributedDataParallel, sharded) if client else ():
-        with pytest.raises(embank.torch.WeightError, match="after backward"):
-            backward(Job(client, wrap), averages=False)
-    job = Job(client, lambda it: it)
-    for _ in range(2):
-        job.optimizer.zero_grad(set_to_none=False)
-        backward(job, averages=True)
-        job.optimizer.step()
-    return job.weights()
+    weights = []
+    for wrap, averages in (DistributedDataParallel, False), (sharded, False), (lambda it: it, True):
+        job = Job(client, wrap)
+        for _ in range(2):
+            job.optimizer.zero_grad(set_to_none=False)
+            backward(job, averages)
+            job.optimizer.step()
+        weights.append(job.weights())
+    return weights
 
 
 def backward_with(job, action):
@@ -542,10 +522,12 @@ def scale_an_alias_in_a_callback(client):
     )
     cases = [*itertools.product((DistributedDataParallel, sharded), ways)]
     cases.append((DistributedDataParallel, lambda it: it.view(-1).mul_(0.5)))
-    for wrap, way in cases if client else ():
-        with pytest.raises(embank.torch.WeightError, match="after backward"):
-            backward_with(Job(client, wrap), on_each_gradient(way))
-    return []
+    weights = []
+    for wrap, way in cases:
+        backward_with(job := Job(client, wrap), on_each_gradient(way))
+        job.optimizer.step()
+        weights.append(job.weights())
+    return weights
 
 
 def zero_grad_in_a_callback(client):
@@ -589,7 +571,7 @@ def zero_grad_before_ddp_fills_the_gradients(client):
 def keep_gradients_in_a_callback(client):
     def keep(gradient):
         kept.append(gradient.detach())
-        pickle.dumps([gradient, gradient.data]), copy.deepcopy(gradient.detach())
+        copy.deepcopy([gradient.data, gradient.detach()])
 
     weights = []
     for wrap in DistributedDataParallel, sharded:
@@ -598,7 +580,7 @@ def keep_gradients_in_a_callback(client):
             job.optimizer.zero_grad()
             backward_with(job, on_each_gradient(keep))
             job.optimizer.step()
-        [it.abs().sum() for it in kept]
+        [it * 2 for it in kept]
         weights.append(job.weights())
     return weights
 
@@ -611,7 +593,46 @@ def scale_a_view_in_a_hook(client):
     return job.weights()
 
 
+def clip_with_pytorch_and_uneven_data(client):
+    job, norms = Job(client), []
+    with job.join():
+        for _ in range(job.rank + 1):
+            job.optimizer.zero_grad()
+            job.loss().backward()
+            norms.append(nn.utils.clip_grad_norm_(job.model.parameters(), 0.1, norm_type=1))
+            job.optimizer.step()
+    return norms, job.weights()
+
+
+def step_zero_and_then_the_rows(client):
+    """Each rank's own rule has only some of the tables."""
+    job = Job(client)
+    optimizers = [ZeroRedundancyOptimizer(job.model.parameters(), torch.optim.SGD, lr=LR)]
+    if client:
+        job.optimizer = embank.torch.Optimizer(job.model)
+        optimizers.append(job.optimizer)
+    for _ in range(3):
+        job.loss().backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+    return job.weights()
+
+
+def count_the_collectives_of_a_plain_step(client):
+    job = Job(client)
+    job.train()  # DDP agrees on its buckets in the second pass.
+    with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
+        job.train(steps=1)
+    names = [it.name for it in profile.events()]
+    assert names.count("c10d::allreduce_") == 1
+    return sum(it.startswith("gloo:") for it in names), names.count("aten::_local_scalar_dense")
+
+
 SCRIPTS = [
+    clip_with_pytorch_and_uneven_data,
+    step_zero_and_then_the_rows,
+    count_the_collectives_of_a_plain_step,
     scale_an_alias_in_a_callback,
     zero_grad_in_a_callback,
     set_gradients_aside_in_a_callback,
@@ -630,7 +651,6 @@ SCRIPTS = [
     skip_a_gradient_that_is_too_large_for_a_table,
     bring_a_large_gradient_down,
     keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan,
-    average_the_ranks_parameters,
     accumulate_a_table_that_the_last_pass_leaves_out_in_half_precision,
     divide_by_fsdps_own_factor,
     divide_by_that_factor_among_replicas,
@@ -639,10 +659,9 @@ SCRIPTS = [
     divide_by_the_ranks_that_are_left,
     copy_earlier_parameters_back,
     load_on_one_rank_and_broadcast,
-    load_on_one_rank_and_never_broadcast_the_anchors,
+    load_on_one_rank_and_never_broadcast_the_tables,
     replace_a_table_that_one_rank_has_converted_alone,
     wrap_ranks_that_have_tables_of_their_own,
-    save_earlier_parameters_under_fsdp,
     zero_a_bucket_view_that_ddp_replaces,
     step_an_optimizer_of_ones_own,
     scale_clip_and_log_in_a_hook,

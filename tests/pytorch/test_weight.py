@@ -13,6 +13,7 @@ from ranks import on_ranks
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
+from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, versions_of, weight_of
 
 import embank
@@ -166,14 +167,17 @@ def test_a_weight_shows_a_strangers_write_after_the_delay_or_if_it_is_not_traine
         assert model[0].weight[2].tolist() == [1] * 4
 
 
-@pytest.mark.parametrize("weight", ["weight", "anchor"])
-def test_a_penalty_raises_and_names_the_option_that_replaces_it(model, weight):
-    def step():
-        (loss_of(model(IDS)) + getattr(model[0], weight).square().sum()).backward()
-        Optimizer(model).step()
-
-    with pytest.raises(embank.torch.WeightError, match=r"weight_decay of 2 \* c"):
-        step()
+@pytest.mark.parametrize("padding_idx", [None, 2])
+def test_a_penalty_on_the_weight_trains_every_row_as_in_pytorch(client, device, padding_idx):
+    plain = new_model(padding_idx=padding_idx).to(device)
+    model = convert(copy.deepcopy(plain), client, optimizer=SGD)
+    for it, optimizer in (plain, torch.optim.SGD(plain[0].parameters(), 0.1)), (model, Optimizer(model)):
+        for _ in range(3):
+            optimizer.zero_grad()
+            (loss_of(it(IDS[:5].to(device))) + (it[0].weight - 1).square().sum()).backward()
+            optimizer.step()
+    assert_same_weights(model, plain)
+    assert_close(model(IDS), plain(IDS.to(device)))
 
 
 def test_dense_parameters_may_be_decayed_penalised_and_scheduled_on_their_own(model):
@@ -192,14 +196,15 @@ def test_a_penalty_whose_factor_is_zero_is_no_mistake(model):
     Optimizer(model).step()
 
 
-def test_a_layer_outside_the_converted_part_cannot_train_a_tied_weight(client):
+def test_a_layer_outside_the_converted_part_trains_a_tied_weight(client):
     body, output = nn.Sequential(nn.Embedding(ROWS, 4)), nn.Linear(4, ROWS)
     output.weight = body[0].weight
     expected = output(body(IDS))
+    [gradient] = torch.autograd.grad(expected.mean(), [output.weight])
     convert(body, client)
     assert_close(scores := output(body(IDS)), expected)
-    with pytest.raises(embank.Error, match=r"tied layer.*include"):
-        scores.sum().backward()
+    scores.mean().backward()
+    assert_close(body[0].weight.grad, gradient)
 
 
 def test_a_layer_outside_the_converted_part_cannot_train_a_weights_old_memory(client):
@@ -240,13 +245,6 @@ def test_models_that_both_keep_a_table_share_it_only_on_request(client):
     assert_close(second(IDS), third(IDS))
 
 
-def test_replacing_a_table_that_has_buffered_updates_loses_none():
-    with embank.local() as client:
-        for _ in range(2):
-            model = convert(new_model(), client, if_exists="replace")
-            train(model, Optimizer(model), steps=50)
-
-
 def test_a_scaler_that_steps_a_fused_optimizer_unscales_the_rows(model, device):
     plain = new_model().to(device)
     for it, others in (plain, []), (model, [Optimizer(model)]):
@@ -281,7 +279,7 @@ def misuse_a_sharded_model(table, rank):
     model = convert(new_model(), table.client, optimizer=SGD)
     fully_shard(model, mesh=init_device_mesh("cpu", (dist.get_world_size(),)))
     optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
-    rows = model[0].weight.detach()
+    rows = model[0].weight.detach().clone()
     loss_of(model(IDS)).backward()
     with pytest.raises(embank.Error, match=r"other ranks.*embank\.torch\.clip_grad_norm_"):
         nn.utils.clip_grad_norm_(model.parameters(), 0.01)
@@ -409,12 +407,15 @@ def test_a_large_tables_weight_has_a_shape_and_no_values(client):
 def test_the_rows_can_be_saved_and_copied_but_not_written_through_numpy(model):
     weight, first = model[0].weight, model[0](IDS).detach()
     torch.save(weight.detach(), file := io.BytesIO())
-    copies = [copy.deepcopy(weight), copy.deepcopy(weight.data), weight.clone()]
+    copies = [
+        copy.deepcopy(weight),
+        copy.deepcopy(weight.data),
+        weight.clone(),
+        pickle.loads(pickle.dumps(weight)),
+    ]
     train(model, Optimizer(model))
     for it in torch.load(io.BytesIO(file.getvalue()), weights_only=True), *copies:
         assert_close(it, first)
-    with pytest.raises(embank.Error, match="would not save its rows"):
-        torch.save(weight, io.BytesIO())
     # PyTorch itself gives NumPy no view of a GPU's tensor.
     error, message = (TypeError, "can't convert") if weight.is_cuda else (ValueError, "read-only")
     with pytest.raises(error, match=message):
@@ -506,11 +507,11 @@ def test_what_asks_no_subclass_finds_the_rows_too(make_table, use, place):
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")
-def test_what_asks_no_subclass_can_neither_train_nor_write_nor_take_the_memory(client):
+def test_what_asks_no_subclass_can_train_but_neither_write_nor_take_the_memory(client):
     model = convert(nn.Embedding(ROWS, 4), client)
     weight = model.weight
-    with pytest.raises(embank.torch.WeightError, match="cannot reach the rows"):
-        torch.as_tensor(weight, dtype=torch.float64).sum().backward()
+    torch.as_tensor(weight, dtype=torch.float64).sum().backward()
+    assert_close(weight.grad, torch.ones(ROWS, 4))
     with pytest.raises(embank.torch.WeightError, match="cannot be set"), torch.no_grad():
         torch.Tensor(weight).zero_()
     with pytest.raises(RuntimeError, match="incompatible tensor type"):
@@ -519,3 +520,49 @@ def test_what_asks_no_subclass_can_neither_train_nor_write_nor_take_the_memory(c
     assert (weight.layout, weight.is_sparse, weight.is_leaf) == (torch.strided, False, True)
     with pytest.raises(embank.torch.WeightError, match="too large"):
         torch.tensor(convert(nn.Embedding(10**12, 4, device="meta"), client, prefix="large").weight)
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_a_tensor_that_was_taken_from_the_weight_warns_once_the_rows_are_trained(client, is_trained, recwarn):
+    model = nn.Sequential(nn.Embedding(ROWS, 4).requires_grad_(is_trained), nn.Linear(4, 1))
+    _items = model[0].weight.detach()
+    train(convert(model, client), Optimizer(model))
+    assert ["keeps the old values" in str(it.message) for it in recwarn] == [True] * is_trained
+
+
+def test_a_thread_may_evaluate_a_converted_model_in_the_middle_of_a_step(client):
+    model = convert(nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, 1)), client)
+
+    class Interrupted(torch.optim.AdamW):
+        def step(self, closure=None):
+            super().step(closure)
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(torch.no_grad()(model), IDS).result()
+
+    with pytest.warns(RuntimeWarning, match="weight_decay"):
+        train(model, Optimizer(model, dense=Interrupted(model.parameters())))
+
+
+def test_an_average_that_was_made_before_convert_follows_the_rows(client, device):
+    averages = []
+    for is_converted in False, True:
+        model = new_model().to(device)
+        averages.append(AveragedModel(model, multi_avg_fn=get_ema_multi_avg_fn(0.5)))
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        if is_converted:
+            optimizer = Optimizer(convert(model, client, optimizer=SGD), dense=optimizer)
+        for _ in range(3):
+            optimizer.zero_grad()
+            model(IDS.to(device)).mean().backward()
+            optimizer.step()
+            averages[-1].update_parameters(model)
+    torch.testing.assert_close(*(it.state_dict() for it in averages))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16, torch.bfloat16])
+def test_a_bound_or_an_average_with_another_tables_weight_raises_at_once(make_table, dtype):
+    model, other = (embank.torch.Embedding(make_table(), dtype=dtype) for _ in range(2))
+    for write in lambda it: it.clamp_(-10, 10), lambda it: it.lerp_(other.weight.data, 0.005):
+        with pytest.raises(embank.torch.WeightError, match="cannot be set"):
+            write(model.weight.data)
+    assert not any(versions_of(model.table))

@@ -38,7 +38,7 @@ def loss_of(output: Tensor) -> Tensor:
 
 
 def assert_close(actual: Tensor, expected: Tensor) -> None:
-    torch.testing.assert_close(actual.cpu(), expected.cpu(), rtol=1e-5, atol=1e-5)
+    torch.testing.assert_close(actual.detach().cpu(), expected.detach().cpu(), rtol=1e-5, atol=1e-5)
 
 
 def assert_same_weights(converted: nn.Module, plain: nn.Module) -> None:

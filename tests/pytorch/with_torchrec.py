@@ -1,6 +1,7 @@
 """Models of the real TorchRec, converted. `make test-torchrec` installs it and runs these."""
 
 import copy
+from functools import partial
 
 import pytest
 import torch
@@ -8,6 +9,12 @@ import torchrec
 from ddp_job import Contender
 from torchrec.datasets.utils import Batch
 from torchrec.models.dlrm import DLRM, DLRMTrain
+from torchrec.optim import (
+    CombinedOptimizer,
+    GradientClipping,
+    GradientClippingOptimizer,
+    KeyedOptimizerWrapper,
+)
 from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
 
 import embank
@@ -78,11 +85,53 @@ def test_a_collection_of_sequences(client, monkeypatch):
     )
 
 
+@pytest.mark.parametrize("is_wrapped", [True, False])
+def test_torchrecs_wrappers_may_hold_the_tables(client, is_wrapped):
+    plain = torchrec.EmbeddingBagCollection(configs(torchrec.EmbeddingBagConfig))
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
+    batches = [random_features() for _ in range(5)]
+    for it in plain, model:
+        first, *others = it.named_parameters()
+        keyed = [
+            KeyedOptimizerWrapper(dict(its), partial(torch.optim.SGD, lr=0.5)) for its in ([first], others)
+        ]
+        optimizers = [GradientClippingOptimizer(CombinedOptimizer(keyed), GradientClipping.NORM, 0.05)]
+        if it is model:
+            optimizers = [Optimizer(it, dense=optimizers[0])] if is_wrapped else [*optimizers, Optimizer(it)]
+        for batch in batches:
+            optimizers[0].zero_grad()
+            loss_of(it(batch).values()).backward()
+            for optimizer in optimizers:
+                optimizer.step()
+    assert_same_weights(model, plain)
+
+
 def test_tables_on_the_meta_device_start_as_their_configs_say(client):
     tables = configs(torchrec.EmbeddingBagConfig, 10**12, weight_init_min=2.0, weight_init_max=2.0)
     model = convert(torchrec.EmbeddingBagCollection(tables, device=torch.device("meta")), client)
     features = random_features()
     assert_close(model(features)["user"], 2.0 * features["user"].lengths().unsqueeze(1).expand(-1, 4))
+
+
+@pytest.mark.parametrize("is_wrapped", [True, False])
+def test_torchrecs_wrappers_may_hold_the_tables(client, is_wrapped):
+    plain = torchrec.EmbeddingBagCollection(configs(torchrec.EmbeddingBagConfig))
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
+    batches = [random_features() for _ in range(5)]
+    for it in plain, model:
+        first, *others = it.named_parameters()
+        keyed = [
+            KeyedOptimizerWrapper(dict(its), partial(torch.optim.SGD, lr=0.5)) for its in ([first], others)
+        ]
+        optimizers = [GradientClippingOptimizer(CombinedOptimizer(keyed), GradientClipping.NORM, 0.05)]
+        if it is model:
+            optimizers = [Optimizer(it, dense=optimizers[0])] if is_wrapped else [*optimizers, Optimizer(it)]
+        for batch in batches:
+            optimizers[0].zero_grad()
+            loss_of(it(batch).values()).backward()
+            for optimizer in optimizers:
+                optimizer.step()
+    assert_same_weights(model, plain)
 
 
 def test_tables_on_the_meta_device_follow_their_init_fn(client):

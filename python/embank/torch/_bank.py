@@ -65,6 +65,8 @@ class Bank:
         """The gradient that this optimizer has set aside for the rows' step."""
         self.pushed: Callable[[], Sparse | None] | None = None
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
+        self.unscaled_with: Tensor | None = None
+        """The verdict with which a ``GradScaler`` has unscaled this step's gradient, for one of two optimizers."""
         self.steps_missed, self.last_gradient_at = 0, -1
 
         self.signal: Tensor | None = None
@@ -122,7 +124,7 @@ class Bank:
             module._follow_padding()
 
     def drop_gradient(self) -> None:
-        self.due = self.pushed = None
+        self.due = self.pushed = self.unscaled_with = None
         if (weight := self.weight()) is not None:
             weight.grad = None
 

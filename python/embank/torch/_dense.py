@@ -189,7 +189,9 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
         return None
     closure, tables = args[1] if len(args) > 1 else kwargs.get("closure"), tables_in(optimizer.param_groups)
     # An optimizer that wraps this one may have begun the step.
-    if tables and not any(it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)):
+    if tables and not any(
+        it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)
+    ):
         pushed = {} if closure else {it.source.bank: it.source.bank.pushed for it in tables}
         Step(optimizer, optimizer, partial(_take_for_the_rows, ref(optimizer), pushed))
     if isinstance(optimizer, torch.optim.SparseAdam) and "_init_group" in vars(optimizer):

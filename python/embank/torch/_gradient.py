@@ -6,7 +6,7 @@ mean of all the parts.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import reduce
 from typing import TYPE_CHECKING, Any
@@ -57,6 +57,8 @@ class Sparse:
     found_inf: Tensor | None = None
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
+    origin: tuple[Callable[[], Tensor | None], int] | None = None
+    """A weak reference to the plain tensor that this was copied from when it was assigned, and its version."""
 
     def __init__(self, bank: Bank, batches: Sequence[Batch], values: Tensor, fill: Any = 0) -> None:
         self.bank, self.batches, self.values, self.fill = bank, batches, values, fill
@@ -121,6 +123,20 @@ class Sparse:
         self.largest = reduce(torch.add, sizes) if sizes else None
         return self
 
+    def follow_scaler(self) -> None:
+        """Whatever has become of a gradient since it was unscaled, the same step must not do so again."""
+        if self.bank.unscaled_with is not None and not self.is_unscaled:
+            self.found_inf, self.is_unscaled = self.bank.unscaled_with, True
+
+    def check_origin(self, *, will_change: bool) -> None:
+        """In PyTorch a tensor that is assigned to ``.grad`` is the gradient, so the two must not part."""
+        if self.origin and (origin := self.origin[0]()) is not None:
+            if will_change or origin._version != self.origin[1]:
+                raise WeightError(
+                    f"the gradient of the rows of {self.names} is a copy of the tensor that was assigned to "
+                    f".grad, and cannot share its memory as a view of a buffer would. {LEAVE_IT_OUT}"
+                )
+
     def _ids(self) -> Tensor:
         return torch.from_numpy(self.batches[0].distinct.view(np.int64)).to(self.values.device)
 
@@ -179,11 +195,13 @@ class Rows(Hollow):
 
 
 def gradient_of(weight: Hollow) -> Sparse | None:
-    """The value of ``weight.grad``, whatever the user has assigned to that."""
+    """The value of ``weight.grad``, whatever a hook has made of that."""
     if (gradient := weight.grad) is None:
         return None
     if (rows := as_rows(weight, gradient)) is not gradient:
         weight.grad = rows
+    rows.source.check_origin(will_change=False)
+    rows.source.follow_scaler()
     if rows.source.fill:
         rows.source.store(rows.source.whole(rows, "a gradient for every row"))
     return rows.source
@@ -241,6 +259,8 @@ def unscale(sources: Sequence[Sparse], found_inf: Tensor, inverse_scale: Tensor)
 
     With an ``inverse_scale`` of 1 it only looks for an overflow, and leaves the unscaling to the step.
     """
+    for source in sources:
+        source.follow_scaler()
     scaled, unscales = [it for it in sources if not it.is_unscaled], bool(inverse_scale != 1)
     for source in scaled if unscales else ():
         source.before_write()
@@ -253,6 +273,8 @@ def unscale(sources: Sequence[Sparse], found_inf: Tensor, inverse_scale: Tensor)
             found_inf.fill_(not trainer.all_agree(not found_inf))
     for source in scaled:
         source.found_inf, source.is_unscaled = found_inf, unscales
+        if unscales and source.bank.trainer and not source.bank.trainer.has_dense:
+            source.bank.unscaled_with = found_inf
 
 
 def unscale_as_asked(optimizer: object, sources: Sequence[Sparse]) -> None:

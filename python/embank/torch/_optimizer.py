@@ -502,7 +502,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
         self._has_pushed, self._has_agreed = True, False
         for bank in self._banks:
-            bank.due, bank.steps_missed = None, 0
+            bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
             bank.era += bank.is_under_fsdp
             if bank.trainer:
                 bank.trainer.has_stepped = True

@@ -46,6 +46,8 @@ def _rule_for(op: Any) -> Rule:
         return _RULES[name]
     if name.startswith("_foreach_"):
         return _for_each
+    if op.has_kernel_for_dispatch_key(torch._C.DispatchKey.CompositeImplicitAutograd):
+        return lambda op, args, kwargs: op.decompose(*args, **kwargs)  # Only inference mode sends these here.
     if op.is_view and name != "_neg_view":
         return _view
     if torch.Tag.pointwise in op.tags and torch.Tag.nondeterministic_seeded not in op.tags:

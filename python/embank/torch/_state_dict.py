@@ -1,4 +1,3 @@
-
 from embank.torch._gradient import Rows
 from embank.torch._weight import Live
 

@@ -62,11 +62,7 @@ def _is_exporting() -> bool:
 
 
 def _is_tracing() -> bool:
-    """By ``torch.jit.trace`` or ``make_fx``. The compiler uses the latter too."""
-    return torch.jit.is_tracing() or (  # type: ignore[attr-defined,no-untyped-call]
-        CompileContext.try_get() is None
-        and (
-            torch._C._get_dispatch_mode(_PROXY) is not None
-            or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None  # type: ignore[no-untyped-call]
-        )
-    )
+    """By ``torch.jit.trace`` or ``make_fx``. The compiler uses the latter too, but after autograd."""
+    if torch.jit.is_tracing() or torch._ops._get_dispatch_mode_pre_dispatch(_PROXY) is not None:  # type: ignore[attr-defined,no-untyped-call]
+        return True
+    return CompileContext.try_get() is None and torch._C._get_dispatch_mode(_PROXY) is not None

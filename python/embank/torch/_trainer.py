@@ -41,6 +41,7 @@ class Trainer:
             average,
             in_backward,
         )
+        self.has_dense = optimizer.dense is not None
         self.membership: Membership | None = None
         self.exchange: Exchange | None = None
         """There is one if several ranks step together."""
@@ -125,6 +126,10 @@ def note_gradient(bank: Bank) -> None:
     """Hears that a backward pass is about to hand autograd a gradient for the bank."""
     if bank.trainer and bank.trainer.has_stepped:
         bank.trainer.drop_used_gradients()
+    if type(earlier := bank.weight().grad) is Rows:
+        earlier.source.check_origin(will_change=True)
+    if type(earlier) is not Rows or not len(earlier.source.values):
+        bank.unscaled_with = None
     if bank.last_gradient_at == Trainer.steps:
         return
     missed, bank.last_gradient_at = bank.steps_missed, Trainer.steps

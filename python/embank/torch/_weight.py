@@ -102,6 +102,17 @@ class Weight(Hollow):
         super()._set_data(value)
         self.source.bank.era += 1  # In PyTorch, earlier state dicts would keep the old memory.
 
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _set_grad(self, value: Tensor | None) -> None:
+        """``.grad`` is always ``Rows``, so that whatever is done to it comes to the dispatcher."""
+        if isinstance(value, Tensor) and value.shape == self.shape:
+            given, value = value, as_rows(self, value)
+            if value is not given and not given.is_inference():
+                value.source.origin = ref(given if given._base is None else given._base), given._version
+        Tensor.grad.__set__(self, value)  # type: ignore[union-attr]
+
+    grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[assignment,union-attr]
+
 
 def new_weight(bank: Bank, dtype: torch.dtype | None, device: Any, requires_grad: bool = True) -> Weight:
     """The bank's parameter, which is made unless a tied module has done so."""
