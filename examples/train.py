@@ -215,9 +215,12 @@ def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int
         sys.exit(
             f"error: the save counts its place in the data in batches, so it needs --batch {saved['batch']}"
         )
+    # Rows that were not rolled back have seen the labels of the steps since the save. Training on those
+    # again would teach the dense model to trust the rows too much.
+    step, ranks = saved["step"] + saved.steps_ahead, dist.get_world_size()
     if dist.get_rank() == 0:
-        print(f"resumed at step {saved['step']}", file=sys.stderr)
-    return saved["step"], saved.get("batches", saved["step"] * dist.get_world_size())
+        print(f"resumed at step {step}", file=sys.stderr)
+    return step, saved.get("batches", saved["step"] * ranks) + saved.steps_ahead * ranks
 
 
 class Progress:

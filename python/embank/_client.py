@@ -109,6 +109,7 @@ class Client:
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
+        self._before_close: set[Callable[[Client], None]] = set()  # They may still read, and must not raise.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
         self._restores = Restores()
         self._last_write = object()  # A new one after each write outside a job's steps.
@@ -556,6 +557,8 @@ class Client:
         self._jobs = {table: other for table, other in self._jobs.items() if other is not job}
 
     def _close(self, cause: BaseException | None) -> None:
+        while self._before_close and cause is None and self._connection:
+            self._before_close.pop()(self)
         self._closed = True
         if (connection := self._connection) is None:
             return

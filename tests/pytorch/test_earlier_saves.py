@@ -40,6 +40,7 @@ def folder(tmp_path, monkeypatch, format, kind):
 @pytest.fixture
 def its_cluster(folder):
     """The one that the job trained on, at the saved step."""
+    (folder / "cluster/address").write_text("")  # Any port will do.
     with embank.local(folder / "cluster") as client:
         yield client
 
@@ -90,6 +91,26 @@ def test_a_save_keeps_going_on_its_own_cluster_and_on_no_other(its_cluster, clie
             resume(folder / "save", other.state, tables="keep going")
 
 
+@pytest.mark.parametrize("format", [4])
+def test_a_save_of_format_4_resumes_only_by_a_roll_back(its_cluster, folder):
+    job = new_job(its_cluster, folder)
+    before = job.outputs()
+    with pytest.raises(RowsMismatch, match=r"format 4.*roll back"):
+        resume(folder / "save", job.state, tables="keep going")
+    load_states(job, folder, ["sparse"])
+    with pytest.raises(RowsMismatch, match="Adagrad state"):
+        job.train()
+    assert torch.equal(job.outputs(), before)
+    resume(folder / "save", job.state, tables="roll back")
+    assert_goes_on_as_it_did(job, folder)
+
+
+def test_a_save_keeps_going_after_it_was_rolled_back_to(client, folder):
+    resume(folder / "save", (job := new_job(client, folder)).state, tables="roll back")
+    job.train()
+    assert resume(folder / "save", job.state, tables="keep going") == {"step": 3}
+
+
 @BOTH_FORMATS
 @BOTH_KINDS
 def test_state_dicts_load_beside_their_restored_tables(client, folder):
@@ -120,6 +141,8 @@ def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, 
 def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
     job = new_job(client, folder)
     dcp.load(saved := job.distributed_state(dict(NO_TABLES)), checkpoint_id=folder / "distributed")
+    with pytest.raises(RowsMismatch, match="restore_tables"):
+        job.outputs()
     restore_tables(job.model, saved["tables"])
     set_state_dict(job.model, job.dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"])
     assert_goes_on_as_it_did(job, folder)

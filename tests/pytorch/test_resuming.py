@@ -18,7 +18,6 @@ from embank.torch import (
     Optimizer,
     RowsMismatch,
     WeightError,
-    _fingerprint,
     accept_current_rows,
     convert,
     resume,
@@ -93,31 +92,10 @@ def test_keeping_going_minds_neither_earlier_loads_nor_one_that_changed_nothing(
         assert resume(tmp_path, state, tables=tables) == {}
 
 
-@known_issue("What a build with protocol 4 has saved is checked less strictly")
-def test_keeping_going_from_an_earlier_versions_save_refuses_rows_set_since(client, tmp_path, monkeypatch):
-    model, optimizer = start(client)
-    train(model, optimizer)
-    with monkeypatch.context() as patch:
-        patch.setattr(_fingerprint, "asdict", lambda it: vars(it) | {"overwrites": None})
-        save(tmp_path, state := {"model": model})
-    model[0].table.overwrite(IDS.numpy(), torch.ones(len(IDS), 4).numpy())
-    expect(refusal(RowsMismatch, lambda: resume(tmp_path, state, tables="keep going")), "it has kept going")
 
 
-def test_keeping_going_from_a_save_of_an_earlier_version(client, tmp_path, monkeypatch):
-    def as_it_was(fingerprint):
-        return {key: it for key, it in vars(fingerprint).items() if key != "overwrites"}
 
-    model, optimizer = start(client)
-    with monkeypatch.context() as patch:
-        patch.setattr(_fingerprint, "asdict", as_it_was)
-        save(tmp_path, state := {"model": model})
-    train(model, optimizer)
-    assert resume(tmp_path, state, tables="keep going") == {}
-    with embank.connect(client.address) as other:
-        start(other)[0].load_state_dict(plain(seed=1).state_dict())
-    with pytest.raises(RowsMismatch, match="has set since"):
-        resume(tmp_path, state, tables="keep going")
+
 
 
 class Learner:
@@ -285,65 +263,16 @@ def test_it_loads_if_it_was_filled_in_place_as_by_a_distributed_checkpoint(clien
     assert outputs(model) == expected
 
 
-def as_an_earlier_version_saved(optimizer):
-    state = kept(optimizer)
-    for group in state["param_groups"]:
-        if "table" in group:
-            group["table"] = group["table"].partition(" ")[0]
-    return state
 
 
-@pytest.mark.parametrize(
-    "rows", ["loaded into new", "loaded into later", "loaded by another", "loaded before convert"]
-)
-def test_an_earlier_versions_optimizer_does_not_step_without_the_rows_state(client, rows):
-    train(*(first := start(client)))
-    weights, state = kept(first[0]), as_an_earlier_version_saved(first[1])
-    train(*first)
-    model = plain()
-    if rows == "loaded before convert":
-        model.load_state_dict(weights)
-    if rows == "loaded by another":  # Such as an attempt that was refused.
-        with embank.connect(client.address) as other:
-            start(other)[0].load_state_dict(weights)
-    is_new = rows in ("loaded into new", "loaded before convert")
-    model, optimizer = start(client, model, prefix="new.") if is_new else first
-    optimizer.load_state_dict(state)
-    model.load_state_dict(weights)
-    with pytest.raises(RowsMismatch, match="Adagrad state"):
-        train(model, optimizer)
-    assert torch.equal(kept(model)["0.weight"], weights["0.weight"])
-    with accept_current_rows():
-        optimizer.load_state_dict(state)
-    train(model, optimizer)
 
 
-@pytest.mark.parametrize("has_stepped", [False, True])
-@pytest.mark.parametrize("way", ["restore_tables", "Client.restore"])
-def test_an_earlier_versions_optimizer_steps_on_from_restored_rows(client, tmp_path, way, has_stepped):
-    model, optimizer = start(client)
-    if has_stepped:
-        train(model, optimizer)
-    tables = embank.torch.save_tables(model, tmp_path)
-    weights, state = kept(model), as_an_earlier_version_saved(optimizer)
-    expected = train(model, optimizer)
-    optimizer.load_state_dict(state)
-    if way == "restore_tables":
-        embank.torch.restore_tables(model, tables)
-    else:
-        client.restore(tmp_path, overwrite=True)
-    model.load_state_dict(weights)
-    assert train(model, optimizer) == expected
 
 
-@known_issue("What a build with protocol 4 has saved is checked less strictly")
-def test_an_earlier_versions_optimizer_does_not_step_from_a_later_state(client):
-    model, optimizer = start(client)
-    train(model, optimizer)
-    state = as_an_earlier_version_saved(optimizer)
-    train(model, optimizer)
-    optimizer.load_state_dict(state)
-    expect(refusal(RowsMismatch, lambda: train(model, optimizer)), "it has stepped from the later sums")
+
+
+
+
 
 
 def average_after_loading_unequally_often(table, rank):

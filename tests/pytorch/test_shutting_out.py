@@ -14,7 +14,7 @@ from torch import nn
 from torch.distributed.algorithms.join import Join
 
 import embank
-from embank.torch import Optimizer, _loading, _shutting_out, convert, resume, save
+from embank.torch import Optimizer, convert, resume, save
 from harness import Cluster
 from known_issues import expect, known_issue
 

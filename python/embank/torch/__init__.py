@@ -14,6 +14,7 @@ them on the model's device; ``backward`` leaves their gradient in the weight's `
     optimizer.drain()
 """
 
+from embank.torch._checkpoint import save
 from embank.torch._clipping import clip_grad_norm_
 from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch._convert import convert
@@ -23,7 +24,9 @@ from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
-from embank.torch._stubs import restore_tables, resume, save, save_tables
+from embank.torch._resume import resume
+from embank.torch._saved import Saved
+from embank.torch._table_checkpoint import restore_tables, save_tables
 
 __all__ = [
     "Embedding",
@@ -32,6 +35,7 @@ __all__ = [
     "KeyedTensor",
     "Optimizer",
     "RowsMismatch",
+    "Saved",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",

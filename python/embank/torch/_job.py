@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary, WeakSet, ref
 
 import embank
 from embank import Job, Table
@@ -23,6 +23,7 @@ from embank.torch._ranks import Ranks, RollCall, SomeRanks
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
 _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
+_MEMBERSHIPS: WeakKeyDictionary[Job, ref[Membership]] = WeakKeyDictionary()
 # Those that a save or a restore has ended. The next one of their model declares another, if that one did not.
 _SUSPENDED: WeakSet[Job] = WeakSet()
 
@@ -38,6 +39,8 @@ class Membership:
     """Whether all ranks have the same number of tables that are not theirs alone."""
     members: Ranks
     """The ranks that are in this one's job. One that has no such table is in a job of its own."""
+    members_by_store: Ranks
+    """The same, for a meeting inside a step, where DDP or ``Join`` may be using the process group."""
     roll_call: RollCall
     """Of those."""
     assumes_all_ranks = False
@@ -131,7 +134,8 @@ class Membership:
         own = offers[ranks.rank]
         members = sharing if own in sharing else [own]
         name, numbers = members[0].job_name, [it.rank for it in members]
-        self.members = ranks if len(members) == ranks.size else SomeRanks(ranks, numbers, name)
+        self.members_by_store = SomeRanks(ranks, numbers, name)
+        self.members = ranks if len(members) == ranks.size else self.members_by_store
         self.roll_call = RollCall(name, len(members))
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
@@ -163,7 +167,7 @@ class Membership:
             if reasons:
                 return reasons[0]
             self.job = declared.pop()
-            _OF_OPTIMIZERS[self.job] = found
+            _OF_OPTIMIZERS[self.job], _MEMBERSHIPS[self.job] = found, ref(self)
             return None
         finally:
             for job in declared:
@@ -226,9 +230,9 @@ def is_in_step_with_others(tables: Sequence[Table]) -> bool:
     return any(job.synchronous and job.hosts * job.trainers > 1 for job in jobs)
 
 
-def admits_late_trainers(job: Job) -> bool:
-    """Whether a trainer that this one waits for may come, and load, after this one's first step."""
-    return job not in _OF_OPTIMIZERS and job.trainers * (job.hosts if job.synchronous else 1) > 1
+def membership_of(job: Job | None) -> Membership | None:
+    """``None`` unless an optimizer has declared the job."""
+    return _MEMBERSHIPS[job]() if job and job in _MEMBERSHIPS else None
 
 
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:

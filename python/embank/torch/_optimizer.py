@@ -26,6 +26,7 @@ from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
+from embank.torch._loading import add_load_hooks
 from embank.torch._ranks import Ranks
 from embank.torch._retry import FailedStep
 from embank.torch._rows_state import RowsState
@@ -146,6 +147,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership: Membership | None = None
         if self._ranks.size > 1:
             self._join_job(synchronous, all_rows)
+            add_load_hooks(model)  # It may have been converted in parts.
         else:
             end_earlier_jobs(self.tables, self._ranks)
         self._take_over_tables()
@@ -212,11 +214,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def state_dict(self) -> dict[str, Any]:
         """That of ``dense``, and each table's group. The rows' own state stays on the cluster."""
-        return self._rows_state.state_dict()
+        return self._rows_state.state_dict(self)
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """If the rows' own state is not the one that goes with it, :meth:`step` raises ``RowsMismatch``."""
-        self._rows_state.load_state_dict(state_dict)
+        self._rows_state.load_state_dict(self, state_dict)
 
     def drain(self) -> None:
         """Returns once every update so far is acknowledged. Every rank must call it.

@@ -1,6 +1,48 @@
-class BankRecord:
-    def before_lookup(self, bank):
-        pass
+"""What state dicts, loads and optimizers have to remember about one weight."""
 
-    def for_pickle(self, bank):
-        return BankRecord()
+from __future__ import annotations
+
+import warnings
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import TYPE_CHECKING
+
+from torch import Tensor
+
+from embank.torch._errors import is_accepting
+from embank.torch._moments import is_at, moments_of
+
+if TYPE_CHECKING:
+    from embank.torch._bank import Bank
+
+
+@dataclass
+class BankRecord:
+    awaited: Tensor | None = None
+    """A value that was copied into a state dict's entry, and that the table can get only by a restore."""
+    check: Callable[[Bank], None] | None = None
+    """Has to pass before the rows are used again."""
+    state: object = None
+    """Stands for the rows' optimizer state. There is none before the first step, and a reset makes a new one."""
+    has_had_gradient: bool = False
+
+    def before_lookup(self, bank: Bank) -> None:
+        if self.check:
+            if not is_accepting():
+                self.check(bank)
+            self.check = self.awaited = None
+
+    def for_pickle(self, bank: Bank) -> BankRecord:
+        return BankRecord(self.awaited, self.check or partial(_warn_if_moved, moments_of(bank.tables)))
+
+
+def _warn_if_moved(pickled: list[str], bank: Bank) -> None:
+    """Only a warning, since a model that is sent to several workers is meant to share its rows."""
+    if not all(map(is_at, bank.tables, pickled, moments_of(bank.tables))):
+        warnings.warn(
+            f"a pickled model does not hold the rows of {bank.names}, and this one finds other rows there "
+            "than it was pickled with. Keep a model with state_dict() or embank.torch.save.",
+            RuntimeWarning,
+            stacklevel=2,
+        )

@@ -1,12 +1,307 @@
+"""The rows' optimizer state, such as Adagrad's sums, belongs to the optimizer that made it.
+
+A program that opens a table gets that state with the rows, and its first optimizer goes on from there. A later
+one resets it, as a new optimizer in PyTorch has none. Only a checkpoint carries it, so an optimizer's state
+dict names its moment. That is checked at the next step and not at the load, since
+``torch.distributed.checkpoint`` loads the optimizer before the tables can be restored.
+"""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING, Any
+from weakref import WeakKeyDictionary, WeakSet
+
+import torch
+
+from embank import Sgd, Table
+from embank.torch import _migration
+from embank.torch._bank import Bank
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._groups import first_table_in
+from embank.torch._moments import describe, is_at, is_trained_on, is_untrained, moments_of, record_of
+from embank.torch._state_dict import current_visit, moments_to_save
+from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
+
+if TYPE_CHECKING:
+    from embank.torch._optimizer import Optimizer
+
+# A table's label in a state dict is its name, one of these words and its moment.
+_TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
+
+_STATES_OF_DENSE: WeakKeyDictionary[object, dict[Bank, object]] = WeakKeyDictionary()
+"""In PyTorch the dense optimizer would hold the rows' state, so all that wrap the same one share it."""
+
+
 class RowsState:
-    def __init__(self, optimizer):
-        pass
+    """One optimizer's claim to the state of its tables, and its state dict."""
 
-    def before_push(self, banks):
-        pass
+    def __init__(self, optimizer: Optimizer) -> None:
+        self._dense = optimizer.dense
+        self._banks, self._membership, dense = optimizer._banks, optimizer._membership, optimizer.dense
+        self._records = {bank: [record_of(it) for it in bank.tables] for bank in self._banks}
+        self._states = {} if dense is None else _STATES_OF_DENSE.setdefault(dense, {})
+        """Each bank's ``state`` at this optimizer's last step."""
+        self._goes_on = self._was_accepting = is_accepting()
+        self._awaited: dict[Table, tuple[str, str]] = {}
+        """From the labels that were loaded since the last step."""
+        self._found: dict[Table, str] = {}
+        """Those that had that state at the load, with their ``resumed_at`` then."""
+        self._to_reset: set[str] = set()
+        """The tables for which a state from before the first step was loaded."""
+        self._holders: WeakSet[object] | None = None
+        """The separate dense optimizers that have stepped beside this one."""
+        self._has_begun = False
+        self._follows_another = False
+        """Whether it does on any rank. They must all come to the reset, or none."""
+        if self._membership:
+            self._follows_another = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
+            optimizer._ranks.on_all(self._begin_training)
+        else:
+            self._begin_training()
 
-    def before_dense_step(self, dense, banks):
-        pass
+    def before_push(self, banks: Sequence[Bank]) -> None:
+        """Makes the state of these banks, which have gradients, this optimizer's own, or raises."""
+        if self._awaited:
+            self._require_awaited()
+        if not self._has_begun:
+            self._begin_steps()
+        for bank in banks:
+            if self._states.get(bank) is not bank.saved.state or not bank.saved.has_had_gradient:
+                self._take_over(bank)
+            for record in self._records[bank]:
+                record.note_step()
 
-    def state_dict(self):
-        raise NotImplementedError("saves")
+    def before_dense_step(self, dense: torch.optim.Optimizer, banks: Sequence[Bank]) -> None:
+        """Raises what the rows' step would, before a separate optimizer that holds them moves its weights."""
+        if self._awaited:
+            self._require_awaited()
+        for bank in banks:
+            if self._states.get(bank) is not bank.saved.state:
+                self._refuse_lost_state(bank)
+        if self._holders is None:
+            _warn_of_dense_state(dense, banks)
+            self._holders = WeakSet([dense])
+        elif dense not in self._holders:
+            tables = _with_state(banks)
+            if tables and not (self._was_accepting or _has_state(dense)):
+                raise RowsMismatch(
+                    f"a new {type(dense).__name__} holds the table {tables[0].name!r}, whose "
+                    f"{_rule(tables[0])} state belongs to the earlier embank.torch.Optimizer. To start "
+                    "afresh, make a new one of those too. To keep that state, make the dense optimizer from "
+                    "embank.torch.dense_parameters(model)."
+                )
+            self._holders.add(dense)
+
+    def state_dict(self, optimizer: Optimizer) -> dict[str, Any]:
+        for hook in optimizer._optimizer_state_dict_pre_hooks.values():
+            hook(optimizer)
+        state = {"state": {}} if optimizer.dense is None else optimizer.dense.state_dict()
+        groups = list(state.get("param_groups", ()))
+        first = sum(len(group["params"]) for group in groups)
+        labelled = zip(optimizer._groups.tables, self._labels(optimizer.tables), strict=True)
+        for place, (group, label) in enumerate(labelled, optimizer._groups.first_table):
+            numbers = list(range(first, first := first + len(group["params"])))
+            groups.insert(place, group | {"params": numbers, "table": label})
+        state = state | {"param_groups": groups}
+        for after in optimizer._optimizer_state_dict_post_hooks.values():
+            state = after(optimizer, state) or state
+        return state
+
+    def load_state_dict(self, optimizer: Optimizer, state: dict[str, Any]) -> None:
+        state = dict(state)
+        for hook in optimizer._optimizer_load_state_dict_pre_hooks.values():
+            state = hook(optimizer, state) or state
+        saved = [group for group in state["param_groups"] if "table" in group]
+        others = [group for group in state["param_groups"] if "table" not in group]
+        if len(saved) != len(optimizer.tables) or (optimizer.dense is None and others):
+            raise ValueError(
+                "the state dict's parameter groups are not those of this optimizer of "
+                f"{len(optimizer.tables)} tables"
+            )
+        if optimizer.dense is not None:
+            place = first_table_in(state.pop("param_groups"))
+            optimizer.dense.load_state_dict(state | {"param_groups": others} if others else state)
+            optimizer._adopt(optimizer.dense)
+            if others:  # A scheduler's saved state goes by places.
+                optimizer._groups.first_table = place
+        for ours, theirs in zip(optimizer._groups.tables, saved, strict=True):
+            ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
+        self._await(dict(zip(optimizer.tables, [it["table"] for it in saved], strict=True)))
+        for after in optimizer._optimizer_load_state_dict_post_hooks.values():
+            after(optimizer)
+
+    def _labels(self, tables: Sequence[Table]) -> list[str]:
+        """They get no key of their own, since ``torch.distributed.checkpoint`` needs all keys in old files."""
+        to_reset = {it.name for it in self._inherited(it for it in self._banks if it.saved.has_had_gradient)}
+        labels = []
+        for table, moment in zip(tables, moments_to_save(tables), strict=True):
+            if table.name in to_reset | self._to_reset:
+                kind = _TO_BE_RESET
+            elif table in self._awaited and not self._is_known_to_fit(table):
+                kind, moment = self._awaited[table]
+            else:
+                is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table, moment)
+                kind = _UNTRAINED if is_blank else _TRAINED
+            labels.append(f"{table.name} {kind} {moment}")
+        return labels
+
+    def _await(self, labels: dict[Table, str]) -> None:
+        self._states.clear()
+        self._awaited, self._found, self._to_reset = {}, {}, set()
+        self._goes_on, self._has_begun, self._follows_another, self._holders = True, False, False, None
+        stepped = {name for it in self._banks if self._was_trained_here(it) for name in it.names}
+        for table, label in () if is_accepting() else labels.items():
+            kind, _, moment = (_migration.upgrade_label(label) or label).partition(" ")[2].partition(" ")
+            if isinstance(table.optimizer, Sgd):
+                continue
+            is_resumed = current_visit() or record_of(table).has_resumed(moment)
+            if kind == _TO_BE_RESET or (kind == _UNTRAINED and table.name in stepped and not is_resumed):
+                self._to_reset.add(table.name)
+            else:
+                self._awaited[table] = kind, moment
+        # Other workers may step before this one does, so what fits now is not asked about again.
+        self._found = {
+            it: record_of(it).resumed_at for it in self._awaited.keys() - self._misfits(self._awaited)
+        }
+
+    def _require_awaited(self) -> None:
+        trained = {name for it in self._banks if it.weight().requires_grad for name in it.names}
+        tables = [it for it in self._awaited if it.name in trained]
+        for table, now in self._misfits(tables).items():
+            raise RowsMismatch(
+                f"the optimizer's state dict does not hold the {_rule(table)} state of the table "
+                f"{table.name!r}, which is on the cluster. It belongs with "
+                f"{describe(self._awaited[table][1])}, but the table has {describe(now)}, so training would "
+                "not go on from where it was saved. Resume with embank.torch.save and resume, with this "
+                "table's model in `state`, or with save_tables and restore_tables, which Lightning takes in "
+                "on_save_checkpoint and on_load_checkpoint. To go on with the state that the rows have now, "
+                "load the optimizer inside `with embank.torch.accept_current_rows():`."
+            )
+        for table in tables:
+            del self._awaited[table]
+
+    def _misfits(self, tables: Iterable[Table]) -> dict[Table, str]:
+        """Those that lack the state which was loaded, with their present moments."""
+        unsure, visit = [it for it in tables if not self._is_known_to_fit(it)], current_visit()
+
+        def fits(table: Table, now: str) -> bool:
+            kind, saved = self._awaited[table]
+            if kind == _UNTRAINED and is_untrained(table, now):
+                return True
+            return is_trained_on(table, saved) if visit and visit.may_be_ahead else is_at(table, saved, now)
+
+        if visit:  # `resume` answers for the tables that it knows.
+            resumed = {(it.client, name) for it in visit.banks for name in it.names}
+            pending = {it: "" for it in unsure if (it.client, it.name) in resumed}
+        else:
+            pending = {}
+        asked = [it for it in unsure if it not in pending]
+        return pending | {
+            it: now for it, now in zip(asked, moments_of(asked), strict=True) if not fits(it, now)
+        }
+
+    def _is_known_to_fit(self, table: Table) -> bool:
+        record = record_of(table)
+        return self._found.get(table) == record.resumed_at or record.has_resumed(self._awaited[table][1])
+
+    def _begin_training(self) -> None:
+        """A new optimizer trains on from whatever rows the tables have, even after another's load."""
+        for bank in (it for it in self._banks if not it.client.closed):
+            for table in bank.tables:
+                table._open().set_generation(None)
+            if bank.weight().requires_grad:
+                _enforce_load(bank)
+
+    def _begin_steps(self) -> None:
+        """Trainers that step together reset all of their tables now. One alone waits for each one's gradient."""
+        _warn_of_dense_state(self._dense, self._banks)
+        membership, inherited = self._membership, self._inherited(self._banks)
+        job = membership.open_job() if membership else next((it.job for it in _with_state(self._banks)), None)
+        if job and has_others(job):
+            if self._follows_another or inherited or self._to_reset:
+                trained = (it for it in self._banks if it.saved.has_had_gradient or not membership)
+                stale = self._inherited(filter(self._was_trained_here, trained))
+                stale += [it for it in _with_state(self._banks) if it.name in self._to_reset]
+                resets = {it: it.reset_state for it in stale}
+                if membership:
+                    change_on_ranks(resets, membership, membership.members_by_store)
+                else:
+                    change_in_declared_job(resets, job, "a new optimizer has reset the rows' state")
+                for bank in self._banks:
+                    bank.saved.state = None
+            self._to_reset = set()
+            for bank in self._banks:
+                self._states[bank] = bank.saved.state = bank.saved.state or object()
+        for bank in self._banks:
+            bank.saved.state = bank.saved.state or object()
+        self._goes_on |= _has_state(self._dense) and not self._states
+        self._has_begun = True
+        for bank in (it for it in self._banks if self._to_reset.intersection(it.names)):
+            self._take_over(bank)
+
+    def _take_over(self, bank: Bank) -> None:
+        self._refuse_lost_state(bank)
+        _enforce_load(bank)
+        stale = self._inherited([bank]) if bank.saved.has_had_gradient else []
+        for table in (it for it in bank.tables if it in stale or it.name in self._to_reset):
+            table.reset_state()
+            self._to_reset.discard(table.name)
+            bank.saved.state = object()
+        self._states[bank], bank.saved.has_had_gradient = bank.saved.state, True
+
+    def _inherited(self, banks: Iterable[Bank]) -> list[Table]:
+        """The tables whose state is that of an earlier optimizer, and is not meant for this one."""
+        if self._goes_on or (not self._has_begun and not self._states and _has_state(self._dense)):
+            return []
+        return _with_state(it for it in banks if it.saved.state and it not in self._states)
+
+    def _was_trained_here(self, bank: Bank) -> bool:
+        """Trainers that step together must agree on that, though only some may have had a gradient."""
+        is_shared = has_others(bank.tables[0].job) and bank.weight().requires_grad
+        return bank.saved.has_had_gradient or bool(is_shared and bank.saved.state)
+
+    def _refuse_lost_state(self, bank: Bank) -> None:
+        if self._states.get(bank) not in (None, bank.saved.state) and (tables := _with_state([bank])):
+            raise RowsMismatch(
+                f"a later optimizer has reset this one's {_rule(tables[0])} state of {bank.names}, since a "
+                "table has only one. Use one optimizer for it. To let two share that state, make the later "
+                "one inside `with embank.torch.accept_current_rows():`."
+            )
+
+
+def _enforce_load(bank: Bank) -> None:
+    """A load that changed no row has spared the table's other trainers, since it might be an evaluator's."""
+    if not all([it._enforce_load() for it in bank.tables]) and not is_accepting():
+        raise RowsMismatch(
+            f"another worker has trained {bank.names} since this model loaded its state dict. Load it again "
+            "now, or make the optimizer inside `with embank.torch.accept_current_rows():`."
+        )
+
+
+def _warn_of_dense_state(dense: torch.optim.Optimizer | None, banks: Sequence[Bank]) -> None:
+    for bank in banks:
+        entry = getattr(dense, "state", {}).get(bank.weight())
+        values = entry.values() if isinstance(entry, dict) and float(entry.get("step", 1)) else ()
+        if any(type(it) is torch.Tensor and it.shape == bank.shape for it in values):
+            warnings.warn(
+                f"the dense optimizer has a state for the weight of {bank.names} from before convert, which "
+                "does not reach the cluster. The rows go on from their table's own state.",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+
+
+def _with_state(banks: Iterable[Bank]) -> list[Table]:
+    return [table for it in banks for table in it.tables if not isinstance(table.optimizer, Sgd)]
+
+
+def _rule(table: Table) -> str:
+    return type(table.optimizer).__name__
+
+
+def _has_state(dense: torch.optim.Optimizer | None) -> bool:
+    """Whether it has stepped, or loaded the state of one that had. Adagrad has entries from the start."""
+    entries = (it for it in getattr(dense, "state", {}).values() if isinstance(it, dict) and it)
+    return any(float(it.get("step", 1)) for it in entries)

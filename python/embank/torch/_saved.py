@@ -12,6 +12,8 @@ class Saved(dict[str, Any]):
     raises ``ValueError``.
 
     Attributes:
+        steps_ahead: After ``"keep going"``, how many steps the rows have taken since the save. They have seen
+            those steps' labels, so skip that much data. After a roll-back it is 0.
         by_rank: For each key whose plain values differed, those of all the ranks that saved.
     """
 
@@ -19,7 +21,7 @@ class Saved(dict[str, Any]):
 
     def __init__(self, values: dict[str, Any], by_rank: dict[str, list[Any]]) -> None:
         super().__init__(values)
-        self.by_rank = by_rank
+        self.by_rank, self.steps_ahead = by_rank, 0
 
     def __missing__(self, key: str) -> Any:
         if key not in self.by_rank:

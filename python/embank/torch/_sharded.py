@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterator
 from functools import cache
 from typing import Any
 from weakref import WeakSet
@@ -19,8 +19,9 @@ from embank.torch._ranks import Ranks
 
 # The optimizers that have taken a step since the last `resume`.
 _FITTED: WeakSet[Optimizer] = WeakSet()
-# The `sharded_keys` of its save, and of others that were resumed with no step in between.
-_SHARDED_KEYS: set[str] = set()
+# In the first group of a saved optimizer: the keys under which it kept sharded tensors. Its load brings that
+# to the right optimizer, wherever that is, and its next step removes it.
+_SHARDED_KEYS = "embank_sharded_keys"
 
 
 def is_managed(module: Any) -> bool:
@@ -52,9 +53,18 @@ def gather(state: Any, keep: bool) -> Any:
         tensor = value.full_tensor()
         return tensor.cpu() if keep else None
 
-    gathered = tree_map(whole, state)
-    _copy_metadata(state, gathered)
+    gathered = map_values(whole, state)
+    for given, it in zip(_optimizers_in(state), _optimizers_in(gathered), strict=True):
+        entries = (entry for entry in given["state"].values() if isinstance(entry, dict))
+        if keys := {str(key) for entry in entries for key, value in entry.items() if is_sharded(value)}:
+            it["param_groups"][0][_SHARDED_KEYS] = sorted(keys)
     return gathered
+
+
+def map_values(function: Callable[[Any], Any], state: Any) -> Any:
+    mapped = tree_map(function, state)
+    _copy_metadata(state, mapped)
+    return mapped
 
 
 def _copy_metadata(state: Any, copy: Any) -> None:
@@ -78,36 +88,45 @@ def consolidate(stateful: Any, ranks: Ranks) -> bool:
     return True
 
 
-def shard_for(target: Any, saved: Any) -> Any:
-    """``saved``, a whole state dict, with its tensors sharded as ``target``'s. Every rank must call it."""
+def shard_for(target: Any, saved: Any, present: Any) -> Any:
+    """``saved``, a whole state dict, sharded as the ``present`` one of ``target``. Every rank must call it."""
     if not isinstance(target, Optimizer):
-        return _shard_like(saved, target.state_dict())
+        return _shard_like(saved, present)
     # A new optimizer has no state yet, but each of its tensors will be sharded as its parameter is.
-    numbers = [number for group in saved["param_groups"] for number in group["params"]]
-    parameters = [parameter for group in target.param_groups for parameter in group["params"]]
-    like = {
-        n: dict.fromkeys(saved["state"].get(n, ()), it) for n, it in zip(numbers, parameters, strict=False)
-    }
+    groups, like = saved.get("param_groups", []), {}
+    for theirs, ours in zip(groups, target.param_groups, strict=False):
+        if len(theirs["params"]) == len(ours["params"]):
+            for number, it in zip(theirs["params"], ours["params"], strict=True):
+                keys = (
+                    saved["state"].get(number, ()) if _is_pytorchs(target) else groups[0].get(_SHARDED_KEYS)
+                )
+                like[number] = dict.fromkeys(keys or (), it)
     return _shard_like(saved, {"state": like})
 
 
-def sharded_keys(state: Any) -> set[str]:
-    """Those under which optimizers in ``state`` keep sharded tensors. A user's own may keep some whole."""
-    if not isinstance(state, dict | list | tuple):
-        return set()
-    if isinstance(state, dict) and "param_groups" in state and isinstance(state.get("state"), dict):
-        entries = (it for it in state["state"].values() if isinstance(it, dict))
-        return {str(key) for entry in entries for key, it in entry.items() if is_sharded(it)}
-    return set[str]().union(*map(sharded_keys, state.values() if isinstance(state, dict) else state))
+def _optimizers_in(state: Any) -> Iterator[dict[str, Any]]:
+    if isinstance(state, dict) and state.get("param_groups") and isinstance(state.get("state"), dict):
+        yield state
+    elif isinstance(state, dict | list | tuple):
+        for it in state.values() if isinstance(state, dict) else state:
+            yield from _optimizers_in(it)
 
 
-def shard_states_at_next_steps(keys: Iterable[str]) -> None:
-    """An optimizer inside another object is out of :func:`shard_for`'s sight, and loads whole tensors."""
+def _is_pytorchs(optimizer: Optimizer) -> bool:
+    """Those shard all their state, also if it was saved without FSDP. A user's own may keep some whole."""
+    kinds = type(getattr(optimizer, "dense", None) or optimizer).__mro__
+    return any(it is not Optimizer and it.__module__.startswith("torch.optim.") for it in kinds)
+
+
+def shard_states_at_next_steps(saved: Any, keys_of_all: list[str]) -> None:
+    """An optimizer inside another object is out of :func:`shard_for`'s sight, and loads whole tensors.
+
+    An earlier release's save has only the sharded keys of all its optimizers together.
+    """
     if "torch.distributed.tensor" in sys.modules:
-        if _FITTED:
-            _SHARDED_KEYS.clear()
+        for it in _optimizers_in(saved) if keys_of_all else ():
+            it["param_groups"][0][_SHARDED_KEYS] = keys_of_all
         _FITTED.clear()
-        _SHARDED_KEYS.update(keys)
         _watch_steps()
 
 
@@ -123,15 +142,14 @@ def _shard_state(optimizer: Optimizer, *_args: Any) -> None:
         return
     from torch.distributed.tensor import DTensor, Replicate
 
-    # PyTorch's own shard all their state, also if it was saved without FSDP.
-    is_pytorchs = type(getattr(optimizer, "dense", None) or optimizer).__module__.startswith("torch.optim.")
+    keys = [key for group in optimizer.param_groups for key in group.pop(_SHARDED_KEYS, ())]
     for like, state in getattr(optimizer, "state", {}).items():
         for key, it in state.items() if is_sharded(like) and isinstance(state, dict) else ():
             if (
                 type(it) is Tensor
                 and it.ndim
                 and it.shape == like.shape
-                and (is_pytorchs or key in _SHARDED_KEYS)
+                and (_is_pytorchs(optimizer) or key in keys)
             ):
                 whole = DTensor.from_local(it, like.device_mesh, [Replicate()] * like.device_mesh.ndim)
                 state[key] = whole.redistribute(placements=like.placements)

@@ -1,16 +1,227 @@
-from embank.torch._gradient import Rows
-from embank.torch._weight import Live
+"""A state dict holds a table's weight itself. A copy of that holds the rows, or names their moment."""
+
+from __future__ import annotations
+
+import sys
+import traceback
+import warnings
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from typing import Any, NoReturn
+from weakref import WeakSet
+
+import torch
+from torch import Tensor
+
+import embank
+from embank import Table
+from embank.torch import _migration
+from embank.torch._bank import Bank
+from embank.torch._errors import WeightError, is_accepting
+from embank.torch._hollow import Hollow
+from embank.torch._moments import UNKNOWN, moments_of, record_of
+from embank.torch._weight import Live, Weight
 
 
-def snapshot(weight):
-    return weight.plain()
+class Named:
+    """The value of a :class:`MomentTensor`: the moment of each table. Only a restore turns that into rows."""
+
+    def __init__(self, moments: Mapping[str, str]) -> None:
+        self.moments = dict(moments)
+
+    @property
+    def names(self) -> list[str]:
+        return list(self.moments)
+
+    def whole(self, *_args: Any) -> NoReturn:
+        raise WeightError(
+            f"this copy of a weight names the rows of {self.names} and does not hold them, since they are "
+            "too many, or have ids beyond num_embeddings. Keep them with embank.torch.save or Client.export."
+        )
+
+    before_write = whole
 
 
-def blank_state(weight):
-    return Rows.constant(weight)
+class MomentTensor(Hollow):
+    """The copy of a weight whose table does not fit in it. It loads while the table is at its moment."""
+
+    source: Named
+
+    def copy(self, dtype: torch.dtype, device: torch.device) -> MomentTensor:
+        return self.of(Named(self.source.moments), self.shape, dtype, device)
+
+    def assign(self, given: Tensor) -> Any:
+        if not isinstance(given, MomentTensor):
+            return NotImplemented
+        self.source.moments = given.source.moments
+        return self
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> MomentTensor:
+        return self.copy(self.dtype, self.device)
+
+    def __reduce_ex__(self, _protocol: Any) -> Any:
+        return moment_tensor, (self.source.moments, tuple(self.shape), self.dtype)
 
 
-def entry_for(weight):
-    entry, bank = weight.detach(), weight.source.bank
-    entry.source = Live(bank, bank.era)
+def moment_tensor(moments: Mapping[str, str], shape: Sequence[int], dtype: torch.dtype) -> MomentTensor:
+    """Saved files call this, so its module, name and arguments must stay."""
+    return MomentTensor.of(Named(moments), shape, dtype)
+
+
+torch.serialization.add_safe_globals([moment_tensor])
+
+
+class Entry(Live):
+    """The value of a state dict's entry. A write to it is a load."""
+
+    load: Callable[[Bank, Tensor], None]
+    """``_loading`` sets it."""
+    last: Tensor | None = None
+    """The copy that it got when its client was closed."""
+
+    def whole(self, like: Hollow, what: str) -> Tensor:
+        if self.last is None:
+            return super().whole(like, what)
+        self.check_era()
+        return self.last.plain() if isinstance(self.last, Hollow) else self.last.clone()
+
+    def before_write(self) -> None:
+        if not self.bank.is_small:
+            super().before_write()
+
+    def store(self, whole: Tensor) -> None:
+        Entry.load(self.bank, whole)
+
+
+@dataclass
+class Visit:
+    """What ``save`` or ``resume`` learns while it has objects give or take their state dicts.
+
+    A checkpoint holds the rows meanwhile, so nothing reads or writes them.
+    """
+
+    moment_of: Callable[[Table], str] | None = lambda _: UNKNOWN  # noqa: E731
+    """What copies are to name. ``None`` once the rows are back, and can be copied."""
+    is_resuming: bool = False
+    may_be_ahead: bool = False
+    """Whether the tables may have been trained on since the state dicts were saved."""
+    banks: dict[Bank, None] = field(default_factory=dict)
+    loaded: dict[Bank, Mapping[str, str] | None] = field(default_factory=dict)
+    """The moments that each was given, or ``None`` if its rows were accepted as they are."""
+    wants_rows: bool = False
+
+
+_VISIT: ContextVar[Visit | None] = ContextVar("visit", default=None)
+current_visit = _VISIT.get
+_ENTRIES: WeakSet[Entry] = WeakSet()
+_WARNED_OF: WeakSet[Bank] = WeakSet()
+
+
+@contextmanager
+def visiting(visit: Visit) -> Iterator[Visit]:
+    token = _VISIT.set(visit)
+    try:
+        yield visit
+    finally:
+        _VISIT.reset(token)
+
+
+def entry_for(weight: Weight) -> Tensor:
+    """An alias, as in PyTorch. It asks the servers nothing, and follows training."""
+    bank = weight.source.bank
+    if visit := current_visit():
+        visit.banks[bank] = None
+    if "torch.distributed.checkpoint" in sys.modules:
+        _migration.expect_old_distributed_checkpoints(_await_old_save)
+        if _is_being_gathered():
+            return snapshot(weight)
+    entry = weight.alias(weight.shape)
+    entry.source = Entry(bank, bank.era)
+    _ENTRIES.add(entry.source)
+    bank.client._before_close.add(_keep_last_rows)
     return entry
+
+
+def snapshot(weight: Weight) -> Tensor:
+    """The rows if the weight covers them all, and otherwise their moment."""
+    source, bank, visit = weight.source, weight.source.bank, current_visit()
+    source.check_era()
+    if isinstance(source, Entry) and source.last is not None:
+        return source.last.clone()
+    if visit and visit.moment_of:
+        visit.banks[bank], visit.wants_rows = None, True
+    else:
+        bank.saved.before_lookup(bank)
+        if (rows := _rows_if_all(weight)) is not None:
+            return rows
+        _warn_of_size(bank)
+    return name_rows(weight)
+
+
+def name_rows(weight: Weight, moments: Sequence[str] | None = None) -> MomentTensor:
+    bank = weight.source.bank
+    named = Named(dict(zip(bank.names, moments or moments_to_save(bank.tables), strict=True)))
+    return MomentTensor.of(named, bank.shape, weight.dtype, weight.device)
+
+
+def moments_to_save(tables: Sequence[Table]) -> list[str]:
+    if (visit := current_visit()) and visit.moment_of:
+        return [visit.moment_of(it) for it in tables]
+    moments = moments_of(tables)
+    for table, moment in zip(tables, moments, strict=True):
+        record_of(table).named.add(moment)
+    return moments
+
+
+def blank_state(weight: Weight) -> MomentTensor:
+    """What a dense optimizer gets as its state for a table. It can be saved and loaded, but not read."""
+    return MomentTensor.of(Named({}), weight.shape, weight.dtype, weight.device)
+
+
+def _rows_if_all(weight: Weight) -> Tensor | None:
+    if not weight.source.bank.is_small:
+        return None
+    rows, has_rows_beyond = weight.source.bank.read()
+    return None if has_rows_beyond else torch.from_numpy(rows).to(weight.device, weight.dtype)
+
+
+def _warn_of_size(bank: Bank) -> None:
+    """A converted model's script was written for copies that hold the rows, and would find out too late."""
+    is_converted = any(isinstance(it, torch.nn.Embedding | torch.nn.EmbeddingBag) for it in bank.modules)
+    if is_converted and bank not in _WARNED_OF and not is_accepting():
+        _WARNED_OF.add(bank)
+        problem, setting = "is too large", "convert's `small_table_bytes`"
+        if bank.is_small:
+            problem, setting = "has ids beyond num_embeddings, and so is too large", "num_embeddings"
+        warnings.warn(
+            f"the table {bank.names[0]!r} {problem} for a copy of its weight to hold its rows, so loading "
+            "this copy will raise once they have been trained on. Keep the best model with "
+            f"embank.torch.save, or raise {setting}.",
+            RuntimeWarning,
+            stacklevel=2,
+        )
+
+
+def _keep_last_rows(client: embank.Client) -> None:
+    """A script may take a state dict inside its client's ``with`` block, and write it to a file afterwards."""
+    copies: dict[Bank, Tensor] = {}
+    with suppress(embank.Error):  # Using such an entry then raises.
+        for entry in [it for it in _ENTRIES if it.bank.client is client and it.era == it.bank.era]:
+            if (weight := entry.bank.weight()) is not None and not entry.bank.is_superseded:
+                if entry.bank not in copies:
+                    entry.bank.saved.before_lookup(entry.bank)
+                    copies[entry.bank] = name_rows(weight) if (rows := _rows_if_all(weight)) is None else rows
+                entry.last = copies[entry.bank]
+
+
+def _await_old_save(entry: Tensor) -> None:
+    if isinstance(entry, Weight):
+        entry.copy_(name_rows(entry, [_migration.UNNAMED] * len(entry.source.names)))
+
+
+def _is_being_gathered() -> bool:
+    """A full state dict, as of FSDP2, has copies of the dense weights. PyTorch tells no module of that."""
+    callers = (it for it, _ in traceback.walk_stack(None) if it.f_code.co_name == "_get_model_state_dict")
+    return any(getattr(it.f_locals.get("info"), "full_state_dict", False) for it in callers)

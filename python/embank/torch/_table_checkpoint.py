@@ -11,10 +11,9 @@ from typing import Any
 import torch.distributed as dist
 from torch import nn
 
-from embank import Checkpoint, Client, Table, TableInfo, _checkpoints, _native
-from embank.torch import _anchor, _handed_out
-from embank.torch._fingerprint import Fingerprint, RowsMismatch, current_check
-from embank.torch._fsdp import stepped_anchor
+from embank import Checkpoint, Moment, Table, TableInfo, _checkpoints, _native
+from embank.torch._bank import Bank
+from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
     drain_declared_jobs,
     end_jobs,
@@ -22,14 +21,10 @@ from embank.torch._job import (
     refuse_declared_jobs,
     suspend,
 )
-from embank.torch._past import origins, past_of
+from embank.torch._ownership import Notes, on_any_rank, to_roll_back
 from embank.torch._ranks import Ranks
 from embank.torch._save_folder import local_path
-from embank.torch._shutting_out import refuse_if_shut_out
-from embank.torch._table_module import TableModule, table_modules
-
-_MOMENTS = "; at "
-_TRAINS = " ; trains "
+from embank.torch._table_module import table_modules
 
 
 def save_tables(
@@ -50,37 +45,44 @@ def save_tables(
         A few strings and numbers that name the checkpoint and its step. Keep them with the dense state,
         for :func:`restore_tables`.
     """
-    return save_rows(model, url, group, replaces_earlier=False)
+    return save_rows(banks_of(model), url, Ranks(group), replaces_earlier=False)[0]
 
 
 def save_rows(
-    model: nn.Module, url: str | os.PathLike[str], group: dist.ProcessGroup | None, *, replaces_earlier: bool
-) -> dict[str, Any]:
+    banks: Sequence[Bank], url: str | os.PathLike[str], ranks: Ranks, *, replaces_earlier: bool
+) -> tuple[dict[str, Any], Notes]:
     """:func:`save_tables`, also for a place whose earlier checkpoint is about to be pruned."""
-    modules, ranks = table_modules(model), Ranks(group)
-    tables = _tables_of(modules)
+    tables = tables_of(banks)
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
         location = os.path.abspath(local_path(location))
     # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
     own: set[tuple[str, int, int]] = set()
+
+    def require_awaited_rows() -> None:
+        for bank in (it for it in banks if it.saved.awaited is not None):
+            bank.saved.before_lookup(bank)
+
+    def refuse_if_shut_out() -> None:
+        for table in tables:
+            table._check_generation()
+
     with ranks.in_step():
-        ranks.on_all(lambda: _refuse_changes(modules))
-        ranks.on_first(client.tables)  # While no coordinator answers, leave the job to train on.
+        ranks.on_all(require_awaited_rows)
+        # While no coordinator answers, this leaves the job to train on.
+        cluster = ranks.on_first(lambda: client.status()["cluster"])
         ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
         ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
         needed = sorted(set().union(*ranks.gather(own)))
-        with between_jobs(modules):
+        with between_jobs(banks):
             ranks.on_all(lambda: client.flush(tables), is_long=True)
             checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
-            ranks.on_all(lambda: refuse_if_shut_out(tables))
+            ranks.on_all(refuse_if_shut_out)
         assert checkpoint is not None
-        # `torch.distributed.checkpoint` loads only the keys that it is given, so these get none of their own.
-        details = (
-            _details(checkpoint) + _MOMENTS + " ".join(_moments(tables, [it[0] for it in needed], ranks))
-        )
-        details += _TRAINS + " ".join(sorted(_own_names(modules, ranks)))
-    return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": first_step_of(modules)}
+        notes = Notes.take(banks, checkpoint.moments, cluster, ranks)
+    # `torch.distributed.checkpoint` loads only the keys that it is given, so the notes get none of their own.
+    details, step = f"{_details(checkpoint)}{notes}", max(it.first_step for it in banks)
+    return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": step}, notes
 
 
 def restore_tables(
@@ -90,139 +92,130 @@ def restore_tables(
     trains: Collection[str] | None = None,
     group: dist.ProcessGroup | None = None,
 ) -> None:
-    """Rolls the model's tables back to what :func:`save_tables` saved. Every rank must call it.
+    """Rolls the tables that a model trains back to what :func:`save_tables` saved. Every rank must call it.
 
     The job goes on from the step that was saved, whether its optimizer is made before this call or after.
     Load the model's state dict afterwards, which checks that the rows are its own. Other workers of these
     tables, such as survivors of a crashed job, get an error. Other tables and their workers are left alone.
+    A table that the job only reads comes back only if the cluster has lost it.
 
     A table's ``staleness``, ``retention`` and rate are the saved ones, unless this client has named others.
 
-    Only tables that the job trains are rolled back. If another has changed since the save, name the job's own
-    in ``trains``. The rest then stay as they are.
+    Args:
+        model: Any module that holds ``embank.torch`` modules.
+        saved: What :func:`save_tables` returned.
+        trains: The names of the tables that this job trains. The others stay as they are, also when a state
+            dict is loaded afterwards. It is needed only if a table has changed that the job had not trained
+            by the time of the save.
+        group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Raises:
         RowsMismatch: The checkpoint lacks one of the tables, or another has taken its place. Or a table was
-            saved with another optimizer or initialiser than this client has named. The cluster is as it was.
+            saved with another optimizer or initialiser than this client has named. Or ``trains`` is needed.
+            The cluster is as it was.
         ValueError: A table is in a job that you have declared. Declare it afterwards.
     """
-    modules, ranks = table_modules(model), Ranks(group)
-    tables = _tables_of(modules)
-    client, url, wanted = tables[0].client, saved["url"], saved["checkpoint"]
-    changes: dict[str, dict[str, Any]] = {}
-    _, has_moments, moments = saved["details"].partition(_MOMENTS)
+    banks, ranks = banks_of(model), Ranks(group)
+    with ranks.in_step():
+        RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run()
 
-    def check() -> None:
-        refuse_declared_jobs(tables)
-        now = {it.name: it for it in client.tables()}
-        for table in tables:
-            changes[table.name] = _named_changes(table, now.get(table.name, table.info), found[table.name])
 
-    def restore() -> None:
-        if names:
-            client._roll_back(url, wanted, sorted(names))
-        # For all ranks, since a retention may need the operator's token too.
-        for name, settings in named.items():
-            if settings and name in names:
+class RollBack:
+    """Making one checks that it is possible, and changes nothing. Every rank takes part."""
+
+    def __init__(
+        self,
+        banks: Sequence[Bank],
+        saved: Mapping[str, Any],
+        notes: Notes,
+        trains: Collection[str] | None,
+        ranks: Ranks,
+    ) -> None:
+        self._banks, self._saved, self._notes, self._trains, self._ranks = banks, saved, notes, trains, ranks
+        tables = self._tables = tables_of(banks)
+        client, changes = tables[0].client, dict[str, dict[str, Any]]()
+
+        def check() -> None:
+            refuse_declared_jobs(tables)
+            now = {it.name: it for it in client.tables()}
+            for table in (it for it in tables if it.name in self._names):
+                changes[table.name] = _named_changes(
+                    table, now.get(table.name, table.info), found[table.name]
+                )
+
+        names = on_any_rank((it.name for it in tables), ranks)
+        found, moments = ranks.on_first(lambda: find_checkpoint(saved)) or ({}, {})
+        if missing := [it for it in names if it not in found]:
+            raise RowsMismatch(
+                f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them as "
+                f"they were saved: it has {sorted(found)}."
+            )
+        own, wanted = notes.own(banks, trains, ranks), {it: moments[it] for it in names}
+        is_told = trains is not None
+        self._names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
+        ranks.on_all(check)
+        self._settings: dict[str, dict[str, Any]] = {}
+        for theirs in ranks.gather({name: it for name, it in changes.items() if it}):
+            for name, settings in theirs.items():
+                self._settings.setdefault(name, {}).update(settings)
+
+    def run(self) -> None:
+        ranks, client = self._ranks, self._tables[0].client
+
+        def restore() -> None:
+            if self._names:
+                client._roll_back(self._saved["url"], self._saved["checkpoint"], self._names)
+            # For all ranks, since a retention may need the operator's token too.
+            for name, settings in self._settings.items():
                 client.table(name, **settings)
 
-    def keep_named_rates() -> None:
-        for table in tables:
-            table._lr = table.optimizer.lr if "optimizer" in table._named else None
-            past_of(table).note_restore(set(moments.split()) if has_moments else None)
+        def keep_named_rates() -> None:
+            for table in self._tables:
+                table._lr = table.optimizer.lr if "optimizer" in table._named else None
 
-    def note_ids() -> None:
-        for table in tables:
-            past_of(table).restored_id = table._open().identity()[0]
-
-    with ranks.in_step():
-        names = names_on_any_rank(tables, ranks)
-        found = ranks.on_first(lambda: find_checkpoint(saved)) or {}
-        if missing := names - found.keys():
-            raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
-        ranks.on_all(check)
-        named: dict[str, dict[str, Any]] = {name: {} for name in sorted(names)}
-        for theirs in ranks.gather(changes):
-            for name, settings in theirs.items():
-                named[name] |= settings
-        stepped = names_on_any_rank((it for it in tables if past_of(it).is_own), ranks)
-        if _TRAINS not in saved["details"]:  # An earlier version's save.
-            stepped |= names_on_any_rank(_tables_of(it for it in modules if it.anchor.requires_grad), ranks)
-        names = ranks.on_first(lambda: _to_roll_back(client, names, stepped, saved, trains)) or set()
-        with between_jobs(modules, rolls_back=True):
+        with between_jobs(self._banks, rolls_back=True):
             ranks.on_first(restore)
-            end_jobs_of_other_models(tables, ranks)
+            end_jobs_of_other_models(self._tables, ranks)
             ranks.on_all(keep_named_rates)
-            ranks.on_all(lambda: reopen(modules, saved))
-            ranks.on_all(note_ids)
-        _handed_out.guard()
+            go_on_from(self._banks, self._saved, self._notes, self._trains, ranks)
 
 
-def find_checkpoint(saved: Mapping[str, Any]) -> dict[str, TableInfo]:
+def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], dict[str, Moment]]:
     """The tables of the checkpoint that :func:`save_tables` named. Raises unless it is still there."""
     url, wanted = saved["url"], saved["checkpoint"]
     summary, tables = _native.checkpoint_tables(url, _checkpoints.check_id(wanted) or 0)
-    if _details(_checkpoints.parse(summary)) != saved["details"].partition(_MOMENTS)[0]:
+    if _details(checkpoint := _checkpoints.parse(summary)) != saved["details"].partition(";")[0]:
         raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after the model was saved")
-    return {it.name: it for it in tables}
+    return {it.name: it for it in tables}, checkpoint.moments
 
 
-def reopen(modules: Sequence[TableModule], saved: Mapping[str, Any]) -> None:
-    set_first_step(modules, saved.get("step", 0))
-    _anchor.note_load(modules, [stepped_anchor(it) for it in modules])
-    for module in modules:
-        module._gradients.clear()
-        for table in module.tables:
-            table.reopen()
-            past_of(table).is_own |= table.name in saved["details"].partition(_TRAINS)[2].split()
-    for module in modules:
-        module._follow_rows()
-
-
-def _own_names(modules: Sequence[TableModule], ranks: Ranks) -> set[str]:
-    """The tables that the job has trained or, before its first step, is about to."""
-    tables = _tables_of(modules)
-    trainable = (it for it in modules if it.anchor.requires_grad)
-    return names_on_any_rank((it for it in tables if past_of(it).is_own), ranks) or names_on_any_rank(
-        (
-            table
-            for it in trainable
-            for table in it.tables
-            if it._gradients.has_optimizer or not table.client.table_stats(table.name)[1]
-        ),
-        ranks,
-    )
-
-
-def _to_roll_back(
-    client: Client,
-    names: set[str],
-    stepped: set[str],
+def go_on_from(
+    banks: Sequence[Bank],
     saved: Mapping[str, Any],
+    notes: Notes,
     trains: Collection[str] | None,
-) -> set[str]:
-    """A job may destroy only what it trains."""
-    own = stepped.union(saved["details"].partition(_TRAINS)[2].split()) if trains is None else set(trains)
-    origin = origins(client)
-    for name in sorted(names - own):
-        counts = list(client.table_stats(name))
-        if Fingerprint(name, 0, origin[name], counts).moment in saved["details"].split():
-            continue
-        if not counts[1]:
-            own.add(name)
-        elif trains is None and current_check():
-            raise RowsMismatch(
-                f"the table {name!r} has changed since the save, and this job is not known to train it, so "
-                "rolling it back could destroy another job's work. Name the tables that this job trains, as "
-                f"in trains={sorted(own & names)}. The others stay as they are."
-            )
-    return own & names
+    ranks: Ranks,
+) -> None:
+    """Takes the tables as they are now for those of the save. Every rank calls it, between two jobs."""
+    tables, own = tables_of(banks), notes.own(banks, trains, ranks)
+    names, moments = on_any_rank((it.name for it in tables), ranks), {*notes.moments.values(), *notes.aliases}
+    now = dict(zip(names, ranks.on_first(lambda: tables[0].client.moments(names)) or (), strict=True))
+    resumed = frozenset(moments)
+
+    def reopen() -> None:
+        for table in tables:
+            table.reopen()
+            notes.note_resumed(table, str(now[table.name]), own, trains is not None, resumed)
+        for bank in banks:
+            bank.first_step = saved.get("step", 0)
+            bank.drop_gradient()
+            bank.rows_changed()
+
+    ranks.on_all(reopen)
 
 
-def _refuse_changes(modules: Sequence[TableModule]) -> None:
-    """The dense weights would be saved as they were set, and the rows as they were trained."""
-    for module in modules:
-        _anchor.refuse_changes(module)
+def banks_of(model: nn.Module) -> list[Bank]:
+    return list(dict.fromkeys(bank for it in table_modules(model) for bank in it._banks))
 
 
 def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, Any]:
@@ -249,8 +242,8 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
     return {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
 
 
-def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
-    tables = [table for module in modules for table in module.tables]
+def tables_of(banks: Iterable[Bank]) -> list[Table]:
+    tables = [table for bank in banks for table in bank.tables]
     if len({table.client.address for table in tables}) > 1:
         raise ValueError(
             "the tables of one save must be on one cluster. Save the others by a call of their own. An "
@@ -258,26 +251,6 @@ def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
             "to be saved is itself in `state`."
         )
     return tables
-
-
-def names_on_any_rank(tables: Iterable[Table], ranks: Ranks) -> set[str]:
-    """A rank may have tables of its own."""
-    return set().union(*ranks.gather({table.name for table in tables}))
-
-
-def _moments(tables: Sequence[Table], names: Sequence[str], ranks: Ranks) -> list[str]:
-    """Names the optimizer's state dicts that go with a save: all that were taken since the last step.
-
-    Lightning takes its own before the drain, when hosts still hold gradients and so the rows are others.
-    """
-    client = tables[0].client
-
-    def now() -> set[str]:
-        origin = origins(client)
-        return {Fingerprint(it, 0, origin[it], list(client.table_stats(it))).moment for it in names}
-
-    described = set[str]().union(*(past_of(table).described for table in tables))
-    return sorted((ranks.on_first(now) or set()).union(*ranks.gather(described)))
 
 
 def _details(checkpoint: Checkpoint) -> str:
@@ -288,29 +261,22 @@ def _details(checkpoint: Checkpoint) -> str:
 
 
 @contextmanager
-def between_jobs(modules: Sequence[TableModule], *, rolls_back: bool = False) -> Iterator[None]:
-    """Ends the modules' jobs for the length of a save or a restore. Every rank must do this.
+def between_jobs(banks: Sequence[Bank], *, rolls_back: bool = False) -> Iterator[None]:
+    """Ends the banks' jobs for the length of a save or a restore. Every rank must do this.
 
-    The next jobs begin at the modules' ``first_step``, which the block may set. A job that has saved thus
+    The next jobs begin at the banks' ``first_step``, which the block may set. A job that has saved thus
     goes on from the same state as one that resumes: the same step, and an empty cache.
     """
-    everyone = dict.fromkeys(module._gradients.membership for module in modules)
+    everyone = dict.fromkeys(it.membership for it in banks)
     members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]
     running = [it for it in members if not it.job.closed]
     reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in running]
     suspend([it.job for it in running])
-    set_first_step(modules, max([first_step_of(modules), *reached]))
+    step = max([it.first_step for it in banks] + reached)
+    for bank in banks:
+        bank.first_step = step
     try:
         yield
     finally:
         for member in members:
-            member.declare(first_step_of(modules))
-
-
-def first_step_of(modules: Sequence[TableModule]) -> int:
-    return max(module._gradients.first_step for module in modules)
-
-
-def set_first_step(modules: Sequence[TableModule], step: int) -> None:
-    for module in modules:
-        module._gradients.first_step = step
+            member.declare(max(it.first_step for it in banks))

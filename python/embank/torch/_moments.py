@@ -1,0 +1,97 @@
+"""Naming the state that tables are in, and telling later whether they are still in it.
+
+A state dict holds a moment as text. That is the text of an ``embank.Moment``, or ``UNKNOWN``, or something
+that only ``_migration`` can read.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
+
+from embank import Client, HistoryChanged, Moment, StalenessChanged, Table, TableDropped, TableNotFound
+from embank.torch import _migration
+from embank.torch._job import flush_before_read
+
+UNKNOWN = "unknown"
+"""Of a table that could not be asked. No table is ever at it."""
+
+REPLACED = HistoryChanged, TableDropped, StalenessChanged
+"""What a handle raises once it has to be opened again."""
+
+
+@dataclass
+class TableRecord:
+    """What this job has done to a table. All the handles that one client has of it share this."""
+
+    is_own: bool | None = None
+    """Whether the job has changed the rows, in this process or before a save. ``None`` until that is known."""
+    is_spared: bool = False
+    """Whether a roll-back was told that the table is another job's. Loads then leave it alone too."""
+    named: set[str] = field(default_factory=set)
+    """The moments that state dicts have named since the last step. A drain may have come between them."""
+    resumed: frozenset[str] = frozenset()
+    """Those of the save that was resumed, until the next step."""
+    resumed_at: str = UNKNOWN
+
+    def note_step(self) -> None:
+        self.is_own, self.is_spared, self.resumed = True, False, frozenset()
+        self.named.clear()
+
+    def has_resumed(self, moment: str) -> bool:
+        return not self.resumed.isdisjoint(_migration.aliases(moment))
+
+
+_RECORDS: WeakKeyDictionary[Client, dict[str, TableRecord]] = WeakKeyDictionary()
+
+
+def record_of(table: Table) -> TableRecord:
+    records = _RECORDS.setdefault(table.client, {})
+    return records.get(table.name) or records.setdefault(table.name, TableRecord())
+
+
+def moments_of(tables: Sequence[Table]) -> list[str]:
+    """As evaluation would find them. It goes by their names, so it works right after a restore too."""
+    found: dict[Table, Moment] = {}
+    for client in {it.client for it in tables if not it.client.closed}:
+        its = [it for it in tables if it.client is client]
+        with suppress(*REPLACED):
+            flush_before_read(its)
+        with suppress(TableNotFound):
+            found.update(zip(its, client.moments([it.name for it in its]), strict=True))
+    return [str(found.get(it, UNKNOWN)) for it in tables]
+
+
+def is_at(table: Table, saved: str, now: str) -> bool:
+    """Whether the table, whose moment is ``now``, has the rows and the optimizer's state of ``saved``."""
+    if UNKNOWN in (saved, now):
+        return False
+    if (record := record_of(table)).resumed_at == now and record.has_resumed(saved):
+        return True
+    if _migration.is_old(saved):
+        return _migration.has_same_rows(table.client, table.name, saved)
+    return Moment.parse(saved) == Moment.parse(now)
+
+
+def is_trained_on(table: Table, saved: str) -> bool:
+    """Whether the table is at ``saved``, or has got to where it is from there by steps alone."""
+    if _migration.is_old(saved):
+        return _migration.is_trained_on(table.client, table.name, saved)
+    return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
+
+
+def is_untrained(table: Table, now: str) -> bool:
+    """Whether no row has taken a step. Those from before the table counted its steps count too."""
+    if now == UNKNOWN or _migration.is_old(now) or (moment := Moment.parse(now)).steps:
+        return False
+    return not (moment.updates and table.client._connect().is_trained(table.name))
+
+
+def describe(moment: str) -> str:
+    if moment == UNKNOWN:
+        return "rows that could not be read"
+    if _migration.is_old(moment):
+        return "the rows that an earlier release saved"
+    return f"the rows after {Moment.parse(moment).updates:,} updates (moment {moment[:8]})"

@@ -1,0 +1,119 @@
+"""A job may destroy only what it trains. This says which of a model's tables a roll-back may touch."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import asdict, dataclass
+from typing import Any
+
+from embank import Client, Moment, Table
+from embank.torch import _migration
+from embank.torch._bank import Bank
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._moments import UNKNOWN, record_of
+from embank.torch._ranks import Ranks
+
+_NOTES = "; notes "
+
+
+@dataclass(frozen=True)
+class Notes:
+    """What a save says about its job's tables, beyond what their checkpoint does."""
+
+    moments: dict[str, str]
+    aliases: list[str]
+    """The moments that state dicts had named since the last step. Lightning takes its own before the drain."""
+    trained: list[str]
+    to_be_trained: list[str]
+    """Those of optimizers that had yet to take a step."""
+    cluster: int | None
+
+    @staticmethod
+    def take(
+        banks: Sequence[Bank], moments: Mapping[str, Moment], cluster: int | None, ranks: Ranks
+    ) -> Notes:
+        tables = [table for it in banks for table in it.tables]
+        to_be_trained = (
+            table.name
+            for bank in banks
+            if bank.weight().requires_grad and not bank.saved.state
+            for table in bank.tables
+            if record_of(table).is_own is None and (bank.trainer or not moments[table.name].updates)
+        )
+        return Notes(
+            {name: str(moments[name]) for name in on_any_rank((it.name for it in tables), ranks)},
+            on_any_rank((it for table in tables for it in record_of(table).named - {UNKNOWN}), ranks),
+            on_any_rank(trained_here(banks), ranks),
+            on_any_rank(to_be_trained, ranks),
+            cluster,
+        )
+
+    @staticmethod
+    def read(saved: Mapping[str, Any], banks: Sequence[Bank], ranks: Ranks) -> Notes:
+        """An earlier release's save has none. It is taken to have trained the tables that are not frozen."""
+        if text := saved["details"].partition(_NOTES)[2]:
+            return Notes(**json.loads(text))
+        optimized = [it for it in banks if it.trainer] or banks
+        names = on_any_rank(
+            (name for it in optimized if it.weight().requires_grad for name in it.names), ranks
+        )
+        return Notes({}, _migration.aliases_in(saved["details"]), [], names, None)
+
+    def __str__(self) -> str:
+        return _NOTES + json.dumps(asdict(self), separators=(",", ":"))
+
+    def own(self, banks: Sequence[Bank], trains: Collection[str] | None, ranks: Ranks) -> set[str]:
+        """The tables that the job is known to train, unless the caller has said which it ``trains``."""
+        if trains is None:
+            return {*self.trained, *self.to_be_trained, *on_any_rank(trained_here(banks), ranks)}
+        own = set(on_any_rank([trains] if isinstance(trains, str) else trains, ranks))
+        if unknown := own.difference(on_any_rank((name for it in banks for name in it.names), ranks)):
+            raise ValueError(f"`trains` has {sorted(unknown)}, which are not among the model's tables")
+        return own
+
+    def note_resumed(
+        self, table: Table, now: str, own: set[str], is_told: bool, moments: frozenset[str]
+    ) -> None:
+        record = record_of(table)
+        if is_told or table.name in self.trained or table.name not in own:
+            record.is_own = table.name in own
+        record.is_spared = is_told and table.name not in own
+        record.resumed, record.resumed_at, record.named = moments, now, set()
+
+
+def to_roll_back(
+    client: Client, saved: Mapping[str, Moment], own: set[str], cluster: int | None, is_told: bool
+) -> list[str]:
+    """The job's ``own`` tables, and any other whose ``saved`` rows would take the place of nobody's work."""
+    others = sorted({it.name for it in client.tables()} & saved.keys() - own)
+    is_elsewhere, spared = bool(others) and cluster not in (None, client.status()["cluster"]), set()
+    for name, now in zip(others, client.moments(others) if others else (), strict=True):
+        if now != saved[name] and not now.updates and (is_elsewhere or not client.table_stats(name)[0]):
+            continue
+        if not (now == saved[name] or is_told or is_accepting()):
+            raise RowsMismatch(
+                f"the table {name!r} has changed since the save, and this job is not known to train it, so "
+                "rolling it back could destroy another job's work. Name the tables that this job trains, as "
+                f"in trains={sorted(own & saved.keys())}. The others stay as they are."
+            )
+        spared.add(name)
+    return sorted(saved.keys() - spared)
+
+
+def trained_here(banks: Sequence[Bank]) -> list[str]:
+    """By an optimizer or a load, or by the script's own calls of ``update``."""
+    return [
+        table.name
+        for bank in banks
+        for table in bank.tables
+        if record_of(table).is_own
+        or (bank.weight().requires_grad and table._opened and table._opened.generation() is not None)
+    ]
+
+
+def on_any_rank(names: Iterable[str], ranks: Ranks) -> list[str]:
+    """Ranks mostly have the same, so each sends only what the first one lacks."""
+    own = set(names)
+    first = ranks.on_first(lambda: own) or set()
+    return sorted(first.union(*ranks.gather(own - first)))

@@ -1,0 +1,251 @@
+"""Resuming from a save: the dense state is loaded, and the tables are rolled back or taken as they are."""
+
+from __future__ import annotations
+
+import copy
+import io
+import os
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, Literal
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import embank
+from embank.torch import _migration, _per_rank, _save_folder, _sharded
+from embank.torch._bank import Bank
+from embank.torch._checkpoint import DENSE_FILE, banks_in, find_banks, models_in, own_tables, without_guests
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._moments import describe, is_at, is_trained_on, moments_of
+from embank.torch._ownership import Notes, on_any_rank
+from embank.torch._ranks import Ranks
+from embank.torch._saved import Saved
+from embank.torch._state_dict import Visit, visiting
+from embank.torch._table_checkpoint import RollBack, between_jobs, find_checkpoint, go_on_from
+
+_ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
+
+
+def resume(
+    folder: str | os.PathLike[str],
+    state: Mapping[str, Any],
+    *,
+    tables: Literal["roll back", "keep going"],
+    trains: Collection[str] | None = None,
+    group: dist.ProcessGroup | None = None,
+) -> Saved | None:
+    """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
+
+    After a roll-back, a synchronous job on the same hosts and shards gives the same bits as the job that
+    saved and went on, provided that its dense part does.
+
+    Args:
+        folder: As given to :func:`save`. Only rank 0 reads it.
+        state: The objects to load into, under the keys that they were saved with.
+        tables: After a crash the cluster is ahead of the dense model, and you must choose.
+            ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
+            worker of those tables, such as a survivor of the old job, gets an error.
+            ``"keep going"`` leaves the tables as they are, which is instant. Skip the result's
+            ``steps_ahead`` in the data, or those steps reach the rows a second time.
+        trains: The names of the tables that this job trains, as for :func:`restore_tables`.
+        group: The ranks that train together. By default, all of ``torch.distributed``.
+
+    Returns:
+        The plain values that were saved, or ``None`` if the folder holds no save.
+
+    Raises:
+        RowsMismatch: The save lacks one of the model's tables, or with ``"keep going"`` the cluster holds
+            other rows than those that were saved or trained on from there. Or it was saved with another
+            optimizer or initialiser than the script names. Or ``trains`` is needed. The cluster is as it was.
+        ValueError: An object's state differed between the ranks, and their number has changed.
+        FileDamaged: The dense state fails its checksums.
+
+    Example::
+
+        saved = embank.torch.resume("runs/ads", {"model": model, "dense": dense}, tables="roll back")
+        step = saved["step"] if saved else 0
+    """
+    if tables not in ("roll back", "keep going"):
+        raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
+    ranks, folder = Ranks(group), _save_folder.local_path(folder)
+    targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
+    _sharded.refuse_unsupported(models_in(targets))
+    with ranks.in_step():
+        if (contents := ranks.on_first(lambda: _save_folder.read_checked(folder / DENSE_FILE))) is None:
+            return None
+        saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+        for key in targets:
+            if key not in saved["stateful"]:
+                raise ValueError(f"{folder / DENSE_FILE} holds no {key!r}, only {list(saved['stateful'])}")
+        plain = _take_own_part(saved, targets, ranks)
+        resuming = _Resuming(folder, saved, targets, trains, ranks)
+        plain.steps_ahead = resuming.roll_back() if tables == "roll back" else resuming.keep_going()
+        return plain
+
+
+class _Resuming:
+    """The tables are checked first and changed last, so that a save which does not fit leaves them alone."""
+
+    def __init__(
+        self,
+        folder: Path,
+        saved: dict[str, Any],
+        targets: Mapping[str, Any],
+        trains: Collection[str] | None,
+        ranks: Ranks,
+    ) -> None:
+        self._folder, self._saved, self._targets = folder, saved, targets
+        self._trains, self._ranks = trains, ranks
+        banks, present = find_banks(targets, ranks)
+        self._visit = Visit(is_resuming=True, banks=dict.fromkeys(banks))
+        self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(folder)}
+        self._notes = Notes.read(self._reference, self._banks(), ranks)
+        if "id" in saved:  # An earlier release's optimizers name their save by that.
+            self._notes = replace(self._notes, aliases=[*self._notes.aliases, saved["id"]])
+        _sharded.shard_states_at_next_steps(saved["stateful"], saved.get("sharded", []))
+        self._states = {
+            key: _sharded.shard_for(it, saved["stateful"][key], present.get(key))
+            for key, it in targets.items()
+        }
+        self._wanting_rows: list[str] = []
+
+    def roll_back(self) -> int:
+        def plan() -> RollBack:
+            return RollBack(self._banks(), self._reference, self._notes, self._trains, self._ranks)
+
+        roll_back, known = plan(), self._banks()
+        self._ranks.on_all(lambda: self._load(self._targets))
+        if any(self._ranks.gather(self._banks() != known)):  # An object may make its model only in its load.
+            roll_back = plan()
+        roll_back.run()
+        self._finish()
+        return 0
+
+    def keep_going(self) -> int:
+        """Returns how many steps the rows are ahead."""
+        self._visit.may_be_ahead, loaded = True, self._visit.loaded
+        models = banks_in(models_in(self._targets))
+        ahead = self._steps_ahead(models)
+        self._ranks.on_all(lambda: self._load(self._targets))
+        # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
+        inside = [
+            it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
+        ]
+        ahead = max(ahead, self._steps_ahead(inside))
+        with between_jobs(banks := self._banks()):
+            go_on_from(banks, self._reference, self._notes, self._trains, self._ranks)
+        self._finish()
+        return ahead
+
+    def _banks(self) -> list[Bank]:
+        return without_guests(self._visit.banks, self._targets)
+
+    def _load(self, keys: Iterable[str]) -> None:
+        with visiting(self._visit) as visit:
+            for key in list(keys):
+                visit.wants_rows = False
+                self._targets[key].load_state_dict(self._states[key])
+                self._wanting_rows += [key] * visit.wants_rows
+                self._check_loaded()
+
+    def _finish(self) -> None:
+        """An object that copied or set rows in its load, as to keep the best model, loads again beside them."""
+        for bank in self._visit.banks:
+            bank.saved.awaited = bank.saved.check = None
+        self._visit.moment_of = None
+        self._ranks.on_all(lambda: self._load(self._wanting_rows))
+
+    def _check_loaded(self) -> None:
+        """Raises if a model was given the state of other tables than it is about to get."""
+        own, notes = set(self._banks()), self._notes
+        known = {*notes.moments.values(), *notes.aliases}
+        for bank, moments in self._visit.loaded.items():
+            for table, (name, moment) in zip(bank.tables, (moments or {}).items(), strict=False):
+                if bank not in own:
+                    self._check_guest(table, moment)
+                elif not self._ranks.is_first:  # It may have been given the first rank's state.
+                    continue
+                elif name != table.name:
+                    raise RowsMismatch(
+                        f"the model has the table {table.name!r} where the save has {name!r}. Open the table "
+                        f"as it was saved, or {_ACCEPT}"
+                    )
+                elif (notes.moments or "cluster" in self._saved) and known.isdisjoint(
+                    _migration.aliases(moment)
+                ):
+                    raise RowsMismatch(
+                        f"the save lacks the rows of {name!r}, which was on another cluster. Resume it "
+                        "together with the model that was saved, and keep the two on different clusters."
+                    )
+
+    def _check_guest(self, table: embank.Table, saved: str) -> None:
+        [now] = moments_of([table])
+        fits = is_trained_on(table, saved) if self._visit.may_be_ahead else is_at(table, saved, now)
+        if not fits and self._trains is None:
+            raise RowsMismatch(
+                f"the save belongs with {describe(saved)} in the table {table.name!r}, which has "
+                f"{describe(now)}. That is on another cluster than the save's, and so is not rolled back. "
+                f"Bring its rows back first. To take them as they are, {_ACCEPT}"
+            )
+
+    def _steps_ahead(self, banks: Sequence[Bank]) -> int:
+        """Raises unless these tables are at the save, or have only been trained since."""
+        client, saved = self._banks()[0].client, self._notes.moments
+        own = self._notes.own(self._banks(), self._trains, self._ranks)
+        names = on_any_rank((name for it in banks for name in it.names), self._ranks)
+        names = [it for it in names if self._trains is None or it in own]
+
+        def compare() -> int:
+            ahead = 0
+            for name, now in zip(names, client.moments(names) if names else (), strict=True):
+                if name in saved and now.follows(then := embank.Moment.parse(saved[name])):
+                    ahead = max(ahead, now.steps - then.steps if name in own else 0)
+                elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
+                    continue
+                elif saved and name not in saved:
+                    raise RowsMismatch(
+                        f"the save lacks the table {name!r}. To take its rows as they are, {_ACCEPT}"
+                    )
+                else:
+                    raise RowsMismatch(
+                        f"the save belongs with {describe(saved.get(name, _migration.UNNAMED))} in the table "
+                        f"{name!r}. That has {describe(str(now))}, which are older, or another run's, or "
+                        "which load_state_dict() or overwrite() has set since. Resume with "
+                        'tables="roll back" to bring the saved rows back. If these rows do continue the saved '
+                        f"ones, {_ACCEPT}"
+                    )
+            return ahead
+
+        return self._ranks.on_first(compare) or 0
+
+    def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
+        if _migration.continues_save(client, name, self._saved, self._folder):
+            return True
+        with suppress(embank.CheckpointNotFound, KeyError):  # It may have been rolled back to that save.
+            return now.follows(find_checkpoint(self._reference)[1][name])
+        return False
+
+
+def _take_own_part(saved: dict[str, Any], targets: Mapping[str, Any], ranks: Ranks) -> Saved:
+    """Makes the state dicts in ``saved`` this rank's, and returns its plain values."""
+    plain, stateful, of_all = saved["plain"], saved["stateful"], {}
+    for key, by_rank in saved.get("by_rank", {}).items():
+        if key in plain:
+            first = plain.pop(key)
+            of_all[key] = [_per_rank.with_differences(copy.deepcopy(first), it) for it in by_rank]
+            if len(by_rank) == ranks.size:
+                plain[key] = of_all[key][ranks.rank]
+        elif len(by_rank) == ranks.size:
+            stateful[key] = _per_rank.with_differences(stateful[key], by_rank[ranks.rank])
+        elif key in targets:
+            is_replica = isinstance(targets[key], nn.Module | torch.optim.Optimizer)
+            if not (is_replica or _per_rank.are_only_weights(by_rank)):
+                raise ValueError(
+                    f"each of {len(by_rank)} ranks saved its own {key!r}, which cannot be divided among "
+                    f"{ranks.size}. Resume with {len(by_rank)} ranks, or leave {key!r} out of `state`."
+                )
+    return Saved(plain, of_all)

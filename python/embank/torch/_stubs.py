@@ -1,5 +1,0 @@
-def save(*a, **k):
-    raise NotImplementedError("saves")
-
-
-resume = save_tables = restore_tables = save
