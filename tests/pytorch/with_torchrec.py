@@ -86,7 +86,7 @@ def test_a_collection_of_sequences(client, monkeypatch):
 
 
 @pytest.mark.parametrize("is_wrapped", [True, False])
-def test_torchrecs_wrappers_may_hold_the_tables(client, is_wrapped):
+def test_torchrecs_clipping_over_combined_optimizers_reaches_the_rows(client, is_wrapped):
     plain = torchrec.EmbeddingBagCollection(configs(torchrec.EmbeddingBagConfig))
     model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
     batches = [random_features() for _ in range(5)]

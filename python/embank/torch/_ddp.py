@@ -27,7 +27,12 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
     """Hears of the model as DDP's constructor stores it, before anything is broadcast."""
     if not isinstance(parallel, DistributedDataParallel) or name != "module" or model is None:
         return
-    named = list(model.named_parameters(remove_duplicate=False))
+    named = [
+        (f"{prefix}.{key}".removeprefix("."), it)
+        for prefix, module in nn.Module.named_modules(model)
+        for key, it in module._parameters.items()
+        if it is not None
+    ]
     if not (weights := {name: it for name, it in named if isinstance(it, Weight)}):
         return
     parallel.parameters_to_ignore.update(weights, (f".{it}" for it in weights))

@@ -130,12 +130,12 @@ class Sparse:
 
     def check_origin(self, *, will_change: bool) -> None:
         """In PyTorch a tensor that is assigned to ``.grad`` is the gradient, so the two must not part."""
-        if self.origin and (origin := self.origin[0]()) is not None:
-            if will_change or origin._version != self.origin[1]:
-                raise WeightError(
-                    f"the gradient of the rows of {self.names} is a copy of the tensor that was assigned to "
-                    f".grad, and cannot share its memory as a view of a buffer would. {LEAVE_IT_OUT}"
-                )
+        origin, version = (self.origin[0](), self.origin[1]) if self.origin else (None, 0)
+        if origin is not None and (will_change or origin._version != version):
+            raise WeightError(
+                f"the gradient of the rows of {self.names} is a copy of the tensor that was assigned to "
+                f".grad, and cannot share its memory as a view of a buffer would. {LEAVE_IT_OUT}"
+            )
 
     def _ids(self) -> Tensor:
         return torch.from_numpy(self.batches[0].distinct.view(np.int64)).to(self.values.device)

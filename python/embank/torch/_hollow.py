@@ -17,7 +17,6 @@ from embank.torch._errors import LEAVE_IT_OUT, WeightError
 H = TypeVar("H", bound="Hollow")
 
 _DETACH = torch.ops.aten.detach.default
-_wrap: Any = Tensor._make_wrapper_subclass
 
 
 class Hollow(Tensor):
@@ -130,6 +129,14 @@ class View(Hollow):
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.plain().clone().__reduce_ex__(protocol)  # type: ignore[no-untyped-call]
+
+
+def _wrap(kind: type, *layout: Any, **options: Any) -> Any:
+    made = Tensor._make_wrapper_subclass(kind, *layout, **options)
+    torch._C._set_throw_on_mutable_data_ptr(
+        made
+    )  # For native code that asks for its memory, as DLPack's does.
+    return made
 
 
 def _may_share_memory(one: Tensor, other: Tensor) -> Any:

@@ -28,7 +28,7 @@ class FailedStep:
 def _numbers(gradient: Tensor | None) -> Tensor:
     """Those that this rank has."""
     if gradient is None:
-        return torch.empty(0)
+        return torch.empty(0, device="cpu")
     if type(gradient) is Rows:
         return gradient.source.values.cpu()
     local: Tensor = getattr(gradient, "_local_tensor", gradient)

@@ -143,7 +143,7 @@ def test_two_steps_on_one_gradient(run, order):
     run.start(order=order, rule="adagrad").train(step_once_more)
 
 
-@needs_small_tables
+@refused
 @each_order
 def test_gradients_that_are_views_of_one_buffer(run, order):
     parameters = list(run.start(order=order).model.parameters())
