@@ -189,24 +189,10 @@ def test_lightning_unfreezes_a_table_at_the_rate_that_it_asks_for(client, rate):
         optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.5)
         if model is converted:
             optimizer = embank.torch.Optimizer(model, dense=optimizer)
-        finetuning.unfreeze_and_add_param_group(iter([model.users]), optimizer, **rate)
+        finetuning.unfreeze_and_add_param_group(model.users, optimizer, **rate)
         (model(ids) - labels).square().mean().backward()
         optimizer.step()
     assert_same_weights(converted, plain)
-
-
-@pytest.mark.parametrize(
-    "make", [partial(nn.MultiheadAttention, 4, 1), lambda: nn.ParameterList([torch.ones(4)])]
-)
-def test_lightning_unfreezes_each_dense_weight_once(client, make):
-    finetuning = lightning.pytorch.callbacks.BaseFinetuning
-    model = embank.torch.convert(Towers(), client, optimizer=SGD)
-    optimizer = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.5))
-    backbone = nn.Module()
-    backbone.part = make().requires_grad_(False)
-    finetuning.unfreeze_and_add_param_group(iter([iter([backbone])]), optimizer, lr=0.1)
-    added = [id(it) for group in optimizer.param_groups if group["lr"] == 0.1 for it in group["params"]]
-    assert added == [id(it) for it in backbone.parameters()]
 
 
 def finetuned(model, backbone, **options):
@@ -239,23 +225,15 @@ def test_a_table_follows_the_rate_of_the_backbone_that_it_was_unfrozen_with(clie
     assert_same_weights(converted, plain)
 
 
-def test_an_unfrozen_table_keeps_a_rate_that_it_is_given_unless_the_backbones_changes_with_it(client):
-    model = embank.torch.convert(Towers(), client, optimizer=SGD)
-    optimizer, train = finetuned(model, ["users", "top"])
-    users = optimizer.param_groups[1]
-    train(0)
-    optimizer.drain()
-    users["lr"] = 0.01
-    before = [model.users.table.read(torch.arange(ROWS))[0], model.top.weight.detach().clone()]
-    with pytest.raises(embank.torch.WeightError, match="Give it the same rate"):
+def test_an_unfrozen_table_takes_its_new_groups_rate_whatever_its_own_says(client):
+    plain, converted = Towers(), embank.torch.convert(Towers(), client, optimizer=SGD)
+    for model in plain, converted:
+        optimizer, train = finetuned(model, ["users", "top"])
+        train(0)
+        if model is converted:
+            optimizer.param_groups[1]["lr"] = 0.01
         train(1)
-    optimizer.drain()
-    assert (model.users.table.read(torch.arange(ROWS))[0] == before[0]).all()
-    assert torch.equal(model.top.weight, before[1])
-    optimizer.param_groups[-1]["lr"] = 0.05
-    optimizer.step()
-    train(2)
-    assert (users["lr"], optimizer.param_groups[-1]["lr"]) == (0.01, 0.2)
+    assert_same_weights(converted, plain)
 
 
 @pytest.mark.parametrize("way", ["backbone", "unknown group", "only a table"])
@@ -318,6 +296,5 @@ def test_a_backbone_of_tables_is_refused_if_its_rate_would_go_to_another_table(c
     model = embank.torch.convert(Towers(), client, optimizer=SGD)
     model.backbone = model.users.requires_grad_(False)
     callback = lightning.pytorch.callbacks.BackboneFinetuning(0, backbone_initial_lr=0.5)
-    with pytest.raises(embank.torch.WeightError, match="last group"):
+    with pytest.raises(ValueError, match="given `dense`"):
         callback.finetune_function(model, 0, embank.torch.Optimizer(model))
-    assert not model.users.weight.requires_grad

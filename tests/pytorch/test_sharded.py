@@ -44,9 +44,7 @@ def loss_of_batch(model, number):
 
 
 def dense_weights(model):
-    weights = [
-        it for name, it in model.named_parameters() if name.endswith(".weight") and it.shape[0] != ROWS
-    ]
+    weights = model[1].weight, model[3].weight
     return torch.cat([(it.full_tensor() if isinstance(it, DTensor) else it).flatten() for it in weights])
 
 

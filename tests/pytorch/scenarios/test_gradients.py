@@ -101,7 +101,8 @@ CHANGES_OF_ALL_ROWS = {
 }
 
 
-@each_of("change", CHANGES)
+# PyTorch 2.6 does not turn that assignment into `masked_fill_`.
+@each_of("change", CHANGES, {"a boolean index": needs_small_tables} if torch.__version__ < "2.7" else {})
 def test_change_the_gradient(run, change):
     run.start().train(each_gradient(CHANGES[change]))
 
