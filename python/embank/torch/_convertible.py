@@ -79,7 +79,7 @@ def _check_movable(name: str, module: Plain) -> None:
     elif module._forward_hooks or module._forward_pre_hooks or module._backward_hooks:
         problem = "has hooks"
     elif module.weight._backward_hooks or module.weight._post_accumulate_grad_hooks:
-        problem = "has hooks on its weight, which would never see a gradient"
+        problem = "has hooks on its weight, which work only if they are registered after convert"
     elif attached := vars(module.weight).get("_optimizer_classes"):
         problem = (
             f"has the optimizer {attached[0].__name__} from apply_optimizer_in_backward, which cannot run on "

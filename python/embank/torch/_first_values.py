@@ -24,7 +24,7 @@ def traced_init(fill: Callable[[Tensor], object], module: nn.Embedding | nn.Embe
     try:
         with torch.no_grad(), trace:
             fill(weight)
-    except _Unknown:
+    except Exception:  # Also if it needs the tensor's memory, as to assign pretrained vectors.
         return None
     return trace.init
 

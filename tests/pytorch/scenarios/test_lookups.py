@@ -47,7 +47,7 @@ def test_a_compiled_model_that_reads_the_weight(run):
 
 @refused
 def test_torch_export(run):
-    return torch.export.export(run.start().model, (ALL_IDS,)).module()(ALL_IDS).detach()
+    return torch.export.export(run.start().model, (ALL_IDS,), strict=False).module()(ALL_IDS).detach()
 
 
 def test_activation_checkpointing(run):
