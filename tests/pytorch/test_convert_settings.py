@@ -51,7 +51,6 @@ OTHER_FILLS = {
     "scaled": lambda weight: weight.data.normal_().mul_(0.1),
     "a column": lambda weight: weight.data.normal_()[:, 0].zero_(),
     "a row": lambda weight: weight.data.normal_()[0].zero_(),
-    "NumPy": lambda weight: weight.numpy().fill(1),
     "a copy": lambda weight: weight.data.copy_(torch.randn_like(weight)),
 }
 
@@ -78,9 +77,9 @@ def test_a_fill_that_a_table_cannot_follow_needs_an_init(client, kind):
     assert client.tables()[0].init == embank.Zeros()
 
 
-@pytest.mark.parametrize("fill", ["truncated", "NumPy"])
+@pytest.mark.parametrize("fill", [nn.init.trunc_normal_, lambda weight: weight.numpy().fill(1)])
 def test_any_fill_will_do_for_weights_that_are_imported(client, fill):
-    model = Collection(OTHER_FILLS[fill], rows=5, device="cpu")
+    model = Collection(fill, rows=5, device="cpu")
     weight = model.embedding_bags.ads.weight.detach().clone()
     assert torch.equal(convert(model, client).embedding_bags.ads.weight, weight)
 

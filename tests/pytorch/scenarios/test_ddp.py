@@ -25,7 +25,7 @@ from scenarios.actions import (
     train_with,
     train_with_an_overflow,
 )
-from scenarios.outcomes import each_of, needs_rows_in_the_state_dict, refused
+from scenarios.outcomes import differs, each_of, needs_rows_in_the_state_dict, refused
 from scenarios.run import LR, Model, only_tables
 
 pytestmark = pytest.mark.several_ranks
@@ -49,6 +49,15 @@ def test_a_static_graph(run):
 
 def test_composable_replicate(run):
     run.start(wrap=replicate).train(embanks_clip)
+
+
+def test_unfreeze_a_table_after_wrapping(run):
+    model = Model()
+    model.users.requires_grad_(False)
+    run.data.manual_seed(0)  # DDP does not average such a weight's gradient, so the ranks get equal data.
+    run.start(wrap=DDP, model=model).train()
+    model.users.requires_grad_(True)
+    return run.train(embanks_clip)
 
 
 def test_accumulate_under_no_sync(run):
@@ -105,6 +114,15 @@ def test_clip_beside_a_rank_that_uses_no_table(run):
     return clip(run)
 
 
+def test_clip_while_the_ranks_use_other_tables_in_each_step(run):
+    run.start(rule="adagrad", wrap=partial(DDP, find_unused_parameters=True))
+    for step in range(6):
+        run.dense.zero_grad(set_to_none=step % 2 == 0)
+        run.loss(tables=(step + run.rank) % 3).backward()
+        clip(run)
+        run.step()
+
+
 @refused
 def test_clip_under_no_sync(run):
     with run.start(wrap=DDP).call.no_sync():
@@ -144,6 +162,15 @@ def test_a_penalty_over_parameters(run):
     run.start(wrap=DDP)
     (run.loss() + sum(it.square().sum() for it in run.model.parameters())).backward()
     run.step()
+
+
+@differs
+def test_a_communication_hook_that_sums(run):
+    def add_up(_state, bucket):
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(lambda it: it.value()[0])
+
+    run.start(wrap=DDP).call.register_comm_hook(None, add_up)
+    run.train()
 
 
 # Overflows and NaN.
