@@ -1,8 +1,8 @@
 """Keeps DDP away from the tables, whose gradients the cluster adds up.
 
-In place of each weight DDP averages a *signal*: a parameter of one number that only DDP knows. Its gradient is
-the largest number in this rank's part of the rows' gradient. So all ranks learn of a NaN or an overflow in one
-rank's rows from the all-reduce that they make anyway, and refuse or skip the step alike.
+In place of each weight DDP averages a *signal*: a parameter of one number that only DDP knows. Its gradient
+is the largest number in this rank's part of the rows' gradient. So all ranks learn of a NaN or an overflow in
+one rank's rows from the all-reduce that they make anyway, and refuse or skip the step alike.
 """
 
 from __future__ import annotations

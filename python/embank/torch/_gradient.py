@@ -18,7 +18,7 @@ from torch import Tensor
 from torch.utils import _foreach_utils
 
 from embank import Batch, _native
-from embank.torch._device import to_device
+from embank.torch import _device
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
 
@@ -35,7 +35,7 @@ class Stage(Enum):
     SET_ASIDE = auto()
     """The dense one has stepped, and the rows have yet to. It may not be changed."""
     PUSHED = auto()
-    """The rows have stepped, and a dense one may follow. It may not be changed, and the next pass drops it."""
+    """The rows have stepped, and a dense one may follow. It may not be changed. The next pass drops it."""
     SPENT = auto()
     """Both have stepped. As in PyTorch, it stays until it is cleared."""
     PASSED_BY = auto()
@@ -47,7 +47,7 @@ class Stage(Enum):
 
 
 class Sparse:
-    """The value of a :class:`Rows`: ``values`` in the rows of each table's batch, and ``fill`` in all others."""
+    """The value of ``Rows``: ``values`` in the rows of each table's batch, and elsewhere ``fill``."""
 
     stage = Stage.FRESH
     is_reduced = False
@@ -58,7 +58,7 @@ class Sparse:
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
     origin: tuple[Callable[[], Tensor | None], int] | None = None
-    """A weak reference to the plain tensor that this was copied from when it was assigned, and its version."""
+    """A weak reference to the plain tensor that was assigned to ``.grad`` and copied here, and its version."""
 
     def __init__(self, bank: Bank, batches: Sequence[Batch], values: Tensor, fill: Any = 0) -> None:
         self.bank, self.batches, self.values, self.fill = bank, batches, values, fill
@@ -244,14 +244,17 @@ def aligned(sources: Sequence[Sparse]) -> tuple[Sequence[Batch], list[Tensor]]:
         start += len(union)
     values = []
     for it, parts in zip(sources, places, strict=True):
-        at = to_device(torch.from_numpy(np.concatenate(parts)), it.values.device)
+        at = _device.to_device(torch.from_numpy(np.concatenate(parts)), it.values.device)
         values.append(it.values.new_full((start, it.values.shape[1]), it.fill).index_copy_(0, at, it.values))
     return tuple(joint), values
 
 
 def largest_of(values: Sequence[Tensor]) -> list[Tensor]:
-    """The largest magnitude in each, or NaN, with one kernel for all."""
-    return list(torch._foreach_norm([it if it.numel() else it.new_zeros(1) for it in values], torch.inf))
+    """The largest magnitude in each, or NaN. On a GPU it takes one kernel for all."""
+    filled = [it if it.numel() else it.new_zeros(1) for it in values]
+    if all(map(_device.is_in_host_memory, filled)):  # There that kernel is not vectorised.
+        return [it.abs().amax() for it in filled]
+    return list(torch._foreach_norm(filled, torch.inf))
 
 
 def unscale(sources: Sequence[Sparse], found_inf: Tensor, inverse_scale: Tensor) -> None:

@@ -22,8 +22,8 @@ _DETACH = torch.ops.aten.detach.default
 class Hollow(Tensor):
     """Its ``source`` has the value, and is shared by all its aliases.
 
-    A source has ``names``, gives all its values by ``whole(like, what)``, and allows a write by returning from
-    ``before_write()``. Either may raise.
+    A source has ``names``, gives all its values by ``whole(like, what)``, and allows a write by returning
+    from ``before_write()``. Either may raise.
     """
 
     source: Any
@@ -91,13 +91,13 @@ class Hollow(Tensor):
     def share_memory_(self) -> Hollow:
         return self
 
-    def __repr__(self, **_options: Any) -> str:
+    def __repr__(self, *, tensor_contents: Any = None) -> str:
         return f"{type(self).__name__}({self.source.names}, size={tuple(self.shape)})"
 
     def _set_data(self, value: Tensor) -> None:
         self.detach().copy_(value.detach())
 
-    data = property(Tensor.data.__get__, lambda self, value: self._set_data(value))  # type: ignore[assignment,attr-defined]
+    data = property(Tensor.data.__get__, lambda self, value: self._set_data(value))  # type: ignore[attr-defined]
 
 
 class View(Hollow):
@@ -132,10 +132,8 @@ class View(Hollow):
 
 
 def _wrap(kind: type, *layout: Any, **options: Any) -> Any:
-    made = Tensor._make_wrapper_subclass(kind, *layout, **options)
-    torch._C._set_throw_on_mutable_data_ptr(
-        made
-    )  # For native code that asks for its memory, as DLPack's does.
+    made: Tensor = Tensor._make_wrapper_subclass(kind, *layout, **options)
+    torch._C._set_throw_on_mutable_data_ptr(made)  # For native code that asks, as DLPack's does.
     return made
 
 

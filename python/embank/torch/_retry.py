@@ -11,7 +11,7 @@ from embank.torch._gradient import Rows
 
 
 class FailedStep:
-    """The gradients as they were when the push failed, and so after those hooks had scaled or clipped them."""
+    """The gradients as they were when the push failed, after those hooks had scaled or clipped them."""
 
     def __init__(self, parameters: Sequence[Tensor]) -> None:
         self._gradients = {it: None if it.grad is None else it.grad.detach().clone() for it in parameters}

@@ -53,6 +53,7 @@ class TableModule(nn.Module):
     _has_unstored_padding = False
     """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
 
+    tables: tuple[Table, ...]
     padding_idx: int | None = None
 
     def __init__(
@@ -107,7 +108,7 @@ class TableModule(nn.Module):
         """Makes these the module's parameters."""
         self._names, self._banks = list(weights), [it.source.bank for it in weights.values()]
         self._parameters.update(weights)  # type: ignore[arg-type]
-        self.tables: tuple[Table, ...] = tuple(table for it in self._banks for table in it.tables)
+        self.tables = tuple(table for it in self._banks for table in it.tables)
         self._table_names = [it.name for it in self.tables]
         self._calls, self._fsdp, self._key = _Calls(), UnitFinder(), next(_KEYS)
         MODULES[self._key] = self
@@ -171,14 +172,14 @@ class TableModule(nn.Module):
                 if gradient is not None:
                     weight.grad = converted = gradient.to(like)
                     if hasattr(gradient, "source"):
-                        converted.source.stage = gradient.source.stage  # type: ignore[attr-defined]
+                        converted.source.stage = gradient.source.stage
                 bank.era += 1
                 for module in bank.modules:
                     module._follow_weights()
         return self
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
-        super()._save_to_state_dict(destination, prefix, keep_vars)  # type: ignore[no-untyped-call]
+        super()._save_to_state_dict(destination, prefix, keep_vars)
         if not keep_vars:
             destination.update({prefix + name: entry_for(it) for name, it in self._weights().items()})
 
@@ -273,7 +274,7 @@ def prepare(modules: Sequence[TableModule], calls: Sequence[Call]) -> None:
 
 
 def _wanted(weights: list[Weight], call: Call, shapes: Shapes) -> list[Wanted]:
-    return [Wanted(it, call, *rest) for it, *rest in zip(weights, call.lookups, shapes, strict=True)]
+    return [Wanted(weights[at], call, lookup, shapes[at]) for at, lookup in enumerate(call.lookups)]
 
 
 def _purpose(weights: list[Weight], shapes: Shapes) -> object:

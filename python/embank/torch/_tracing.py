@@ -1,4 +1,4 @@
-"""Tells in which of PyTorch's modes the code runs, and refuses those that would replay it without the rows."""
+"""Tells in which of PyTorch's modes the code runs, and refuses those that would replay it on old rows."""
 
 from __future__ import annotations
 
