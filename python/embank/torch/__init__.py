@@ -23,12 +23,8 @@ from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
-<<<<<<< HEAD
 from embank.torch._stubs import restore_tables, resume, save, save_tables
-=======
 from embank.torch._saved import Saved
-from embank.torch._table_checkpoint import restore_tables, save_tables
->>>>>>> main
 
 __all__ = [
     "Embedding",

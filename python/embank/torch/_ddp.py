@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
-from embank.torch._gradient import Rows, Stage
+from embank.torch._gradient import Rows
 from embank.torch._tracing import after_backward
 from embank.torch._weight import Weight
 
@@ -80,7 +80,7 @@ def _note_reduction(banks: list[Any]) -> None:
         bank.signal.grad = None
         if weight.grad is None and weight.requires_grad:
             weight.grad = Rows.constant(weight)
-            weight.grad.source.stage = Stage.ABSENT
+            weight.grad.source.is_placeholder = True
         if type(gradient := weight.grad) is Rows:
             source = gradient.source
             source.is_reduced = True

@@ -42,14 +42,14 @@ class Stage(Enum):
     """It was spent, and the rows have taken another step without it."""
     USED_UP = auto()
     """The rows' step is over, and no dense optimizer would clear it. The next pass drops it."""
-    ABSENT = auto()
-    """Only other ranks have used the table. This rank's part is empty."""
 
 
 class Sparse:
     """The value of ``Rows``: ``values`` in the rows of each table's batch, and elsewhere ``fill``."""
 
     stage = Stage.FRESH
+    is_placeholder = False
+    """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
     """Whether DDP has averaged the dense gradients beside it, so that all ranks will ask for its norm."""
     largest: Tensor | None = None
@@ -58,7 +58,7 @@ class Sparse:
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
     origin: tuple[Callable[[], Tensor | None], int] | None = None
-    """A weak reference to the plain tensor that was assigned to ``.grad`` and copied here, and its version."""
+    """A weak reference to the tensor that was assigned to ``.grad`` and copied here, and its version."""
 
     def __init__(self, bank: Bank, batches: Sequence[Batch], values: Tensor, fill: Any = 0) -> None:
         self.bank, self.batches, self.values, self.fill = bank, batches, values, fill
@@ -116,7 +116,7 @@ class Sparse:
         """Makes this a new gradient, of which all is known that holds for each of its ``terms``."""
         is_checked = all(it.found_inf is not None for it in terms)
         sizes = [it.largest.abs() for it in terms if it.largest is not None]
-        self.stage = Stage.ABSENT if all(it.stage is Stage.ABSENT for it in terms) else Stage.FRESH
+        self.stage, self.is_placeholder = Stage.FRESH, all(it.is_placeholder for it in terms)
         self.is_reduced = all(it.is_reduced for it in terms)
         self.is_unscaled = all(it.is_unscaled for it in terms)
         self.found_inf = terms[0].found_inf if is_checked else None
@@ -183,8 +183,7 @@ class Rows(Hollow):
         source.batches, source.fill = (_NO_IDS,) * len(source.batches), 0
         source.values = source.values.new_empty(0, source.values.shape[1])
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        if source.stage is not Stage.ABSENT:
-            source.stage = Stage.FRESH
+        source.stage = Stage.FRESH
         return self
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:

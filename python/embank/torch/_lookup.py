@@ -66,7 +66,7 @@ class Call:
     wait: Callable[[], None] | None = None
     """Fills in the rows, if they have only been asked for."""
     prepared: Any = None
-    """The rows as the module is expected to want them, if they were made ready together with other modules'."""
+    """The rows as the module is expected to want them, if they were made ready with other modules'."""
 
     def __init__(self, key: Key, lookups: list[Lookup]) -> None:
         self.key, self.lookups = key, lookups
