@@ -60,13 +60,13 @@ class Bank:
         self.first_step = 0
         """Where the next job begins. A restore may come before the optimizer is made."""
         self.holder: Callable[[], Any] = _nothing
-        """A weak reference to the separate dense optimizer that last stepped with the weight in its groups."""
+        """A weak reference to the separate dense optimizer that has the weight, once it has stepped."""
         self.due: Sparse | None = None
         """The gradient that this optimizer has set aside for the rows' step."""
         self.pushed: Callable[[], Sparse | None] | None = None
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
         self.unscaled_with: Tensor | None = None
-        """The verdict with which a ``GradScaler`` has unscaled this step's gradient, for one of two optimizers."""
+        """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
         self.steps_missed, self.last_gradient_at = 0, -1
 
         self.signal: Tensor | None = None

@@ -1,8 +1,8 @@
 """Keeps DDP away from the tables, whose gradients the cluster adds up.
 
-In place of each weight DDP averages a *signal*: a parameter of one number that only DDP knows. Its gradient is
-the largest number in this rank's part of the rows' gradient. So all ranks learn of a NaN or an overflow in one
-rank's rows from the all-reduce that they make anyway, and refuse or skip the step alike.
+In place of each weight DDP averages a *signal*: a parameter of one number that only DDP knows. Its gradient
+is the largest number in this rank's part of the rows' gradient. So all ranks learn of a NaN or an overflow in
+one rank's rows from the all-reduce that they make anyway, and refuse or skip the step alike.
 """
 
 from __future__ import annotations
@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
-from embank.torch._gradient import Rows, Stage
+from embank.torch._gradient import Rows
 from embank.torch._tracing import after_backward
 from embank.torch._weight import Weight
 
@@ -27,7 +27,12 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
     """Hears of the model as DDP's constructor stores it, before anything is broadcast."""
     if not isinstance(parallel, DistributedDataParallel) or name != "module" or model is None:
         return
-    named = list(model.named_parameters(remove_duplicate=False))
+    named = [
+        (f"{prefix}.{key}".removeprefix("."), it)
+        for prefix, module in nn.Module.named_modules(model)
+        for key, it in module._parameters.items()
+        if it is not None
+    ]
     if not (weights := {name: it for name, it in named if isinstance(it, Weight)}):
         return
     parallel.parameters_to_ignore.update(weights, (f".{it}" for it in weights))
@@ -75,7 +80,7 @@ def _note_reduction(banks: list[Any]) -> None:
         bank.signal.grad = None
         if weight.grad is None and weight.requires_grad:
             weight.grad = Rows.constant(weight)
-            weight.grad.source.stage = Stage.ABSENT
+            weight.grad.source.is_placeholder = True
         if type(gradient := weight.grad) is Rows:
             source = gradient.source
             source.is_reduced = True

@@ -1,8 +1,9 @@
 """The optimizers of a model's other weights, which hold the tables too if they got ``model.parameters()``.
 
-Each of PyTorch's optimizers begins its rule by collecting a group's gradients, in ``_init_group``. That is after
-all hooks, closures and subclasses have had their say, and before any weight moves. So that is where the tables'
-gradients are taken, and hidden from the rule. An optimizer that wraps others is followed to their rules.
+Each of PyTorch's optimizers begins its rule by collecting a group's gradients, in ``_init_group``. That is
+after all hooks, closures and subclasses have had their say, and before any weight moves. So that is where the
+tables' gradients are taken, and hidden from the rule. An optimizer that wraps others is followed to their
+rules.
 """
 
 from __future__ import annotations
@@ -106,7 +107,7 @@ def _gates_of(optimizer: Optimizer, outer: Sequence[Optimizer] = ()) -> list[Gat
     """
     if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
         return [gate]
-    if _has_pytorchs_rule(type(optimizer)):
+    if _has_pytorchs_rule(type(optimizer)):  # type: ignore[arg-type]
         gate = vars(optimizer)["_init_group"] = Gate(optimizer)
         return [gate]
     attributes = [it for key, it in vars(optimizer).items() if key not in ("state", "param_groups")]

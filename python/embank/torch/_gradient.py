@@ -18,7 +18,7 @@ from torch import Tensor
 from torch.utils import _foreach_utils
 
 from embank import Batch, _native
-from embank.torch._device import to_device
+from embank.torch import _device
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
 
@@ -35,21 +35,21 @@ class Stage(Enum):
     SET_ASIDE = auto()
     """The dense one has stepped, and the rows have yet to. It may not be changed."""
     PUSHED = auto()
-    """The rows have stepped, and a dense one may follow. It may not be changed, and the next pass drops it."""
+    """The rows have stepped, and a dense one may follow. It may not be changed. The next pass drops it."""
     SPENT = auto()
     """Both have stepped. As in PyTorch, it stays until it is cleared."""
     PASSED_BY = auto()
     """It was spent, and the rows have taken another step without it."""
     USED_UP = auto()
     """The rows' step is over, and no dense optimizer would clear it. The next pass drops it."""
-    ABSENT = auto()
-    """Only other ranks have used the table. This rank's part is empty."""
 
 
 class Sparse:
-    """The value of a :class:`Rows`: ``values`` in the rows of each table's batch, and ``fill`` in all others."""
+    """The value of ``Rows``: ``values`` in the rows of each table's batch, and elsewhere ``fill``."""
 
     stage = Stage.FRESH
+    is_placeholder = False
+    """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
     """Whether DDP has averaged the dense gradients beside it, so that all ranks will ask for its norm."""
     largest: Tensor | None = None
@@ -58,7 +58,7 @@ class Sparse:
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
     origin: tuple[Callable[[], Tensor | None], int] | None = None
-    """A weak reference to the plain tensor that this was copied from when it was assigned, and its version."""
+    """A weak reference to the tensor that was assigned to ``.grad`` and copied here, and its version."""
 
     def __init__(self, bank: Bank, batches: Sequence[Batch], values: Tensor, fill: Any = 0) -> None:
         self.bank, self.batches, self.values, self.fill = bank, batches, values, fill
@@ -116,7 +116,7 @@ class Sparse:
         """Makes this a new gradient, of which all is known that holds for each of its ``terms``."""
         is_checked = all(it.found_inf is not None for it in terms)
         sizes = [it.largest.abs() for it in terms if it.largest is not None]
-        self.stage = Stage.ABSENT if all(it.stage is Stage.ABSENT for it in terms) else Stage.FRESH
+        self.stage, self.is_placeholder = Stage.FRESH, all(it.is_placeholder for it in terms)
         self.is_reduced = all(it.is_reduced for it in terms)
         self.is_unscaled = all(it.is_unscaled for it in terms)
         self.found_inf = terms[0].found_inf if is_checked else None
@@ -130,12 +130,12 @@ class Sparse:
 
     def check_origin(self, *, will_change: bool) -> None:
         """In PyTorch a tensor that is assigned to ``.grad`` is the gradient, so the two must not part."""
-        if self.origin and (origin := self.origin[0]()) is not None:
-            if will_change or origin._version != self.origin[1]:
-                raise WeightError(
-                    f"the gradient of the rows of {self.names} is a copy of the tensor that was assigned to "
-                    f".grad, and cannot share its memory as a view of a buffer would. {LEAVE_IT_OUT}"
-                )
+        origin, version = (self.origin[0](), self.origin[1]) if self.origin else (None, 0)
+        if origin is not None and (will_change or origin._version != version):
+            raise WeightError(
+                f"the gradient of the rows of {self.names} is a copy of the tensor that was assigned to "
+                f".grad, and cannot share its memory as a view of a buffer would. {LEAVE_IT_OUT}"
+            )
 
     def _ids(self) -> Tensor:
         return torch.from_numpy(self.batches[0].distinct.view(np.int64)).to(self.values.device)
@@ -183,8 +183,7 @@ class Rows(Hollow):
         source.batches, source.fill = (_NO_IDS,) * len(source.batches), 0
         source.values = source.values.new_empty(0, source.values.shape[1])
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        if source.stage is not Stage.ABSENT:
-            source.stage = Stage.FRESH
+        source.stage = Stage.FRESH
         return self
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
@@ -244,14 +243,17 @@ def aligned(sources: Sequence[Sparse]) -> tuple[Sequence[Batch], list[Tensor]]:
         start += len(union)
     values = []
     for it, parts in zip(sources, places, strict=True):
-        at = to_device(torch.from_numpy(np.concatenate(parts)), it.values.device)
+        at = _device.to_device(torch.from_numpy(np.concatenate(parts)), it.values.device)
         values.append(it.values.new_full((start, it.values.shape[1]), it.fill).index_copy_(0, at, it.values))
     return tuple(joint), values
 
 
 def largest_of(values: Sequence[Tensor]) -> list[Tensor]:
-    """The largest magnitude in each, or NaN, with one kernel for all."""
-    return list(torch._foreach_norm([it if it.numel() else it.new_zeros(1) for it in values], torch.inf))
+    """The largest magnitude in each, or NaN. On a GPU it takes one kernel for all."""
+    filled = [it if it.numel() else it.new_zeros(1) for it in values]
+    if all(map(_device.is_in_host_memory, filled)):  # There that kernel is not vectorised.
+        return [it.abs().amax() for it in filled]
+    return list(torch._foreach_norm(filled, torch.inf))
 
 
 def unscale(sources: Sequence[Sparse], found_inf: Tensor, inverse_scale: Tensor) -> None:

@@ -3,8 +3,8 @@
 The number of distinct rows depends on the ids, and a compiled graph wants shapes that follow from its
 inputs' shapes. So the operator returns a vector for every id, and the graph pools those.
 
-A graph sees neither a weight nor its gradient. It gets the module's *port*, a plain tensor whose autograd node
-leads to the weight. The graph's backward pass leaves the rows' gradient for that node to pass on.
+A graph sees neither a weight nor its gradient. It gets the module's *port*, a plain tensor whose autograd
+node leads to the weight. The graph's backward pass leaves the rows' gradient for that node to pass on.
 """
 
 from __future__ import annotations

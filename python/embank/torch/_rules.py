@@ -10,6 +10,7 @@ So a missing rule is an error, and never a wrong answer. A rule passes by return
 
 from __future__ import annotations
 
+import math
 import zlib
 from collections.abc import Callable
 from functools import cache, partial
@@ -226,18 +227,22 @@ def _unscale(op: Any, args: Any, _kwargs: Options) -> None:
     unscale([it.source for it in tensors if type(it) is Rows], found_inf, inverse_scale)
 
 
-def _all_reduce(_op: Any, args: Any, _kwargs: Options) -> Any:
-    """For ranks that average gradients by hand. A part stands for the mean, so the sum is a multiple of it."""
-    tensors, group, kind = args[0], dist.ProcessGroup.unbox(args[1]), args[2].op()
-    is_sum, is_mean = kind == int(dist.ReduceOp.SUM), kind == int(dist.ReduceOp.AVG)  # type: ignore[call-overload]
+def _all_reduce(op: Any, args: Any, kwargs: Options) -> Any:
+    """For ranks that average gradients by hand. A part stands for the mean, and so for a share of the sum."""
+    tensors, group = args[0], dist.ProcessGroup.unbox(args[1])
+    refusal = WeightError(f"the ranks share {tensors} through the cluster, not by all_reduce. {LEAVE_IT_OUT}")
     for it in tensors:
-        trainer = it.source.bank.trainer if type(it) is Rows else None
-        if not (trainer and trainer.averages_over(group) and (is_sum or is_mean)):
-            raise WeightError(
-                f"the ranks share {it!r} through the cluster, not by all_reduce. {LEAVE_IT_OUT}"
-            )
-    for it in tensors if is_sum else ():
-        it.mul_(group.size())
+        if not (type(it) is Rows and (trainer := it.source.bank.trainer) and trainer.averages_over(group)):
+            raise refusal
+    # In 2.6 only its result tells which reduction was asked for.
+    probe, size = torch.tensor([1.0, group.rank() == 0], device=tensors[0].device), group.size()
+    if work := dist.Work.unbox(op([probe], *args[1:], **kwargs)[1]):
+        work.wait()
+    factor, share = probe.tolist()
+    if not math.isclose(factor, share * size, rel_tol=1e-3):  # It is neither a sum nor a mean.
+        raise refusal
+    for it in tensors:
+        it.mul_(round(factor))
     return _finished(tensors)
 
 

@@ -27,7 +27,7 @@ _UNRELATED_STEPS_BEFORE_WARNING = 32
 
 
 class Trainer:
-    """One rank's part in an optimizer's job. The banks keep it, and it keeps neither them nor the optimizer."""
+    """One rank's part in an optimizer's job. The banks keep it, but it keeps neither alive."""
 
     steps = 0
     """How many steps the optimizers of this process have begun, of whatever kind."""
