@@ -123,12 +123,12 @@ def test_a_deep_copy_cannot_overwrite_the_rows_that_it_shares(model):
         twin.load_state_dict(Model(seed=1).state_dict())
 
 
-def test_a_larger_table_warns_at_its_first_state_dict_but_not_in_a_save(client, tmp_path):
+def test_a_larger_table_warns_at_the_first_copy_of_its_state_dict_but_not_in_a_save(client, tmp_path):
     model = convert(nn.Sequential(nn.Embedding(ROWS, 4)), client, optimizer=ADAGRAD, small_table_bytes=ROWS)
     embank.torch.save(tmp_path, {"model": model})
     with pytest.warns(RuntimeWarning, match=r"too large.*embank\.torch\.save"):
-        state = model.state_dict()
-    assert "0.weight" not in model.state_dict()
+        state = copy.deepcopy(model.state_dict())
+    assert list(copy.deepcopy(model.state_dict())) == ["0.weight"]
     model(IDS).sum().backward()
     Optimizer(model).step()
     with pytest.raises(embank.torch.RowsMismatch):
@@ -137,7 +137,7 @@ def test_a_larger_table_warns_at_its_first_state_dict_but_not_in_a_save(client, 
 
 def test_a_save_does_not_hold_the_rows_twice(model, tmp_path):
     embank.torch.save(tmp_path, {"model": model})
-    assert "users.weight" not in torch.load(tmp_path / "dense.pt")["stateful"]["model"]
+    assert model.users.weight.detach().numpy().tobytes() not in (tmp_path / "dense.pt").read_bytes()
 
 
 def exactly(table, rank):

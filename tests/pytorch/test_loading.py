@@ -66,15 +66,18 @@ def through_a_file(state):
     return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
 
 
-@pytest.mark.parametrize(
-    "carry", [through_a_file, lambda state: safetensors.torch.load(safetensors.torch.save(state))]
-)
-def test_a_state_dict_loads_while_the_rows_are_the_ones_that_it_names(client, model, carry):
-    state = carry(model.state_dict())
+def test_a_state_dict_loads_while_the_rows_are_the_ones_that_it_names(client, model):
+    state = through_a_file(model.state_dict())
     with embank.connect(client.address) as later:
         loaded = new_model(later)
         loaded.load_state_dict(state)
         assert outputs(loaded) == outputs(model)
+
+
+def test_safetensors_cannot_hold_a_moment(model):
+    for state in model.state_dict(), snapshot(model):
+        with pytest.raises(embank.torch.WeightError):
+            safetensors.torch.save(state)
 
 
 @pytest.mark.parametrize("strict", [True, False])
@@ -82,7 +85,7 @@ def test_a_state_dict_loads_while_the_rows_are_the_ones_that_it_names(client, mo
 def test_a_state_dict_is_refused_once_the_rows_have_been_trained_on(model, ids, strict):
     best = snapshot(model)
     train(model, target=-1.0, ids=ids)
-    with pytest.raises(RowsMismatch, match=r"'ads'.*history \d.*256 rows.*embank\.torch\.save"):
+    with pytest.raises(RowsMismatch, match=r"'ads'.*1,280 updates.*2,560 updates.*embank\.torch\.save"):
         model.load_state_dict(best, strict=strict)
     with accept_current_rows():
         model.load_state_dict(best)
@@ -148,14 +151,25 @@ def test_the_weights_of_a_plain_embedding_are_not_skipped(model):
 
 def test_an_average_of_state_dicts_is_refused(model):
     first, second = snapshot(model), snapshot(train(model))
-    with pytest.raises(RowsMismatch):
+    with pytest.raises(embank.torch.WeightError, match="does not hold them"):
         model.load_state_dict({key: (first[key].float() + second[key]) / 2 for key in first})
 
 
 @pytest.mark.parametrize("make_copy", [copy.deepcopy, torch.optim.swa_utils.AveragedModel])
-def test_a_copy_says_that_it_shares_the_live_rows(model, make_copy):
-    with pytest.warns(RuntimeWarning, match="shares the live rows of .'ads'"):
+def test_a_copy_shares_the_live_rows_only_if_asked_to(model, make_copy):
+    with pytest.raises(embank.torch.WeightError, match=r"'ads'.*accept_current_rows"):
         make_copy(model)
+    with accept_current_rows():
+        assert outputs(make_copy(model)) == outputs(model)
+
+
+def test_a_pickled_model_trains_the_rows_of_the_original(model, client):
+    torch.save(model, file := io.BytesIO())
+    unpickled = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+    with unpickled[0].table.client:
+        train(unpickled)
+    (twin := train(train(new_model(client, "twin"))))[0].table.flush()
+    torch.testing.assert_close(*(it[0].table.read(IDS)[0] for it in (model, twin)))
 
 
 def test_a_pickled_model_says_if_its_rows_have_changed(model):

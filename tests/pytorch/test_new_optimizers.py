@@ -1,4 +1,4 @@
-"""A new optimizer starts with no state in PyTorch, but the rows keep theirs."""
+"""A new optimizer starts with no state in PyTorch, and so do the rows under it."""
 
 from contextlib import nullcontext
 from copy import deepcopy
@@ -11,7 +11,6 @@ from torch import nn
 
 import embank
 from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, resume, revert, save
-from known_issues import expect, known_issue
 
 IDS = torch.arange(8)
 
@@ -42,26 +41,75 @@ def train_and_go_back(model, optimizer):
     return first
 
 
+def assert_as_in_pytorch(client, script):
+    torch.testing.assert_close(script(make(client)), script(make()))
+
+
 @pytest.mark.parametrize("is_made_first", [False, True])
-def test_a_new_optimizer_after_a_load_is_refused_before_any_weight_moves(client, is_made_first):
-    first = deepcopy((model := make(client)).state_dict())
-    train(model, new_optimizer(model))
-    early = new_optimizer(model) if is_made_first else None
-    model.load_state_dict(first)
-    optimizer = early or new_optimizer(model)
-    for _ in range(2):
-        with pytest.raises(RowsMismatch, match="keep the Adagrad state"):
-            train(model, optimizer)
-    torch.testing.assert_close(dict(model.state_dict()), dict(first), rtol=0, atol=0)
+def test_a_new_optimizer_after_a_load_starts_afresh(client, is_made_first):
+    def script(model):
+        first = deepcopy(model.state_dict())
+        train(model, new_optimizer(model))
+        early = new_optimizer(model) if is_made_first else None
+        model.load_state_dict(first)
+        return train(model, early or new_optimizer(model))
+
+    assert_as_in_pytorch(client, script)
 
 
-def test_a_frozen_table_is_refused_only_once_it_is_trained(client):
-    train_and_go_back(model := make(client), new_optimizer(model))
-    model[0].requires_grad_(False)
-    train(model, optimizer := new_optimizer(model))
-    model[0].requires_grad_(True)
-    with pytest.raises(RowsMismatch, match="keep the Adagrad state"):
-        train(model, optimizer)
+@pytest.mark.parametrize("then", ["the new one", "the old one"])
+def test_a_frozen_table_loses_its_state_only_once_it_is_trained(client, then):
+    def script(model):
+        train_and_go_back(model, old := new_optimizer(model))
+        model[0].requires_grad_(False)
+        train(model, new := new_optimizer(model))
+        model[0].requires_grad_(True)
+        return train(model, new if then == "the new one" else old)
+
+    assert_as_in_pytorch(client, script)
+
+
+@pytest.mark.parametrize("stages", [1, 2])
+def test_a_state_from_before_the_first_step_takes_an_optimizer_back_there(client, stages):
+    """As after a search for a rate. Accelerate has each optimizer load its own state too."""
+
+    def script(model):
+        for _ in range(stages):
+            blank = deepcopy((optimizer := new_optimizer(model)).state_dict())
+            for _ in range(2):
+                optimizer.load_state_dict(deepcopy(blank))
+                outputs = train(model, optimizer)
+        return outputs
+
+    assert_as_in_pytorch(client, script)
+
+
+def test_a_program_that_opens_a_table_goes_on_with_its_state(client):
+    def script(model, restart):
+        model[1].requires_grad_(False)
+        train(model, optimizer := new_optimizer(model))
+        return train(*restart(model, optimizer))
+
+    def restart(*_):
+        (model := make(client, if_exists="keep"))[1].requires_grad_(False)
+        return model, new_optimizer(model)
+
+    torch.testing.assert_close(script(make(client), restart), script(make(), lambda *both: both))
+
+
+def test_an_optimizer_whose_state_a_later_one_has_reset_moves_no_weight(client):
+    train(model := make(client), first := new_optimizer(model))
+    before = train(model, new_optimizer(model))
+    with pytest.raises(RowsMismatch, match="a later optimizer has reset"):
+        train(model, first)
+    assert torch.equal(model(IDS), before)
+
+
+def test_a_state_from_before_convert_is_not_dropped_in_silence(client):
+    train(model := make(), dense := new_optimizer(model))
+    convert(model, client, optimizer=embank.Adagrad(0.1))
+    with pytest.warns(RuntimeWarning, match="from before convert"):
+        train(model, Optimizer(model, dense=dense))
 
 
 @pytest.mark.parametrize("way", ["replace", "revert", "resume"])
@@ -91,40 +139,68 @@ def test_the_ways_to_go_on_train_as_pytorchs_old_optimizer_does(client, way):
     torch.testing.assert_close(train(model, ours), train(plain, theirs))
 
 
-@pytest.mark.parametrize("case", ["no state", "no step", "same rows"])
-def test_a_new_optimizer_is_not_refused_after_every_load(client, case):
-    model = make(client, embank.Sgd(0.1) if case == "no state" else embank.Adagrad(0.1))
-    if case != "no step":
-        train(model, new_optimizer(model))
-    model.load_state_dict(
-        {key: it * (1 if case == "same rows" else 2) for key, it in model.state_dict().items()}
-    )
-    train(model, new_optimizer(model))
+@pytest.mark.parametrize("case", ["no step", "same rows"])
+def test_a_new_optimizer_starts_afresh_whatever_was_loaded(client, case):
+    def script(model):
+        if case != "no step":
+            train(model, new_optimizer(model))
+        factor = 1 if case == "same rows" else 2
+        model.load_state_dict({key: it * factor for key, it in model.state_dict().items()})
+        return train(model, new_optimizer(model))
+
+    assert_as_in_pytorch(client, script)
 
 
-def step_on_one_rank_and_go_back(is_accepted, table, rank):
-    first = deepcopy((model := make(table.client)).state_dict())
-    optimizer = Optimizer(model)
-    if rank == 0:
-        model(IDS).sum().backward()
-    optimizer.step()
-    model.load_state_dict(first)
-    with accept_current_rows() if is_accepted else nullcontext():
-        optimizer = Optimizer(model)
-    with nullcontext() if is_accepted else pytest.raises(RowsMismatch, match="keep the Adagrad state"):
+def two_stages(model, has_gradient, is_accepted, **options):
+    """Returns the rows after each stage has taken one step."""
+    is_plain, optimizer = type(model[0]) is nn.Embedding, None
+    for _ in range(2):
+        if is_plain:
+            optimizer = (is_accepted and optimizer) or torch.optim.Adagrad(model[0].parameters(), 0.1)
+        else:
+            with accept_current_rows() if is_accepted else nullcontext():
+                optimizer = Optimizer(model, average=False, **options)
+        optimizer.zero_grad()
+        if has_gradient:
+            model(IDS).sum().backward()
         optimizer.step()
-    optimizer.drain()
+        if not is_plain:
+            optimizer.drain()
+    if torch.distributed.is_initialized():
+        torch.distributed.barrier()
+    return model[0].weight.detach().clone()
 
 
-@pytest.mark.parametrize("is_accepted", [False, True])
-def test_all_ranks_refuse_the_step_or_none(client, tmp_path, is_accepted):
-    on_ranks(2, partial(step_on_one_rank_and_go_back, is_accepted), client.table("unused", 1), tmp_path)
+def two_stages_on_the_last_rank(is_accepted, synchronous, table, rank):
+    return two_stages(make(table.client), rank == 1, is_accepted, synchronous=synchronous)
 
 
-@known_issue("A new optimizer does not reset the rows' Adagrad or Adam state")
+@pytest.mark.parametrize("job", ["one host", "two hosts", "free-running", "accepted"])
+def test_all_ranks_reset_the_state_or_none(client, tmp_path, job):
+    script = partial(two_stages_on_the_last_rank, job == "accepted", job != "free-running")
+    cache = embank.CacheConfig(wire="f32", shared=None if job == "one host" else False)
+    with embank.connect(client.address, cache=cache) as own:
+        for rows in on_ranks(2, script, own.table("unused", 1), tmp_path):
+            torch.testing.assert_close(rows, two_stages(make(), True, job == "accepted"))
+
+
+def test_so_do_the_trainers_of_a_declared_job(client):
+    def host(number, model):
+        with model[0].table.client.job("run", model[0].tables, host=number, hosts=2):
+            return two_stages(model, number == 1, is_accepted=False)
+
+    connect = partial(embank.connect, client.address, cache=embank.CacheConfig(wire="f32"))
+    with connect() as first, connect() as second, ThreadPoolExecutor(2) as pool:
+        found = list(pool.map(host, range(2), [make(it, if_exists="keep") for it in (first, second)]))
+    torch.testing.assert_close(found, [two_stages(make(), True, is_accepted=False)] * 2)
+
+
+
+
+
 def test_a_second_stage_starts_with_no_state(client):
     results = []
     for model in make(), make(client):
         train(model, new_optimizer(model))
         results.append(train(model, new_optimizer(model)))
-    expect(torch.allclose(*results, atol=1e-5), results)
+    assert torch.allclose(*results, atol=1e-5), results

@@ -25,7 +25,6 @@ from embank.torch import (
 )
 from embank.torch._ranks import Ranks
 from harness import wait_until
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
 
@@ -222,16 +221,17 @@ WAYS = pytest.mark.parametrize("way", ["Client.restore", "reopen", "restore_tabl
 @SIZES
 @WAYS
 @pytest.mark.parametrize("by_module", [False, True])
-def test_a_state_dict_that_was_not_copied_does_not_load_after_a_restore(
+def test_a_state_dict_that_was_not_copied_follows_a_restore_and_loads_nothing(
     client, tmp_path, way, size, by_module
 ):
     model, optimizer = start(client, **size)
     expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
     uncopied, copied = model.state_dict(), kept(model)
     train_and_restore(client, model, optimizer, tables, way)
-    with pytest.raises(RowsMismatch, match="was not copied"):
-        (nn.Sequential(*model) if by_module else model).load_state_dict(uncopied)
-    for state in copied, uncopied:  # The first has made the second right again.
+    before = client.moments(["0"]), model[1].weight.tolist()
+    (nn.Sequential(*model) if by_module else model).load_state_dict(uncopied)
+    assert (client.moments(["0"]), model[1].weight.tolist()) == before
+    for state in copied, uncopied:
         model.load_state_dict(state)
         assert outputs(model) == expected
 
@@ -283,16 +283,17 @@ def average_after_loading_unequally_often(table, rank):
         dist.barrier()
         if rank == turn:
             model.load_state_dict(state)
-    for parameter in model.parameters():
+    for parameter in embank.torch.dense_parameters(model):
         dist.all_reduce(parameter.data)
         parameter.data /= 2
-    return bool(refusal(WeightError, lambda: outputs(model)))
+    with pytest.raises(WeightError, match="dense_parameters"):
+        dist.all_reduce(model[0].weight.data)
+    return outputs(model)
 
 
-@known_issue("An average of `parameters()` over ranks can raise before there is an `Optimizer`")
 def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(client, tmp_path):
-    raised = on_ranks(2, average_after_loading_unequally_often, client.table("unused", 1), tmp_path)
-    expect(not any(raised), "a WeightError for a write")
+    found = on_ranks(2, average_after_loading_unequally_often, client.table("unused", 1), tmp_path)
+    assert found == [outputs(plain(seed=1))] * 2
 
 
 def mix_after_unequal_steps(way, table, rank):
@@ -308,11 +309,10 @@ def mix_after_unequal_steps(way, table, rank):
     return bool(refusal(WeightError, lambda: outputs(model)))
 
 
-@known_issue("Ranks that have taken unequal steps cannot share their `parameters()`")
 @pytest.mark.parametrize("way", ["by hand", "DDP", "FSDP2"])
 def test_ranks_that_ran_free_may_share_their_parameters(client, tmp_path, way):
     raised = on_ranks(2, partial(mix_after_unequal_steps, way), client.table("unused", 1), tmp_path)
-    expect(not any(raised), "a WeightError for a write")
+    assert not any(raised), "a WeightError for a write"
 
 
 def padded(client, device="cpu"):
@@ -372,7 +372,6 @@ def test_an_object_that_loads_only_the_keys_it_has_cannot_keep_going_on_other_ro
         resume(tmp_path, {"trainer": trainer_of(start(other)[0])}, tables="keep going")
 
 
-@known_issue("A state dict that an object takes during `resume` has no rows")
 def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(client, tmp_path):
     (model, optimizer), best = start(client), {}
     stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
@@ -381,7 +380,7 @@ def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(cli
     resume(tmp_path, state, tables="keep going")
     train(model, optimizer)
     error = refusal(RowsMismatch, lambda: model.load_state_dict(best))
-    expect(not error, error)
+    assert not error, error
     assert outputs(model) == expected
 
 
@@ -401,7 +400,6 @@ def refusal(error, call):
     return None
 
 
-@known_issue("A state dict that an object takes during `resume` has no rows")
 def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(client, tmp_path):
     (model, optimizer), best = start(client), {}
     stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
@@ -411,7 +409,7 @@ def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(
     resume(tmp_path, state, tables="roll back")
     train(model, optimizer)
     error = refusal(RowsMismatch, lambda: model.load_state_dict(best))
-    expect(not error, error)
+    assert not error, error
     assert outputs(model) == expected
 
 
@@ -553,3 +551,23 @@ def test_a_model_that_trains_on_another_cluster_is_not_left_out_of_a_save(client
         state = {"teacher": teacher_on(other), "student": Learner(start(client)[0])}
         with pytest.raises(ValueError, match="one cluster"):
             save(tmp_path, state)
+
+
+def steps_ahead_after_seven(shared, folder, table, _rank):
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=shared)) as own:
+        model, optimizer = start(own)
+        save(folder, state := {"model": model, "optimizer": optimizer})
+        for step in range(7):
+            optimizer.zero_grad()
+            model(IDS).sum().backward()
+            optimizer.step()
+            if step % 3 == 1:
+                optimizer.drain()  # Its empty steps use no data.
+        optimizer.drain()
+        return [resume(folder, state, tables=it).steps_ahead for it in ("keep going", "roll back", "keep going")]
+
+
+@pytest.mark.parametrize(("ranks", "shared"), [(1, None), (2, None), (2, False)], ids=["alone", "one host", "two hosts"])
+def test_resume_tells_how_many_steps_the_rows_are_ahead(client, tmp_path, ranks, shared):
+    job = partial(steps_ahead_after_seven, shared, tmp_path / "run")
+    assert on_ranks(ranks, job, client.table("unused", 1), tmp_path) == [[7, 0, 0]] * ranks

@@ -24,7 +24,6 @@ from embank.torch import (
     save,
     save_tables,
 )
-from known_issues import expect, known_issue
 
 IDS = torch.arange(ROWS)
 
@@ -236,33 +235,25 @@ def resume_two_sharded_trainers(folder, table, _rank):
             str(it): Trainer(table.client, partial(Momentum, is_whole=it), prefix=f"{it}.") for it in (0, 1)
         }
 
-    for it in (first := trainers()).values():
-        train(it.model, it.optimizer)
+    def losses(trainers):
+        return [train(it.model, it.optimizer) for it in trainers.values()]
+
+    losses(first := trainers())
     save(folder, first)
+    expected = losses(first)
     resume(folder, later := trainers(), tables="roll back")
-    try:
-        for it in later.values():
-            train(it.model, it.optimizer)
-    except RuntimeError as error:
-        assert "mixed torch.Tensor and DTensor" in str(error)
-        return False
-    return True
+    assert losses(later) == pytest.approx(expected, rel=1e-5)
 
 
-@known_issue("Under FSDP2 an optimizer of your own can fail to step after `resume`")
 def test_two_optimizers_may_keep_state_of_one_name_whole_and_sharded(client, tmp_path):
-    ranks = partial(resume_two_sharded_trainers, tmp_path / "run")
-    expect(all(on_ranks(2, ranks, client.table("unused", 1), tmp_path)), "the whole state was sharded")
+    on_ranks(2, partial(resume_two_sharded_trainers, tmp_path / "run"), client.table("unused", 1), tmp_path)
 
 
-@known_issue("An uncopied state dict is refused after a restore even if its dense weights never moved")
 def test_a_state_dict_loads_after_a_restore_if_only_the_rows_were_trained(client, tmp_path):
     optimizer = Optimizer(model := start(client))
     train(model, optimizer)
-    tables, state = save_tables(model, tmp_path), model.state_dict()
+    tables, state, expected = save_tables(model, tmp_path), model.state_dict(), model(IDS)
     train(model, optimizer)
     restore_tables(model, tables)
-    try:
-        model.load_state_dict(state)
-    except RowsMismatch as error:
-        expect(False, error)
+    model.load_state_dict(state)
+    assert torch.equal(model(IDS), expected)

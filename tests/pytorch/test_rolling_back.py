@@ -1,6 +1,7 @@
 """Ways to roll back other than `resume` on a model with one call for each table."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from copy import deepcopy
 from functools import partial
 
@@ -12,7 +13,6 @@ from torch import nn
 
 import embank
 from embank.torch import Optimizer, convert, restore_tables, resume, save, save_tables
-from known_issues import expect, known_issue
 
 
 class Pairs(nn.Module):
@@ -81,7 +81,6 @@ def test_a_job_that_rolls_back_has_the_bits_of_the_one_that_went_on(tmp_path, wa
     assert torch.equal(went_on, rolled_back)
 
 
-@known_issue("A job of one host that rolls back agrees with the one that went on only to rounding")
 def test_so_has_a_job_of_one_host(tmp_path):
     results = []
     with embank.local() as cluster:
@@ -99,7 +98,7 @@ def test_so_has_a_job_of_one_host(tmp_path):
                 optimizer.drain()
                 results.append(rows_of(model))
     torch.testing.assert_close(*results)
-    expect(torch.equal(*results), "other bits")
+    assert torch.equal(*results), "other bits"
 
 
 def load_into_a_second_model(folder, table, rank):
@@ -142,14 +141,23 @@ def test_the_first_model_trains_on_once_it_is_rolled_back_too(tmp_path):
         on_ranks(2, partial(roll_back_a_copy_first, tmp_path / "saved"), make(client).users.table, tmp_path)
 
 
-@known_issue("Lightning's `load_from_checkpoint` fails on several ranks if it comes before the `Trainer`")
-def test_ranks_roll_back_one_by_one_before_they_have_a_process_group(tmp_path):
+@pytest.mark.parametrize("at_once", [False, True])
+def test_ranks_roll_back_by_themselves_before_they_have_a_process_group(tmp_path, at_once):
+    """As in Lightning's `load_from_checkpoint`."""
+
+    def load(model):
+        restore_tables(model, saved)
+        model.load_state_dict(state)
+
     with embank.local() as client, embank.connect(client.address) as other:
-        saved = save_tables(first := make(client), tmp_path)
-        restore_tables(first, saved)
-        restore_tables(make(other), saved)
-        try:
-            train(first, optimizer := Optimizer(first), 0, range(1))
-            optimizer.drain()
-        except (embank.HistoryChanged, embank.TableDropped, embank.UpdatesLost) as error:
-            expect(False, error)
+        with embank.connect(client.address) as earlier:
+            train(model := make(earlier), optimizer := Optimizer(model), 0, range(3))
+            saved, state = save_tables(model, tmp_path), deepcopy(model.state_dict())
+            train(model, optimizer, 0, range(3))
+            expected = rows_of(model)
+        with ThreadPoolExecutor(1 + at_once) as pool:
+            list(pool.map(load, models := [make(client), make(other)]))
+        train(models[0], optimizer := Optimizer(models[0]), 0, range(3))
+        optimizer.drain()
+        for model in models:
+            torch.testing.assert_close(rows_of(model), expected)

@@ -313,3 +313,37 @@ def test_a_url_does_not_pass_for_a_folder(client, tmp_path, monkeypatch, place):
         with pytest.raises(ValueError, match="looks like a URL"):
             call()
     assert not list(tmp_path.iterdir())
+
+
+def counting_model(client):
+    model = nn.Sequential(nn.Embedding.from_pretrained(torch.zeros(4, 1), freeze=False))
+    return convert(model, client, optimizer=embank.Sgd(1.0), if_exists="replace")
+
+
+def count(model, optimizer):
+    optimizer.zero_grad()
+    (-model(torch.arange(4)).sum()).backward()
+    optimizer.step()
+
+
+def test_replacing_a_table_that_has_buffered_updates_loses_none(client):
+    with embank.connect(client.address, cache=embank.CacheConfig(flush_interval=600)) as own:
+        for steps in 50, 20:
+            optimizer = Optimizer(model := counting_model(own))
+            for _ in range(steps):
+                count(model, optimizer)
+    assert client.table("0").read(range(4))[0].tolist() == [[20]] * 4
+
+
+def test_a_signal_handler_saves_right_after_the_push(client, tmp_path, monkeypatch):
+    model, push = counting_model(client), client.update_many
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0))
+    state = {"model": model, "optimizer": optimizer}
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "update_many", lambda *it, **rates: (push(*it, **rates), save(tmp_path, state)))
+        for _ in range(2):
+            count(model, optimizer)
+    count(model, optimizer)
+    assert model[0].weight.tolist() == [[3]] * 4
+    resume(tmp_path, state, tables="roll back")
+    assert model[0].weight.tolist() == [[2]] * 4

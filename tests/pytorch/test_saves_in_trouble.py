@@ -17,7 +17,7 @@ import embank
 from embank.torch import Embedding, Optimizer, RowsMismatch, convert, restore_tables, save, save_tables
 from harness import Cluster, wait_until
 from harness.process import pause
-from known_issues import STEADY, expect, known_issue
+from known_issues import STEADY
 
 COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
 
@@ -113,16 +113,13 @@ def test_it_does_not_load_beside_other_rows_with_as_many_updates_that_another_ha
         model.load_state_dict(trials[0][1])
 
 
-@known_issue("`set_state_dict` refuses a restored small table that has ids beyond its size and loses rows")
 def test_so_does_a_small_table_with_larger_ids_under_distributed_checkpoint(client, tmp_path):
     model = convert(nn.Sequential(nn.Embedding(4, 64)), client, optimizer=embank.Sgd(1.0))
     add_one(model, Optimizer(model), ids=(1, 2**40))
     saved, state = save_tables(model, tmp_path), deepcopy(get_model_state_dict(model))
-    assert not state["0.weight"].isfinite().any()
+    with pytest.raises(embank.torch.WeightError, match="does not hold them"):
+        state["0.weight"].sum()
     restore_tables(model, saved)
     client.table("0", retention=embank.Retention(ttl=1))  # Only now, so that no row goes too early.
     wait_for_expiry(client, "0")
-    try:
-        set_model_state_dict(model, state)
-    except RowsMismatch as error:
-        expect(False, error)
+    set_model_state_dict(model, state)

@@ -14,9 +14,9 @@ from torch import nn
 from torch.distributed.algorithms.join import Join
 
 import embank
+from embank import _generations
 from embank.torch import Optimizer, convert, resume, save
 from harness import Cluster
-from known_issues import expect, known_issue
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
@@ -383,15 +383,7 @@ def test_ranks_that_are_paused_in_a_first_step_are_shut_out(client, tmp_path, sa
     assert values(client) == {10}
 
 
-def test_a_first_step_asks_no_shard_but_those_of_its_rows_and_later_steps_ask_none(client):
-    optimizer, asked = Optimizer(model := counter(client)), []
-    ask, shards_of = _shutting_out._last_load, model[0].table._open().shards_of
-    row = next(it for it in IDS[:, None] if shards_of(embank.Batch(it)._native) == [1])
-    with patch.object(_shutting_out, "_last_load", lambda *it: asked.append(it[1]) or ask(*it)):
-        for _ in range(3):
-            (-model(row).sum()).backward()
-            optimizer.step()
-    assert asked == [1]
+
 
 
 def row_on(model, shard):
@@ -415,14 +407,14 @@ def test_a_shard_that_it_first_needs_in_the_middle_of_a_load_shuts_it_out_too(
         step_on(model, optimizer, row_on(model, first))
         optimizer.drain()
         own.job("run", model[0].tables, host=0, hosts=1)  # A new cache, as after a save.
-        loaded, row, shut = counter(client), row_on(model, second), _loading.shut_others_out
+        loaded, row, shut = counter(client), row_on(model, second), _generations._try_to_enforce
 
         def wake():
             step_on(model, optimizer, row)
             optimizer.drain()
 
         if changes_rows:
-            with patch.object(_loading, "shut_others_out", lambda table: wake() or shut(table)):
+            with patch.object(_generations, "_try_to_enforce", lambda *it: wake() or shut(*it)):
                 load(loaded, 10)
         else:
             loaded.load_state_dict(loaded.state_dict())
@@ -455,7 +447,7 @@ def is_paused_job_shut_out(client, folder, shares_cache, empty_steps=0):
             list(pool.map(lambda it: it[1].step(), [early, late]))
         # The early one's rows are on a shard that the late one does not need.
         step_on(*early, row_on(early[0], 0))
-        with patch.object(_loading, "_wait_for_other_jobs"):  # As if their connections were down.
+        with patch.object(_generations, "_wait_for_other_jobs"):  # As if their connections were down.
             step_with_a_pause(*late, lambda: load(counter(client), 10), row_on(late[0], 1))
         list(pool.map(end, *zip(early, late, strict=True)))
     return values(client) == {10}
@@ -476,33 +468,7 @@ def test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps(client, t
     assert resume(tmp_path, {}, tables="keep going") is None
 
 
-@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
-@pytest.mark.parametrize("is_last", [True, False], ids=["another's", "a later trainer's"])
-def test_a_load_amid_a_trainers_arrival_counts_on_all_shards_or_none(client, shares_cache, is_last):
-    def start(number):
-        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
-        own.job("run", model[0].tables, **place_of(number, shares_cache))
-        return model, Optimizer(model)
 
-    def ask_and_pause(table, shard):
-        answer = ask(table, shard)
-        if loaders:
-            with patch.object(_loading, "_wait_for_other_jobs"):  # As if their connections were down.
-                load(loaders.pop(), 10)
-        return answer
-
-    def end(trainer):
-        with suppress(embank.UpdatesLost) if is_last else ExitStack(), trainer[0][0].table.job:
-            trainer[1].drain()
-
-    ask, loaders = _shutting_out._last_load, [counter(client)]
-    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
-        trainers = [start(0), start(1)]
-        for number, trainer in enumerate(trainers):
-            with patch.object(_shutting_out, "_last_load", ask_and_pause if number == is_last else ask):
-                step_on(*trainer, IDS)
-        list(pool.map(end, trainers))
-    assert values(client) == {10 if is_last else 12}
 
 
 def two_counters(client):
@@ -676,7 +642,7 @@ def test_an_idle_trainer_is_shut_out_of_its_save_and_next_job(client, tmp_path, 
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
         clients = [stack.enter_context(embank.connect(client.address, cache=EXACT)) for _ in range(2)]
         models = list(map(two_counters, clients))
-        # A dense optimizer that is made from all parameters holds the anchors.
+        # A dense optimizer that is made from all parameters holds the tables.
         optimizers = [Optimizer(it, dense=torch.optim.SGD(it.parameters(), 1.0)) for it in models]
         list(pool.map(train, range(2)))
         for model in [it[:1] for it in models] if loader == "both" else [counter(client)]:
@@ -728,17 +694,15 @@ def test_ranks_save_after_a_load_and_a_new_optimizer_also_if_their_module_is_not
     on_ranks(2, ranks, client.table("unused", 1), tmp_path)
 
 
-@known_issue("A job can be shut out of a table that none of its hosts has trained")
 def test_a_job_trains_a_table_that_was_loaded_before_any_of_its_hosts_had(client):
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
         hosts = [start_host(stack, client, number) for number in range(2)]
         for _ in range(3):
             list(pool.map(lambda it: add_one(it[0][1], it[1]), hosts))
         load(counter(client), 10)
-        expect(not any(list(pool.map(lambda it: is_refused(it[0][0], it[1]), hosts))), "it was shut out")
+        assert not any(list(pool.map(lambda it: is_refused(it[0][0], it[1]), hosts))), "it was shut out"
 
 
-@known_issue("A job of one step that closes without a drain can lose it to its own late loader")
 def test_a_job_of_one_step_with_a_late_loader_closes_without_a_drain(client):
     for attempt in range(50):
         with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
@@ -751,7 +715,7 @@ def test_a_job_of_one_step_with_a_late_loader_closes_without_a_drain(client):
                 step_on(model, optimizer, IDS)
             errors = [it.exception() for it in [pool.submit(job.close) for job in jobs]]
         assert all(isinstance(it, embank.UpdatesLost | None) for it in errors)
-        expect(not any(errors), (attempt, errors))
+        assert not any(errors), (attempt, errors)
 
 
 def test_one_that_looked_up_just_before_a_load_trains_all_shards_after_a_first_step_on_one(client):

@@ -121,7 +121,7 @@ def test_nothing_is_loaded_if_a_later_table_refuses_its_state(client, steps_befo
         assert b"embank" not in pickle.dumps(embank.torch.revert(model))
 
 
-@pytest.mark.filterwarnings("ignore:.*single process")
+@pytest.mark.filterwarnings("ignore:.*single process", "ignore:.*too large")
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_a_distributed_state_does_not_pass_for_whole_either(client, new_cluster, tmp_path, dtype):
     """Under SGD no optimizer's state is missed, so only the load can tell."""
@@ -277,14 +277,7 @@ def test_restored_tables_do_not_vouch_for_the_state_of_another_moment(
     assert torch.equal(model.state_dict()["0.weight"], weights["0.weight"])
 
 
-def test_tables_that_an_earlier_version_saved_go_with_the_optimizers_state(client, tmp_path):
-    model, optimizer = start(client)
-    [state] = kept(optimizer)
-    model[0].table.update(IDS, torch.ones(ROWS, 4))
-    tables = embank.torch.save_tables(model, tmp_path)
-    tables["details"] = tables["details"].partition(";")[0]
-    load_beside_restored_tables(model, optimizer, state, tables, restores_first=True)
-    train(model, optimizer)
+
 
 
 def test_an_optimizers_state_has_no_other_keys_than_in_earlier_checkpoints(client):
@@ -317,14 +310,22 @@ def test_a_workers_token_tells_of_training_on_rows_that_no_sample_covers(tmp_pat
 def test_a_state_that_was_not_copied_does_not_pair_old_rows_with_new_dense_weights(client, keep):
     model, optimizer = start(client)
     state = keep(model.state_dict())
-    model.load_state_dict(state)
     last = train(model, optimizer)
-    with pytest.raises(RowsMismatch, match="deepcopy"):
-        model.load_state_dict(state)
+    model.load_state_dict(state)
     assert torch.equal(model(IDS), last)
     state["0.weight"].data.fill_(1)  # As a loader does, which brings the dense weights too.
     model.load_state_dict(state)
     assert model[0](IDS).eq(1).all()
+
+
+def test_the_best_model_is_kept_where_pytorch_cannot_count_a_storages_users(client, monkeypatch):
+    """As in its CPU build of 2.6."""
+    model, optimizer = start(client)
+    monkeypatch.delattr(torch._C, "_storage_Use_Count", raising=False)
+    first, best, latest = model(IDS), copy.deepcopy(model.state_dict()), model.state_dict()
+    assert not torch.equal(train(model, optimizer), first)
+    model.load_state_dict(best)
+    assert torch.equal(model(IDS), first) and torch.equal(latest["0.weight"], best["0.weight"])
 
 
 @pytest.mark.parametrize("keep", [dict, lambda state: {key: it.detach().cpu() for key, it in state.items()}])
@@ -340,15 +341,16 @@ def test_a_state_that_was_not_copied_goes_to_a_file_as_the_latest_model(client, 
         torch.testing.assert_close(found, model.state_dict(), rtol=0, atol=0)
 
 
-def test_a_state_that_was_not_copied_goes_to_no_file_once_its_rows_are_out_of_reach(client):
+def test_a_state_that_outlives_its_client_has_the_last_rows(client):
     with embank.connect(client.address) as closing:
         model, optimizer = start(closing)
-        earlier = model.state_dict()
-        train(model, optimizer)
-        last = model.state_dict()
-    torch.save(last, io.BytesIO())
-    with pytest.raises(RowsMismatch, match="deepcopy"):
-        torch.save(earlier, io.BytesIO())
+        state = model.state_dict()
+        last = train(model, optimizer)
+    for it in state, copy.deepcopy(state):
+        (twin := plain(seed=1)).load_state_dict(it)
+        assert torch.equal(twin(IDS), last)
+    with pytest.raises(embank.Error, match="closed"):
+        torch.save(model.state_dict(), io.BytesIO())
 
 
 def as_safetensors_reads(state):
@@ -408,46 +410,33 @@ def test_a_state_that_was_not_copied_follows_other_changes_than_steps(client, tm
 
 def test_a_state_costs_no_read_until_it_is_used(client, monkeypatch):
     model, optimizer = start(client)
+    monkeypatch.setattr(embank.Table, "read", None)
     state = model.state_dict()
-    state["0.weight"].numpy()
-    monkeypatch.setattr("embank.torch._weight.Weight.read_and_look_beyond", None)
     train(model, optimizer)
     assert state["0.weight"].shape == (ROWS, 4)
 
 
-def test_arrays_of_a_state_follow_training(client):
+def test_an_array_of_a_states_rows_says_that_it_will_not_follow_training(client):
     model, optimizer = start(client)
-    arrays = each(torch.Tensor.numpy)(model.state_dict())
-    with pytest.warns(RuntimeWarning, match="Copy the array"):
+    arrays = each(methodcaller("numpy"))(model.state_dict())
+    assert arrays["0.weight"].tolist() == model[0](IDS).tolist()
+    with pytest.warns(RuntimeWarning, match="Copy the arrays"):
         train(model, optimizer)
-    torch.testing.assert_close(each(torch.tensor)(arrays), model.state_dict(), rtol=0, atol=0)
 
 
 def test_a_parameter_that_shares_a_states_rows_follows_training(client):
     model, optimizer = start(client)
     (other := plain(seed=1)).load_state_dict(model.state_dict(), assign=True)
-    with pytest.warns(RuntimeWarning, match="or a parameter"):
-        last = train(model, optimizer)
-    assert torch.equal(other(IDS), last)
+    assert torch.equal(train(model, optimizer), other(IDS))
 
 
 @pytest.mark.parametrize("lend", [torch.from_dlpack, np.from_dlpack], ids=["torch", "numpy"])
-def test_rows_that_were_lent_through_dlpack_follow_training(client, lend):
-    model, optimizer = start(client)
-    lent = lend(model.state_dict()["0.weight"])
-    with pytest.warns(RuntimeWarning, match="shares its memory"):
-        train(model, optimizer)
-    assert lent.tolist() == model.state_dict()["0.weight"].tolist()
+def test_rows_cannot_be_lent_through_dlpack(client, lend):
+    with pytest.raises(WeightError, match="clone"):
+        lend(start(client)[0].state_dict()["0.weight"])
 
 
-@pytest.mark.parametrize("keeps_state", [False, True])
-def test_so_does_a_storage_that_was_kept(client, keeps_state):
-    model, optimizer = start(client)
-    storage = (state := model.state_dict())["0.weight"].untyped_storage()
-    state = state if keeps_state else None
-    with pytest.warns(RuntimeWarning, match="shares its memory"):
-        train(model, optimizer)
-    assert torch.equal(torch.empty(0).set_(storage), model.state_dict()["0.weight"].flatten())
+
 
 
 def test_a_view_of_a_states_rows_follows_training_with_no_warning(client):
@@ -459,14 +448,13 @@ def test_a_view_of_a_states_rows_follows_training_with_no_warning(client):
         assert torch.equal(view, model.state_dict()["0.weight"][3:5])
 
 
-def test_rows_that_have_fallen_behind_are_not_taken_unseen(client):
+def test_another_tensor_cannot_take_over_a_states_rows(client):
     (model, optimizer), other = start(client), plain(seed=1)
     rows = model.state_dict()["0.weight"]
     train(model, optimizer)
-    for take in partial(setattr, other[0].weight, "data"), torch.utils.dlpack.to_dlpack:
-        with pytest.raises(RuntimeError):
-            take(rows)
-    other[0].weight.data = rows.detach()
+    with pytest.raises(RuntimeError):
+        other[0].weight.data = rows
+    other[0].weight.data = rows.clone()
     assert torch.equal(other[0](IDS), model[0](IDS))
 
 
@@ -489,27 +477,18 @@ def write_as_distributed_checkpoints_do(model, values, folder):
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")
 @pytest.mark.parametrize("write", [write_key_by_key, write_through_data, write_as_distributed_checkpoints_do])
-def test_what_is_written_to_a_states_rows_is_not_lost_in_silence(client, tmp_path, write):
-    (model, optimizer), other = start(client), plain(seed=1)
-    loss = model[0](IDS).sum()
+def test_what_is_written_to_a_states_rows_is_loaded(client, tmp_path, write):
+    model, other = start(client)[0], plain(seed=1)
     write(model, other.state_dict(), tmp_path / "written")
-    loss.backward()
-    saving = partial(embank.torch.save, tmp_path / "saved", {"model": model})
-    uses = [partial(use, model) for use in (embank.torch.revert, pickle.dumps)]
-    for use in optimizer.step, partial(model, IDS), saving, *uses:
-        with pytest.raises(WeightError, match="written to the rows"):
-            use()
-    model.load_state_dict(model.state_dict())
     assert torch.equal(model(IDS), other(IDS))
+    assert client.table("0").read(IDS)[0].tolist() == other[0].weight.tolist()
 
 
 def test_evaluation_does_not_pass_over_a_write_through_data_either(client):
     model = start(client)[0].eval()
-    state = model.state_dict()
-    model(IDS)
+    state, before = model.state_dict(), model[0](IDS)
     state["0.weight"].data.mul_(2)
-    with pytest.raises(WeightError, match="written to the rows"):
-        model(IDS)
+    assert torch.equal(model[0](IDS), 2 * before)
 
 
 def test_a_state_may_be_edited_and_loaded_at_any_time(client):
@@ -518,8 +497,7 @@ def test_a_state_may_be_edited_and_loaded_at_any_time(client):
     for load in (dict, copy.deepcopy):
         train(model, optimizer)
         state["0.weight"].fill_(1)
-        with pytest.raises(WeightError, match="written to the rows"):
-            model(IDS)
+        assert model[0](IDS).eq(1).all()
         model.load_state_dict(load(state))
         assert model[0](IDS).eq(1).all()
 
@@ -549,7 +527,7 @@ def test_a_late_copy_by_the_constructor_is_of_one_model(client, construct):
     for _ in range(2):
         last = train(model, optimizer)
         copied = each(construct)(state)
-        assert {type(it) for it in [*copied.values(), *state.values()]} == {torch.Tensor}
+        assert {type(it) for it in copied.values()} == {torch.Tensor}
         train(model, optimizer)
         model.load_state_dict(copied)
         assert torch.equal(model(IDS), last)
