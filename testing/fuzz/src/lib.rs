@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo, TablePush,
-    WriterId,
+    Author, Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo,
+    TablePush, WriterId,
 };
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -37,7 +37,8 @@ pub fn catalog() -> Catalog {
             beta2: 0.999,
             eps: 1e-8,
             weight_decay: 0.0,
-            corrects_eps: false, decays_first: false,
+            corrects_eps: false,
+            decays_first: false,
         },
         Optimizer::sgd(0.1),
         Optimizer::sgd(0.1),
@@ -52,7 +53,7 @@ pub fn catalog() -> Catalog {
         loading: id == 4,
         retention: if id < 3 { Retention::default() } else { bounded },
         is_imported: false,
-starts_with_short_leases: false,
+        starts_with_short_leases: false,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }
@@ -89,7 +90,7 @@ pub fn push(
     let mut rows = PushedRowsBuilder::new(Format::F32, 1, lr, 1);
     rows.add(PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences }, &[gradient], 0);
     let tables = vec![TablePush { table: TableId(u32::from(table % 4)), rows: rows.finish() }];
-    Push { writer, sequence, tag: None, tables }
+    Push { writer, sequence, tag: None, tables, author: Author(writer.0) }
 }
 
 /// A round of these pushes, at one rate for all tables.
