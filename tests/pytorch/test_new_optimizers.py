@@ -1,5 +1,6 @@
 """A new optimizer starts with no state in PyTorch, and so do the rows under it."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from copy import deepcopy
 from functools import partial

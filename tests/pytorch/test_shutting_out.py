@@ -14,6 +14,7 @@ from torch import nn
 from torch.distributed.algorithms.join import Join
 
 import embank
+from checkpoints.test_under_load import shard_of
 from embank import _generations
 from embank.torch import Optimizer, convert, resume, save
 from harness import Cluster
@@ -387,8 +388,7 @@ def test_ranks_that_are_paused_in_a_first_step_are_shut_out(client, tmp_path, sa
 
 
 def row_on(model, shard):
-    shards_of = model[0].table._open().shards_of
-    return next(it for it in IDS[:, None] if shards_of(embank.Batch(it)._native) == [shard])
+    return IDS[shard_of(model[0].table.name, IDS.numpy().view("uint64")) == shard][:1]
 
 
 def step_on(model, optimizer, ids):

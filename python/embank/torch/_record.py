@@ -26,12 +26,25 @@ class BankRecord:
     state: object = None
     """Stands for the rows' optimizer state. There is none before the first step, and a reset makes a new one."""
     has_had_gradient: bool = False
+    array: Callable[[], object] | None = None
+    """A weak reference to the latest NumPy array of the weight, until the next step."""
 
     def before_lookup(self, bank: Bank) -> None:
         if self.check:
             if not is_accepting():
                 self.check(bank)
             self.check = self.awaited = None
+
+    def warn_of_array(self, bank: Bank) -> None:
+        """In PyTorch it would follow training, as those of the dense weights do."""
+        array, self.array = self.array, None
+        if array and array() is not None:
+            warnings.warn(
+                f"an array from numpy() keeps the rows that {bank.names} had then, while those of dense "
+                "weights follow training. Copy the arrays, or take them again after each step.",
+                RuntimeWarning,
+                stacklevel=2,
+            )
 
     def for_pickle(self, bank: Bank) -> BankRecord:
         return BankRecord(self.awaited, self.check or partial(_warn_if_moved, moments_of(bank.tables)))

@@ -70,6 +70,8 @@ class RowsState:
         for bank in banks:
             if self._states.get(bank) is not bank.saved.state or not bank.saved.has_had_gradient:
                 self._take_over(bank)
+            if bank.saved.array:
+                bank.saved.warn_of_array(bank)
             for record in self._records[bank]:
                 record.note_step()
 

@@ -60,6 +60,11 @@ class Weight(Hollow):
             hook = torch.utils.hooks.unserializable_hook(partial(_on_gradient, ref(self)))  # type: ignore[no-untyped-call]
             self.register_hook(hook)  # type: ignore[no-untyped-call]
 
+    def numpy(self, *, force: bool = False) -> Any:
+        array = super().numpy(force=force)
+        self.source.bank.saved.array = ref(array)
+        return array
+
     def data_ptr(self) -> int:
         return int(self._memory().data_ptr())
 
