@@ -487,3 +487,17 @@ def test_a_hook_may_add_up_gradients_for_a_log(twins, order, kind):
     train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
     train(model, in_order(order, model, kind(model, add_up)))
     assert_same_weights(model, plain)
+
+
+def test_rows_that_a_wrapper_does_not_hold_step_even_if_it_never_comes_to_its_inner_rule(twins):
+    class OwnRuleAtFirst(torch.optim.Optimizer):
+        def step(self):
+            for it in self.param_groups[0]["params"]:
+                it.data.sub_(it.grad)
+
+    model, plain = twins
+    dense = OwnRuleAtFirst(model[1].parameters(), {})
+    dense.later = torch.optim.Adam(model[1].parameters())
+    train(model, [Optimizer(model, dense=dense)])
+    train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
+    assert_same_weights(model, plain)

@@ -180,15 +180,16 @@ class _Lookup(torch.autograd.Function):
         rows = {it: new_gradient(it.weight, it.lookup.batches, found) for it, found in values.items()}
         if torch.is_grad_enabled():
             rows = {it: _Final.apply([found], given[it]) for it, found in rows.items()}
-        signals = {}
-        if values and any(ctx.needs_input_grad[1 + len(wanted) :]):
+        signals, has_signal = {}, ctx.needs_input_grad[1 + len(wanted) :]
+        if values and any(has_signal):
             sizes = (
                 torch.tensor(largest, device="cpu")
                 if largest
                 else torch.stack(largest_of([*values.values()]))
             )
             signals = dict(zip(values, sizes.mul_(SIGNAL_SCALE).unbind(), strict=True))
-        return None, *map(rows.get, wanted), *map(signals.get, wanted)
+        of_signals = [signals.get(it) if has else None for it, has in zip(wanted, has_signal, strict=True)]
+        return None, *map(rows.get, wanted), *of_signals
 
 
 class _Final(torch.autograd.Function):

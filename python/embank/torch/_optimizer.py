@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
 from weakref import ref
@@ -313,7 +313,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             finally:
                 step.end()
             if not (self._has_pushed or self._begin_rows_step()):
-                self._send([], [], Stage.PUSHED)  # It has chosen to skip this step. Other ranks may not have.
+                # It has skipped this step for the tables that it holds. Other ranks may not have.
+                self._push(skipped={it.source.bank for it in tables_in(dense.param_groups)})
         if dense:
             self._release_gradients(dense)
         if self._early:
@@ -409,9 +410,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for weight in self._weights:
             if source := gradient_of(weight):
                 present.append(source)
-                if source.stage in (Stage.FRESH, Stage.ABSENT) or (
-                    source.stage is Stage.SPENT and weight in held
-                ):
+                if source.stage is Stage.FRESH or (source.stage is Stage.SPENT and weight in held):
                     pending.append(source)
         return pending, present
 
@@ -433,13 +432,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         zeros = torch.zeros(len(batch), bank.shape[1], dtype=torch.float32, device=bank.weight().device)
         return Sparse(bank, (batch,), zeros)
 
-    def _push(self) -> None:
+    def _push(self, skipped: Collection[Bank] = ()) -> None:
         if not self._membership and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
                 "Make it afterwards."
             )
-        pending, present = self._pending()
+        pending, present = ([it for it in its if it.bank not in skipped] for its in self._pending())
         unscale_as_asked(self, pending)
         if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
             # A `GradScaler` skips this step. Other ranks may have had no overflow, and would wait for it.
@@ -453,9 +452,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             if not self._has_agreed:
                 raise ValueError(UNSOUND)
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
-        stepped = dict.fromkeys(
-            it.bank for it in pending if it.bank.steps_all_rows and it.stage is not Stage.ABSENT
-        )
+        stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
         self._send(pending + [self._zeros_for_all_rows(it) for it in stepped], present, Stage.PUSHED)
 
     def _send(self, sources: list[Sparse], present: list[Sparse], stage: Stage) -> None:

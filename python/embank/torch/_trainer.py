@@ -114,11 +114,7 @@ class Trainer:
         for bank in self._banks:
             bank.pushed, weight = None, bank.weight()
             gradient = None if weight is None else weight.grad
-            if type(gradient) is Rows and gradient.source.stage in (
-                Stage.PUSHED,
-                Stage.USED_UP,
-                Stage.ABSENT,
-            ):
+            if type(gradient) is Rows and gradient.source.stage in (Stage.PUSHED, Stage.USED_UP):
                 weight.grad = None
 
 
