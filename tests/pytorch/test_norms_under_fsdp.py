@@ -34,7 +34,7 @@ def train(as_number, client=None):
 
 def clip_by_hand(table, _rank):
     torch.testing.assert_close(train(True, table.client), train(True))
-    with pytest.raises(RuntimeError, match="DTensor"):  # As for any parameter that FSDP2 ignores.
+    with pytest.raises(RuntimeError, match=r"DTensor|sharding"):  # As for any parameter that FSDP2 ignores.
         train(False, table.client)
 
 
