@@ -16,7 +16,7 @@ use super::Server;
 use super::map_file::MapFile;
 use super::marks_file::MarksFile;
 use super::peers::{dial, pass_on};
-use crate::messages::{CoordinatorMessage, Join, Joined, STOOD_IN, ServerMessage};
+use crate::messages::{CoordinatorMessage, Join, Joined, Purpose, ServerMessage};
 use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
 
@@ -113,13 +113,13 @@ pub(super) async fn first_contact(
 /// Reports, and passes maps on to the replicas. Returns once a handover was asked for and is done.
 pub(super) async fn run(
     server: &Arc<Server>,
-    coordinators: &[String],
     reporter: &mut Reporter,
     mut pinger: Pinger,
     mut told: mpsc::Receiver<CoordinatorMessage>,
     mut marks: mpsc::Receiver<Vec<Mark>>,
     run_state: &RunStateReceiver,
 ) -> Result<()> {
+    let coordinators = &server.coordinators;
     let mut map_file = MapFile::start(server.clone(), reporter.newest_map().cloned())?;
     let marks_file = MarksFile::start(server.clone())?;
     // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
@@ -157,13 +157,7 @@ pub(super) async fn run(
                 usage,
                 Some(server.metrics.round_times()),
             ))));
-            for to in reporter.poll_peers_to_tell(host::now()) {
-                let map = reporter.newest_map().expect("only a map gives a reason to").clone();
-                server.data_threads.spawn(pass_on(server.clone(), to, Some(map), Vec::new()));
-            }
-            for (to, marks) in reporter.poll_marks_to_send(host::now()) {
-                server.data_threads.spawn(pass_on(server.clone(), to, None, marks));
-            }
+            tell_peers(server, reporter);
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return Ok(());
@@ -199,6 +193,18 @@ pub(super) async fn run(
     }
 }
 
+/// Sends the map to the servers that may have missed it, and marks to the witnesses.
+fn tell_peers(server: &Arc<Server>, reporter: &mut Reporter) {
+    let Some(map) = reporter.newest_map().cloned() else { return };
+    let tell = |to, purpose| server.data_threads.spawn(pass_on(server.clone(), map.clone(), to, purpose));
+    for to in reporter.poll_peers_to_tell(host::now()) {
+        tell(to, Purpose::RelayMap(map.clone()));
+    }
+    for (to, marks) in reporter.poll_marks_to_send(host::now()) {
+        tell(to, Purpose::StoreMarks { marks });
+    }
+}
+
 fn ping_targets(map: &ClusterMap, coordinators: &[String], reporter: &Reporter) -> HashMap<Target, String> {
     let address = |member: Member| Some(map.servers.get(&member.server)?.contact.address.clone());
     let followers =
@@ -214,12 +220,17 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
         CoordinatorMessage::Map(map) if map.cluster == server.identity.cluster => {
             reporter.handle_map(host::now(), map)
         }
-        CoordinatorMessage::Refused(why) => {
+        CoordinatorMessage::Refused(_) => {
             let has_no_shard =
                 server.replicas.read().is_empty() && reporter.newest_map().is_none_or(|map| map.is_blank());
-            let has_stood_in = why == STOOD_IN && reporter.newest_map().is_some_and(|map| map.is_unused());
-            ensure!(!has_no_shard && !has_stood_in, STOOD_IN);
+            ensure!(
+                !has_no_shard,
+                "the coordinator no longer takes this server, which has no rows, as when a lost map has been found \
+                 again, or a new cluster's settings were changed: start this server again on the same folder, and \
+                 it joins as a new one"
+            );
         }
+        CoordinatorMessage::Dialled { by, failure } => server.metrics.note_dialled(by, failure),
         _ => {}
     }
     Ok(())
@@ -257,7 +268,7 @@ async fn exchange_messages(
         incarnation: server.member.incarnation,
         newest_map: newest(),
         opening: Vec::new(),
-        is_unused: false,
+        is_empty: false,
         marks: Vec::new(),
     };
     let (mut link, _) = match join_at(address, &server.security, &join).await? {
