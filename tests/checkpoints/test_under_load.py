@@ -34,11 +34,11 @@ def mix(numbers: np.ndarray) -> np.ndarray:
     return z ^ z >> 31
 
 
-def shard_of(table: str, ids: np.ndarray) -> np.ndarray:
+def shard_of(table: str, ids: np.ndarray, shards: int = SHARDS) -> np.ndarray:
     salt = np.array([len(table)], np.uint64)
     for byte in table.encode():
         salt = mix(salt ^ np.uint64(byte))
-    return (mix(ids ^ salt) >> 32) * SHARDS >> 32
+    return (mix(ids ^ salt) >> 32) * shards >> 32
 
 
 class Steps:

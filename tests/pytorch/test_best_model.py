@@ -303,7 +303,7 @@ def with_a_first_rank_that_shares_and_loads_nothing(table, rank):
     model = nn.ModuleDict({"shared" if rank else "own": nn.Embedding(ROWS, 4)})
     optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
     if rank:
-        with pytest.raises(embank.torch.RowsMismatch, match="no finite rows"):  # Only rank 1 looks.
+        with pytest.raises(embank.torch.RowsMismatch, match="NaN or infinity"):  # Only rank 1 looks.
             model.load_state_dict({"shared.weight": torch.full((ROWS, 4), torch.nan)})
         model.load_state_dict({"shared.weight": torch.full((ROWS, 4), float(rank))})
         assert (model["shared"](IDS) == 1).all()

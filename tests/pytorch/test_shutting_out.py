@@ -388,7 +388,7 @@ def test_ranks_that_are_paused_in_a_first_step_are_shut_out(client, tmp_path, sa
 
 
 def row_on(model, shard):
-    return IDS[shard_of(model[0].table.name, IDS.numpy().view("uint64")) == shard][:1]
+    return IDS[shard_of(model[0].table.name, IDS.numpy().view("uint64"), shards=4) == shard][:1]
 
 
 def step_on(model, optimizer, ids):

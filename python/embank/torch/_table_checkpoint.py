@@ -4,14 +4,14 @@ from __future__ import annotations
 
 import os
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from typing import Any
 
 import torch.distributed as dist
 from torch import nn
 
-from embank import Checkpoint, Moment, Table, TableInfo, _checkpoints, _native
+from embank import Checkpoint, Moment, Table, TableInfo, UpdatesLost, _checkpoints, _native
 from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
@@ -21,6 +21,7 @@ from embank.torch._job import (
     refuse_declared_jobs,
     suspend,
 )
+from embank.torch._moments import REPLACED
 from embank.torch._ownership import Notes, on_any_rank, to_roll_back
 from embank.torch._ranks import Ranks
 from embank.torch._save_folder import local_path
@@ -162,6 +163,11 @@ class RollBack:
     def run(self) -> None:
         ranks, client = self._ranks, self._tables[0].client
 
+        def flush() -> None:
+            """Updates that were left in a cache would be reported as lost at the next step."""
+            with suppress(UpdatesLost, *REPLACED):
+                client.flush(self._tables)
+
         def restore() -> None:
             if self._names:
                 client._roll_back(self._saved["url"], self._saved["checkpoint"], self._names)
@@ -174,6 +180,7 @@ class RollBack:
                 table._lr = table.optimizer.lr if "optimizer" in table._named else None
 
         with between_jobs(self._banks, rolls_back=True):
+            ranks.on_all(flush, is_long=True)
             ranks.on_first(restore)
             end_jobs_of_other_models(self._tables, ranks)
             ranks.on_all(keep_named_rates)
