@@ -261,13 +261,13 @@ def with_these_tables(names, table, rank):
     optimizer.drain()
     stats = [it.table.stats() for it in model.values()]
     harms = sum(it.foreign_writes + it.updates_refused for it in stats)
-    return all(served), harms, len(model._load_state_dict_post_hooks)
+    return all(served), harms
 
 
 @pytest.mark.parametrize("names", [("a", "cba", "bc"), ("bca", "a", "cb")])
 def test_the_first_ranks_rows_count_if_ranks_share_different_numbers_of_tables(client, tmp_path, names):
     found = on_ranks(3, partial(with_these_tables, names), client.table("unused", 1), tmp_path)
-    assert found == [(True, 0, 0)] * 3
+    assert found == [(True, 0)] * 3
 
 
 def with_a_load_that_the_last_rank_misses(table, rank):
@@ -296,7 +296,7 @@ def test_ranks_that_share_different_numbers_of_tables_do_not_hang_if_one_does_no
 @pytest.mark.parametrize("names", [("a", "a", "z"), ("z", "ba", "ay")])
 def test_ranks_load_a_shared_table_beside_a_rank_that_shares_none(client, tmp_path, names):
     found = on_ranks(3, partial(with_these_tables, names), client.table("unused", 1), tmp_path)
-    assert found == [(True, 0, 0)] * 3
+    assert found == [(True, 0)] * 3
 
 
 def with_a_first_rank_that_shares_and_loads_nothing(table, rank):

@@ -124,3 +124,14 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
     with embank.connect(cluster.address) as client:
         assert client.table(options.table).read(expected)[1].tolist() == expected.counts.tolist()
         assert client.table_stats(options.table)[1] == updates
+
+
+def test_keeping_going_skips_the_data_that_the_rows_have_seen(cluster, tmp_path):
+    data, folder, report = write(tmp_path / "day.tsv", map(record, range(100))), tmp_path / "run", tmp_path / "out"
+    arguments = [cluster.address, "--device", "cpu", "--data", data, "--batch", 10, "--report", report]
+    # The second run trains three steps that no save has, as one that crashed does.
+    for more in ["--steps", 4, "--checkpoints", folder], ["--steps", 3]:
+        assert run("train.py", *arguments, *more).returncode == 0
+    done = run("train.py", *arguments, "--checkpoints", folder, "--on-restart", "keep going")
+    assert "resumed at step 7" in done.stderr
+    assert [it["samples"] for it in json.loads(report.read_text())["ranks"]] == [30]

@@ -168,7 +168,9 @@ def test_a_pickled_model_trains_the_rows_of_the_original(model, client):
     unpickled = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
     with unpickled[0].table.client:
         train(unpickled)
-    (twin := train(train(new_model(client, "twin"))))[0].table.flush()
+    train(twin := new_model(client, "twin"))
+    with accept_current_rows():  # The unpickled one has opened the table, and so goes on with its state.
+        train(twin)[0].table.flush()
     torch.testing.assert_close(*(it[0].table.read(IDS)[0] for it in (model, twin)))
 
 

@@ -248,6 +248,10 @@ def test_it_loads_if_its_dense_weights_have_not_moved(client, tmp_path, way, siz
         state |= {key: it.clone() for key, it in state.items() if key.startswith("1.")}
     train_and_restore(client, model, optimizer, tables, way)
     model.load_state_dict(state)
+    if way == "Client.restore":  # Or any survivor of a roll-back could let itself in again.
+        with pytest.raises(embank.HistoryChanged):
+            outputs(model)
+        model[0].table.reopen()
     assert outputs(model) == expected
 
 

@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from copy import deepcopy
 from functools import partial
 from unittest.mock import patch
 
@@ -21,6 +22,7 @@ from harness import Cluster
 
 IDS = torch.arange(64)
 EXACT = embank.CacheConfig(wire="f32")
+HOLDING = embank.CacheConfig(wire="f32", flush_interval=600)
 shut_out = partial(pytest.raises, (embank.UpdatesLost, embank.Conflict), match="loaded a state dict")
 
 
@@ -71,7 +73,8 @@ def test_a_trainer_stays_shut_out_until_it_asks_to_train_on(client, earlier, tmp
 
 def test_setting_rows_does_not_let_it_in_again(client, earlier):
     load(counter(client), 10)
-    earlier[0][0].table.overwrite([0], [[10, 10]])
+    with shut_out():
+        earlier[0][0].table.overwrite([0], [[7, 7]])
     with shut_out():
         add_one(*earlier)
     assert values(client) == {10}
@@ -316,36 +319,33 @@ def test_ranks_are_shut_out_before_a_save_and_after_it(client, tmp_path):
 
 
 def step_with_a_pause(model, optimizer, meanwhile, ids=IDS):
-    """Its cache hears of the step only after the pause, and then knows nothing recent of any shard."""
+    """The pause comes as soon as its cache has accepted the step."""
     kind, name = (embank.Job, "step") if model[0].table.job else (embank.Client, "update_many")
     hand_over = getattr(kind, name)
 
-    def late(*args, **options):
-        time.sleep(1.1)
+    def and_pause(*args, **options):
+        hand_over(*args, **options)
         with patch.object(kind, name, hand_over):
             meanwhile()
-        hand_over(*args, **options)
 
-    optimizer.zero_grad()
-    (-model(ids).sum()).backward()
-    with patch.object(kind, name, late):
-        optimizer.step()
+    with patch.object(kind, name, and_pause):
+        step_on(model, optimizer, ids)
 
 
 @pytest.mark.parametrize("hosts", [0, 1, 2], ids=["no job", "solo", "free-running"])
 def test_a_trainer_that_is_paused_in_its_first_step_is_shut_out(client, hosts):
-    with embank.connect(client.address, cache=EXACT) as own:
+    with embank.connect(client.address, cache=HOLDING) as own:
         model = counter(own)
         if hosts:
             own.job("run", model[0].tables, host=0, hosts=hosts, synchronous=False)
         step_with_a_pause(model, optimizer := Optimizer(model), lambda: load(counter(client), 10))
         with shut_out():
-            optimizer.drain()
+            add_one(model, optimizer)
     assert values(client) == {10}
 
 
 def test_also_on_the_shards_that_this_step_did_not_need(client):
-    with embank.connect(client.address, cache=EXACT) as own:
+    with embank.connect(client.address, cache=HOLDING) as own:
         optimizer = Optimizer(model := counter(own))
         step_with_a_pause(model, optimizer, lambda: load(counter(client), 10), IDS[:1])
         for use in optimizer.drain, partial(add_one, model, optimizer):
@@ -361,7 +361,8 @@ def pause_ranks_in_a_first_step(folder, saves, table, rank):
     def another_loads():
         dist.barrier()
         if rank == 0:
-            load(other, 10)
+            with patch.object(_generations, "_wait_for_other_jobs"):  # As if their connections were down.
+                load(other, 10)
         dist.barrier()
 
     with embank.connect(
@@ -373,7 +374,7 @@ def pause_ranks_in_a_first_step(folder, saves, table, rank):
             save(folder, {"model": model})
         step_with_a_pause(model, optimizer, another_loads)
         with shut_out():
-            optimizer.drain()
+            add_one(model, optimizer)
         with suppress(embank.UpdatesLost):
             optimizer.job.close()
 
@@ -417,9 +418,11 @@ def test_a_shard_that_it_first_needs_in_the_middle_of_a_load_shuts_it_out_too(
             with patch.object(_generations, "_try_to_enforce", lambda *it: wake() or shut(*it)):
                 load(loaded, 10)
         else:
-            loaded.load_state_dict(loaded.state_dict())
+            loaded.load_state_dict(rows := deepcopy(loaded.state_dict()))
             wake()
-            Optimizer(loaded)
+            with pytest.raises(embank.torch.RowsMismatch, match="Load it again"):
+                Optimizer(loaded)
+            loaded.load_state_dict(rows)
         before = client.table("0").read(IDS)[0]
         with shut_out():
             wake()
@@ -435,7 +438,7 @@ def is_paused_job_shut_out(client, folder, shares_cache, empty_steps=0):
         return model, Optimizer(model)
 
     def end(model, optimizer):
-        for use in optimizer.drain, partial(save, folder, {"model": model}):
+        for use in partial(add_one, model, optimizer), partial(save, folder, {"model": model}):
             with suppress(embank.UpdatesLost, embank.Conflict):
                 use()
         with suppress(embank.UpdatesLost):

@@ -121,14 +121,15 @@ def test_nothing_is_loaded_if_a_later_table_refuses_its_state(client, steps_befo
         assert b"embank" not in pickle.dumps(embank.torch.revert(model))
 
 
-@pytest.mark.filterwarnings("ignore:.*single process", "ignore:.*too large")
+@pytest.mark.filterwarnings("ignore:.*single process")
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_a_distributed_state_does_not_pass_for_whole_either(client, new_cluster, tmp_path, dtype):
     """Under SGD no optimizer's state is missed, so only the load can tell."""
     (model, optimizer), (later, _) = (start(it, optimizer=embank.Sgd(0.1)) for it in (client, new_cluster))
     expected = train(model, optimizer, ids := torch.cat([IDS, IDS + FAR]))
     tables = embank.torch.save_tables(model, tmp_path / "tables")
-    dcp.save(get_model_state_dict(model), checkpoint_id=tmp_path)
+    with pytest.warns(RuntimeWarning, match="too large"):
+        dcp.save(get_model_state_dict(model), checkpoint_id=tmp_path)
     dcp.load(state := get_model_state_dict(later), checkpoint_id=tmp_path)
     state["0.weight"] = state["0.weight"].to(dtype)
     train(model, optimizer, IDS + FAR)
@@ -835,7 +836,7 @@ def test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on(client, job):
 
 
 @pytest.mark.parametrize("steps_alone", [True, False])
-def test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it(client, steps_alone):
+def test_an_evaluators_load_costs_a_synchronous_job_no_step(client, steps_alone):
     model, zeros = counting_model(client), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
 
     def step(host):
@@ -852,11 +853,10 @@ def test_a_step_after_a_load_counts_only_if_the_whole_synchronous_job_takes_it(c
         model.load_state_dict(zeros)
         if steps_alone:
             step(0)
-            with pytest.raises(embank.UpdatesLost, match="loaded a state dict"):
-                jobs[0].close()
+            jobs[0].close()
         else:
             list(pool.map(lambda host: (step(host), jobs[host].close()), range(2)))
-    assert model.state_dict()["0.weight"].eq(0 if steps_alone else 2).all()
+    assert model.state_dict()["0.weight"].eq(1 if steps_alone else 2).all()
 
 
 def test_a_fence_does_not_outlive_its_log(client, new_cluster, tmp_path):

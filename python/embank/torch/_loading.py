@@ -176,7 +176,7 @@ def _values_to_load(loads: Loads) -> Loads:
 
 def _is_own(bank: Bank, given: Tensor) -> bool:
     """Whether ``given`` is these very rows, also through another model or client."""
-    if not isinstance(given, Weight) or getattr(given.source, "last", None) is not None:
+    if not isinstance(given, Weight) or given.source.bank.client.closed:
         return False
     return (given.source.bank.client.address, given.source.names) == (bank.client.address, bank.names)
 

@@ -34,7 +34,8 @@ class TableRecord:
     """The moments that state dicts have named since the last step. A drain may have come between them."""
     resumed: frozenset[str] = frozenset()
     """Those of the save that was resumed, until the next step."""
-    resumed_at: str = UNKNOWN
+    restored_at: Moment | None = None
+    """The one among them that a roll-back has brought back."""
 
     def note_step(self) -> None:
         self.is_own, self.is_spared, self.resumed = True, False, frozenset()
@@ -68,7 +69,7 @@ def is_at(table: Table, saved: str, now: str) -> bool:
     """Whether the table, whose moment is ``now``, has the rows and the optimizer's state of ``saved``."""
     if UNKNOWN in (saved, now):
         return False
-    if (record := record_of(table)).resumed_at == now and record.has_resumed(saved):
+    if (record := record_of(table)).restored_at == Moment.parse(now) and record.has_resumed(saved):
         return True
     if _migration.is_old(saved):
         return _migration.has_same_rows(table.client, table.name, saved)

@@ -72,15 +72,6 @@ class Notes:
             raise ValueError(f"`trains` has {sorted(unknown)}, which are not among the model's tables")
         return own
 
-    def note_resumed(
-        self, table: Table, now: str, own: set[str], is_told: bool, moments: frozenset[str]
-    ) -> None:
-        record = record_of(table)
-        if is_told or table.name in self.trained or table.name not in own:
-            record.is_own = table.name in own
-        record.is_spared = is_told and table.name not in own
-        record.resumed, record.resumed_at, record.named = moments, now, set()
-
 
 def to_roll_back(
     client: Client, saved: Mapping[str, Moment], own: set[str], cluster: int | None, is_told: bool
@@ -115,5 +106,5 @@ def trained_here(banks: Sequence[Bank]) -> list[str]:
 def on_any_rank(names: Iterable[str], ranks: Ranks) -> list[str]:
     """Ranks mostly have the same, so each sends only what the first one lacks."""
     own = set(names)
-    first = ranks.on_first(lambda: own) or set()
+    first = ranks.gather(own if ranks.is_first else set[str]())[0]
     return sorted(first.union(*ranks.gather(own - first)))

@@ -46,8 +46,8 @@ class RowsState:
         self._goes_on = self._was_accepting = is_accepting()
         self._awaited: dict[Table, tuple[str, str]] = {}
         """From the labels that were loaded since the last step."""
-        self._found: dict[Table, str] = {}
-        """Those that had that state at the load, with their ``resumed_at`` then."""
+        self._found: dict[Table, object] = {}
+        """Those that had that state at the load, with their ``resumed`` then, which a restore replaces."""
         self._to_reset: set[str] = set()
         """The tables for which a state from before the first step was loaded."""
         self._holders: WeakSet[object] | None = None
@@ -165,7 +165,7 @@ class RowsState:
                 self._awaited[table] = kind, moment
         # Other workers may step before this one does, so what fits now is not asked about again.
         self._found = {
-            it: record_of(it).resumed_at for it in self._awaited.keys() - self._misfits(self._awaited)
+            it: record_of(it).resumed for it in self._awaited.keys() - self._misfits(self._awaited)
         }
 
     def _require_awaited(self) -> None:
@@ -206,7 +206,7 @@ class RowsState:
 
     def _is_known_to_fit(self, table: Table) -> bool:
         record = record_of(table)
-        return self._found.get(table) == record.resumed_at or record.has_resumed(self._awaited[table][1])
+        return self._found.get(table) is record.resumed or record.has_resumed(self._awaited[table][1])
 
     def _begin_training(self) -> None:
         """A new optimizer trains on from whatever rows the tables have, even after another's load."""

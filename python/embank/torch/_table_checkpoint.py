@@ -21,7 +21,7 @@ from embank.torch._job import (
     refuse_declared_jobs,
     suspend,
 )
-from embank.torch._moments import REPLACED
+from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, on_any_rank, to_roll_back
 from embank.torch._ranks import Ranks
 from embank.torch._save_folder import local_path
@@ -151,8 +151,8 @@ class RollBack:
                 f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them as "
                 f"they were saved: it has {sorted(found)}."
             )
-        own, wanted = notes.own(banks, trains, ranks), {it: moments[it] for it in names}
-        is_told = trains is not None
+        own, is_told = notes.own(banks, trains, ranks), trains is not None
+        wanted = self._moments = {it: moments[it] for it in names}
         self._names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
         ranks.on_all(check)
         self._settings: dict[str, dict[str, Any]] = {}
@@ -185,6 +185,8 @@ class RollBack:
             end_jobs_of_other_models(self._tables, ranks)
             ranks.on_all(keep_named_rates)
             go_on_from(self._banks, self._saved, self._notes, self._trains, ranks)
+        for table in self._tables:
+            record_of(table).restored_at = self._moments[table.name]
 
 
 def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], dict[str, Moment]]:
@@ -197,22 +199,20 @@ def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], dic
 
 
 def go_on_from(
-    banks: Sequence[Bank],
-    saved: Mapping[str, Any],
-    notes: Notes,
-    trains: Collection[str] | None,
-    ranks: Ranks,
+    banks: Sequence[Bank], saved: Mapping[str, Any], notes: Notes, trains: Collection[str] | None, ranks: Ranks
 ) -> None:
     """Takes the tables as they are now for those of the save. Every rank calls it, between two jobs."""
-    tables, own = tables_of(banks), notes.own(banks, trains, ranks)
-    names, moments = on_any_rank((it.name for it in tables), ranks), {*notes.moments.values(), *notes.aliases}
-    now = dict(zip(names, ranks.on_first(lambda: tables[0].client.moments(names)) or (), strict=True))
-    resumed = frozenset(moments)
+    own, is_told = notes.own(banks, trains, ranks), trains is not None
+    moments = frozenset([*notes.moments.values(), *notes.aliases])
 
     def reopen() -> None:
-        for table in tables:
+        for table in tables_of(banks):
             table.reopen()
-            notes.note_resumed(table, str(now[table.name]), own, trains is not None, resumed)
+            record = record_of(table)
+            if is_told or table.name not in notes.to_be_trained:
+                record.is_own = table.name in own
+            record.is_spared = is_told and table.name not in own
+            record.resumed, record.restored_at, record.named = moments, None, set()
         for bank in banks:
             bank.first_step = saved.get("step", 0)
             bank.drop_gradient()
