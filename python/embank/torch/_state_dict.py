@@ -152,6 +152,8 @@ def snapshot(weight: Weight) -> Tensor:
         return source.last.clone()
     if visit and visit.moment_of:
         visit.banks[bank], visit.wants_rows = None, True
+    elif bank.saved.awaited is not None:
+        return bank.saved.awaited.to(weight.device, weight.dtype, copy=True)
     else:
         bank.saved.before_lookup(bank)
         if (rows := _rows_if_all(weight)) is not None:
