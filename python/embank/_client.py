@@ -109,7 +109,7 @@ class Client:
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
-        self._before_close: set[Callable[[Client], None]] = set()  # They may still read, and must not raise.
+        self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
         self._restores = Restores()
         self._last_write = object()  # A new one after each write outside a job's steps.
@@ -558,7 +558,11 @@ class Client:
 
     def _close(self, cause: BaseException | None) -> None:
         while self._before_close and cause is None and self._connection:
-            self._before_close.pop()(self)
+            try:
+                self._before_close.pop()(self)
+            except BaseException as error:
+                self._close(error)
+                raise
         self._closed = True
         if (connection := self._connection) is None:
             return

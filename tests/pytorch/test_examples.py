@@ -127,7 +127,11 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
 
 
 def test_keeping_going_skips_the_data_that_the_rows_have_seen(cluster, tmp_path):
-    data, folder, report = write(tmp_path / "day.tsv", map(record, range(100))), tmp_path / "run", tmp_path / "out"
+    data, folder, report = (
+        write(tmp_path / "day.tsv", map(record, range(100))),
+        tmp_path / "run",
+        tmp_path / "out",
+    )
     arguments = [cluster.address, "--device", "cpu", "--data", data, "--batch", 10, "--report", report]
     # The second run trains three steps that no save has, as one that crashed does.
     for more in ["--steps", 4, "--checkpoints", folder], ["--steps", 3]:

@@ -196,9 +196,6 @@ def test_so_do_the_trainers_of_a_declared_job(client):
     torch.testing.assert_close(found, [two_stages(make(), True, is_accepted=False)] * 2)
 
 
-
-
-
 def test_a_second_stage_starts_with_no_state(client):
     results = []
     for model in make(), make(client):

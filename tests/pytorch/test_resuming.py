@@ -91,12 +91,6 @@ def test_keeping_going_minds_neither_earlier_loads_nor_one_that_changed_nothing(
         assert resume(tmp_path, state, tables=tables) == {}
 
 
-
-
-
-
-
-
 class Learner:
     def __init__(self, model):
         self.state_dict, self.load_state_dict = model.state_dict, model.load_state_dict
@@ -265,18 +259,6 @@ def test_it_loads_if_it_was_filled_in_place_as_by_a_distributed_checkpoint(clien
         it.detach().copy_(copied[key])
     model.load_state_dict(state)
     assert outputs(model) == expected
-
-
-
-
-
-
-
-
-
-
-
-
 
 
 def average_after_loading_unequally_often(table, rank):
@@ -568,10 +550,14 @@ def steps_ahead_after_seven(shared, folder, table, _rank):
             if step % 3 == 1:
                 optimizer.drain()  # Its empty steps use no data.
         optimizer.drain()
-        return [resume(folder, state, tables=it).steps_ahead for it in ("keep going", "roll back", "keep going")]
+        return [
+            resume(folder, state, tables=it).steps_ahead for it in ("keep going", "roll back", "keep going")
+        ]
 
 
-@pytest.mark.parametrize(("ranks", "shared"), [(1, None), (2, None), (2, False)], ids=["alone", "one host", "two hosts"])
+@pytest.mark.parametrize(
+    ("ranks", "shared"), [(1, None), (2, None), (2, False)], ids=["alone", "one host", "two hosts"]
+)
 def test_resume_tells_how_many_steps_the_rows_are_ahead(client, tmp_path, ranks, shared):
     job = partial(steps_ahead_after_seven, shared, tmp_path / "run")
     assert on_ranks(ranks, job, client.table("unused", 1), tmp_path) == [[7, 0, 0]] * ranks

@@ -4,10 +4,22 @@ from copy import deepcopy
 
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
 from torch import nn
 
 import embank
-from embank.torch import Embedding, Optimizer, RowsMismatch, resume, save
+from embank.torch import (
+    Embedding,
+    Optimizer,
+    RowsMismatch,
+    convert,
+    restore_tables,
+    resume,
+    save,
+    save_tables,
+)
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*single process", "ignore:.*not being trained")
 
 IDS = torch.arange(10)
 COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
@@ -108,3 +120,29 @@ def test_a_new_cluster_gets_the_tables_that_were_only_read_too(client, tmp_path)
         resume(tmp_path, {"model": (later := Experiment(other))}, tables="roll back")
         later.load_state_dict(deepcopy(model.state_dict()))
         assert counts(other) == [1, 1]
+
+
+def test_nor_does_a_load_of_the_experiments_state_dict_overwrite_it(client, tmp_path):
+    def small(client):
+        tables = {
+            it: nn.Embedding.from_pretrained(torch.zeros(10, 1), it == "ads") for it in ("ads", "trial")
+        }
+        return convert(nn.ModuleDict(tables), client, optimizer=embank.Sgd(1.0), if_exists="keep")
+
+    train_production(client)
+    with embank.connect(client.address) as attempt:
+        optimizer = Optimizer(model := small(attempt))
+        tables, state = save_tables(model, tmp_path / "tables"), deepcopy(model.state_dict())
+        dcp.save(state, checkpoint_id=tmp_path / "dense")
+        (-model["trial"](IDS)).sum().backward()
+        optimizer.step()
+        train_production(client)
+        with pytest.raises(RowsMismatch, match="'ads' frozen"):
+            model.load_state_dict(state)
+        dcp.load(filled := model.state_dict(), checkpoint_id=tmp_path / "dense")
+        restore_tables(model, tables, trains=["trial"])
+        for it in filled, state:
+            model.load_state_dict(it)
+        assert [it(IDS)[0].item() for it in model.values()] == [2, 0]
+    train_production(client)
+    assert counts(client) == [3, 0]

@@ -385,9 +385,6 @@ def test_ranks_that_are_paused_in_a_first_step_are_shut_out(client, tmp_path, sa
     assert values(client) == {10}
 
 
-
-
-
 def row_on(model, shard):
     return IDS[shard_of(model[0].table.name, IDS.numpy().view("uint64"), shards=4) == shard][:1]
 
@@ -469,9 +466,6 @@ def test_so_is_any_job_whose_trainers_had_met_before_that_step(client, tmp_path,
 def test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps(client, tmp_path, empty_steps):
     assert is_paused_job_shut_out(client, tmp_path, shares_cache=False, empty_steps=empty_steps)
     assert resume(tmp_path, {}, tables="keep going") is None
-
-
-
 
 
 def two_counters(client):

@@ -278,9 +278,6 @@ def test_restored_tables_do_not_vouch_for_the_state_of_another_moment(
     assert torch.equal(model.state_dict()["0.weight"], weights["0.weight"])
 
 
-
-
-
 def test_an_optimizers_state_has_no_other_keys_than_in_earlier_checkpoints(client):
     """`torch.distributed.checkpoint` would refuse those."""
     optimizer = Optimizer(start(client)[0])
@@ -435,9 +432,6 @@ def test_a_parameter_that_shares_a_states_rows_follows_training(client):
 def test_rows_cannot_be_lent_through_dlpack(client, lend):
     with pytest.raises(WeightError, match="clone"):
         lend(start(client)[0].state_dict()["0.weight"])
-
-
-
 
 
 def test_a_view_of_a_states_rows_follows_training_with_no_warning(client):

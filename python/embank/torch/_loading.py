@@ -23,7 +23,7 @@ from embank.torch._bank import UNBOUNDED, Bank
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._hollow import Hollow
 from embank.torch._job import membership_of
-from embank.torch._moments import REPLACED, describe, is_at, moments_of, record_of
+from embank.torch._moments import REPLACED, describe, is_at, is_untrained, moments_of, record_of
 from embank.torch._state_dict import Entry, MomentTensor, current_visit, moment_tensor, snapshot
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
 from embank.torch._weight import Weight
@@ -211,12 +211,25 @@ def _check_rows(bank: Bank, rows: Tensor) -> None:
     if not bank.is_small:
         raise _too_large(bank)
     try:
-        _differences(bank, rows)
+        if len(_differences(bank, rows)[0]):
+            _refuse_if_anothers(bank)
     except REPLACED:
         # Rows that a restore has brought back load. With others a survivor would write over the new job's.
         with bank.tables[0]._as_if_reopened():
             if len(_differences(bank, rows)[0]):
                 raise
+
+
+def _refuse_if_anothers(bank: Bank) -> None:
+    """A job may destroy only what it trains."""
+    [table] = bank.tables
+    is_only_read = bank.trainer and not (bank.weight().requires_grad or record_of(table).is_own)
+    if is_only_read and not bank.saved.was_trainable and not is_untrained(table, *moments_of([table])):
+        raise RowsMismatch(
+            f"this job keeps the table {table.name!r} frozen, and loading other rows into it would destroy "
+            "another's training. Leave its key out, or call restore_tables with `trains` first. To overwrite "
+            "it even so, load before you freeze it, or before you make the optimizer."
+        )
 
 
 def _require_awaited(bank: Bank) -> None:

@@ -106,5 +106,5 @@ def trained_here(banks: Sequence[Bank]) -> list[str]:
 def on_any_rank(names: Iterable[str], ranks: Ranks) -> list[str]:
     """Ranks mostly have the same, so each sends only what the first one lacks."""
     own = set(names)
-    first = ranks.gather(own if ranks.is_first else set[str]())[0]
+    first = ranks.from_first(own)
     return sorted(first.union(*ranks.gather(own - first)))

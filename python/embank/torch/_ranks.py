@@ -38,6 +38,10 @@ class Ranks:
         dist.all_gather_object(values, value, group=self.group)
         return values
 
+    def from_first(self, value: T) -> T:
+        """Rank 0's ``value``. Unlike :meth:`on_first`, this lets no interrupt in."""
+        return self.gather([value] if self.is_first else [])[0][0]
+
     def on_first(self, action: Callable[[], T]) -> T | None:
         """Runs ``action``, which must not use the group, on rank 0, and returns its result everywhere.
 

@@ -26,6 +26,8 @@ class BankRecord:
     state: object = None
     """Stands for the rows' optimizer state. There is none before the first step, and a reset makes a new one."""
     has_had_gradient: bool = False
+    was_trainable: bool = False
+    """Whether it was not frozen when an optimizer was made. Unlike gradients, that is alike on all ranks."""
     array: Callable[[], object] | None = None
     """A weak reference to the latest NumPy array of the weight, until the next step."""
 

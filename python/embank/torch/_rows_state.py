@@ -136,7 +136,7 @@ class RowsState:
 
     def _labels(self, tables: Sequence[Table]) -> list[str]:
         """They get no key of their own, since ``torch.distributed.checkpoint`` needs all keys in old files."""
-        to_reset = {it.name for it in self._inherited(it for it in self._banks if it.saved.has_had_gradient)}
+        to_reset = {it.name for it in self._inherited(filter(self._was_trained_here, self._banks))}
         labels = []
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
             if table.name in to_reset | self._to_reset:
@@ -214,6 +214,7 @@ class RowsState:
             for table in bank.tables:
                 table._open().set_generation(None)
             if bank.weight().requires_grad:
+                bank.saved.was_trainable = True
                 _enforce_load(bank)
 
     def _begin_steps(self) -> None:

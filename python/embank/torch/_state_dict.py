@@ -6,7 +6,7 @@ import sys
 import traceback
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
@@ -207,15 +207,19 @@ def _warn_of_size(bank: Bank) -> None:
 
 
 def _keep_last_rows(client: embank.Client) -> None:
-    """A script may take a state dict inside its client's ``with`` block, and write it to a file afterwards."""
-    copies: dict[Bank, Tensor] = {}
-    with suppress(embank.Error):  # Using such an entry then raises.
-        for entry in [it for it in _ENTRIES if it.bank.client is client and it.era == it.bank.era]:
-            if (weight := entry.bank.weight()) is not None and not entry.bank.is_superseded:
-                if entry.bank not in copies:
-                    entry.bank.saved.before_lookup(entry.bank)
-                    copies[entry.bank] = name_rows(weight) if (rows := _rows_if_all(weight)) is None else rows
-                entry.last = copies[entry.bank]
+    """A script may take a state dict inside its client's ``with`` block, and save it afterwards."""
+    entries = [it for it in _ENTRIES if it.bank.client is client and it.era == it.bank.era]
+    for bank in {it.bank for it in entries if not (it.bank.is_superseded or it.bank.saved.check)}:
+        if (weight := bank.weight()) is None:
+            continue
+        try:
+            last = name_rows(weight) if (rows := _rows_if_all(weight)) is None else rows
+        except embank.UpdatesLost:  # It is reported only once.
+            raise
+        except embank.Error:  # Using the entries that are left then raises.
+            return
+        for entry in (it for it in entries if it.bank is bank):
+            entry.last = last
 
 
 def _await_old_save(entry: Tensor) -> None:

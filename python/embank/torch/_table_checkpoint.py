@@ -65,8 +65,9 @@ def save_rows(
             bank.saved.before_lookup(bank)
 
     def refuse_if_shut_out() -> None:
-        for table in tables:
-            table._check_generation()
+        for table in tables:  # Most ranks have the first one's generations, and need not ask.
+            if ranks.is_first or first.get(table.name) != generations[table.name]:
+                table._check_generation()
 
     with ranks.in_step():
         ranks.on_all(require_awaited_rows)
@@ -78,6 +79,8 @@ def save_rows(
         with between_jobs(banks):
             ranks.on_all(lambda: client.flush(tables), is_long=True)
             checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
+            generations = {it.name: it._open().generation() for it in tables}
+            first = ranks.from_first(generations)
             ranks.on_all(refuse_if_shut_out)
         assert checkpoint is not None
         notes = Notes.take(banks, checkpoint.moments, cluster, ranks)
@@ -199,7 +202,11 @@ def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], dic
 
 
 def go_on_from(
-    banks: Sequence[Bank], saved: Mapping[str, Any], notes: Notes, trains: Collection[str] | None, ranks: Ranks
+    banks: Sequence[Bank],
+    saved: Mapping[str, Any],
+    notes: Notes,
+    trains: Collection[str] | None,
+    ranks: Ranks,
 ) -> None:
     """Takes the tables as they are now for those of the save. Every rank calls it, between two jobs."""
     own, is_told = notes.own(banks, trains, ranks), trains is not None
