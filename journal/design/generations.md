@@ -28,12 +28,15 @@ A model tried every interleaving of two loaders on two shards, with a lone worke
   only announces. After one, a host that starts anew has a higher number than its peers, and both are valid. The first draft
   lowered everyone to the lowest settled number. That would shut out a loader because of an idle peer. Now proposals rise
   to the highest, and each settled number is checked by itself.
+- **A host says when it is idle on a table.** At first it just proposed the number that it had heard. If that was the job's, nothing
+  told it that the job trained the table, and after a load it took the new number. Tests with PyTorch ranks found that.
 - **Generations restart with a history.** An accepted loss can empty shard 0, which would then hand out numbers that the
   other shards refuse for ever. No writer survives a change of history, so nothing is left to fence.
 - **The number is a counter, and not shard 0's log position.** A position would be unique for free, but 800 tables that are
   loaded one by one would have 800 numbers in every request. Counters stay equal. A draw is a compare-and-set.
 - **Nothing is logged behind an unapplied fence.** That costs one commit's wait for each stage. Before, pushes slipped in, and a
   second entry waited for them.
+- **A full queue of writes still takes one of an operator's.** In the simulator, 40 busy workers kept a fence out for two minutes.
 
 ## Moments
 
