@@ -24,6 +24,7 @@ from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
 from embank.torch._stubs import restore_tables, resume, save, save_tables
+from embank.torch._saved import Saved
 
 __all__ = [
     "Embedding",
@@ -32,6 +33,7 @@ __all__ = [
     "KeyedTensor",
     "Optimizer",
     "RowsMismatch",
+    "Saved",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",

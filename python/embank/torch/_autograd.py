@@ -2,8 +2,8 @@
 
 All tables of one width that are fetched together share a node. A model may have hundreds of tables, and each
 operation on each of them would cost more than their arithmetic (see `journal/design/pytorch-step.md`). On the
-CPU the node runs native code, and on a GPU a few kernels for all its tables. All is computed in float32, since
-a popular row's gradient has thousands of terms.
+CPU the node runs native code, and on a GPU a few kernels for all its tables. All is computed in float32,
+since a popular row's gradient has thousands of terms.
 """
 
 from __future__ import annotations

@@ -18,7 +18,7 @@ class Unit:
     """The settings of the FSDP2 module around a table, which only private attributes lead to."""
 
     def __init__(self, states: list[Any]) -> None:
-        """``states`` are those of all such modules, from the innermost on. One of only tables has no group."""
+        """``states`` are those of all such modules, from the innermost on. Some may have no group."""
         self.dtype, self.device = states[0]._mp_policy.param_dtype, states[0]._device
         self._group = next(map(ref, groups_in(states)), lambda: None)
 

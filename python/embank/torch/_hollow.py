@@ -17,14 +17,13 @@ from embank.torch._errors import LEAVE_IT_OUT, WeightError
 H = TypeVar("H", bound="Hollow")
 
 _DETACH = torch.ops.aten.detach.default
-_wrap: Any = Tensor._make_wrapper_subclass
 
 
 class Hollow(Tensor):
     """Its ``source`` has the value, and is shared by all its aliases.
 
-    A source has ``names``, gives all its values by ``whole(like, what)``, and allows a write by returning from
-    ``before_write()``. Either may raise.
+    A source has ``names``, gives all its values by ``whole(like, what)``, and allows a write by returning
+    from ``before_write()``. Either may raise.
     """
 
     source: Any
@@ -92,13 +91,13 @@ class Hollow(Tensor):
     def share_memory_(self) -> Hollow:
         return self
 
-    def __repr__(self, **_options: Any) -> str:
+    def __repr__(self, *, tensor_contents: Any = None) -> str:
         return f"{type(self).__name__}({self.source.names}, size={tuple(self.shape)})"
 
     def _set_data(self, value: Tensor) -> None:
         self.detach().copy_(value.detach())
 
-    data = property(Tensor.data.__get__, lambda self, value: self._set_data(value))  # type: ignore[assignment,attr-defined]
+    data = property(Tensor.data.__get__, lambda self, value: self._set_data(value))  # type: ignore[attr-defined]
 
 
 class View(Hollow):
@@ -130,6 +129,12 @@ class View(Hollow):
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.plain().clone().__reduce_ex__(protocol)  # type: ignore[no-untyped-call]
+
+
+def _wrap(kind: type, *layout: Any, **options: Any) -> Any:
+    made: Tensor = Tensor._make_wrapper_subclass(kind, *layout, **options)
+    torch._C._set_throw_on_mutable_data_ptr(made)  # For native code that asks, as DLPack's does.
+    return made
 
 
 def _may_share_memory(one: Tensor, other: Tensor) -> Any:

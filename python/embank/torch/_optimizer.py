@@ -176,9 +176,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         In a job each call is one step, even with no gradients or after an overflow. It waits only for this
         rank's previous step.
 
-        With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any weight
-        moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any other is
-        pushed once, and needs no :meth:`zero_grad`.
+        With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
+        weight moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any
+        other is pushed once, and needs no :meth:`zero_grad`.
 
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
         :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
@@ -459,7 +459,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._send(pending + [self._zeros_for_all_rows(it) for it in stepped], present, Stage.PUSHED)
 
     def _send(self, sources: list[Sparse], present: list[Sparse], stage: Stage) -> None:
-        """Takes the rows' step on ``sources``, after which the weights' ``present`` gradients are at ``stage``."""
+        """Takes the rows' step on ``sources``, which brings the ``present`` gradients to ``stage``."""
         by_table, all_rates, divisor = self._by_table(sources), self._rates(), self._trainer.divisor()
         tables, rates = [self.tables[it] for it in by_table], [all_rates[it] for it in by_table]
         self._client = _only_client(tables) or self._client

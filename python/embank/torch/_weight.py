@@ -111,7 +111,7 @@ class Weight(Hollow):
                 value.source.origin = ref(given if given._base is None else given._base), given._version
         Tensor.grad.__set__(self, value)  # type: ignore[union-attr]
 
-    grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[assignment,union-attr]
+    grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]
 
 
 def new_weight(bank: Bank, dtype: torch.dtype | None, device: Any, requires_grad: bool = True) -> Weight:
