@@ -44,7 +44,7 @@ def loss_of_batch(model, number):
 
 
 def dense_weights(model):
-    weights = model[1].weight, model[3].weight
+    weights = [it.weight for it in model.modules() if isinstance(it, nn.Linear)]
     return torch.cat([(it.full_tensor() if isinstance(it, DTensor) else it).flatten() for it in weights])
 
 

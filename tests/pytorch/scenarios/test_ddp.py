@@ -235,6 +235,7 @@ def test_local_sgd(run):
 
 
 @refused
+@needs_rows_in_the_state_dict
 def test_average_parameters_after_unequal_loads(run):
     run.start(order=None)
     for seed in range(run.rank + 1, 0, -1):

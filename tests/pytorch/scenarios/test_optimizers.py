@@ -234,7 +234,7 @@ def test_a_new_optimizer_for_each_fold(run):
     run.train()
 
 
-@raises(RuntimeError)
+@raises(RowsMismatch)
 def test_two_optimizers_take_turns(run):
     first = run.start(rule="adagrad").optimizers
     run.train()
@@ -251,6 +251,7 @@ def test_a_new_wrapper_around_the_same_dense_optimizer(run):
     run.train()
 
 
+@raises(RowsMismatch)
 def test_a_new_dense_optimizer_beside_the_same_one_for_the_rows(run):
     run.start(rule="adagrad", order="dense first").train()
     run.all_is_well()
