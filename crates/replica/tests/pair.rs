@@ -25,6 +25,8 @@ struct Pair {
     replicas: [(Replica, Disk<SimFs>); 2],
     now: Time,
     answers: Vec<ReplyBody>,
+    /// That of the latest answer.
+    news: embank_wire::News,
     is_cut: bool,
     /// What the primary has sent while it was cut off.
     unread: Vec<PeerMessage>,
@@ -75,21 +77,12 @@ impl Pair {
             backup_bug: None,
             slow_to_save: None,
             map: ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2)),
+            news: Default::default(),
         };
 
         let mut map = pair.map.clone();
         let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
-        let table = TableInfo {
-            id: TABLE,
-            name: "t".into(),
-            spec,
-            staleness: Staleness::default(),
-            revision: 1,
-            loading: false,
-            retention: Default::default(),
-            is_imported: false,
-            starts_with_short_leases: false,
-        };
+        let table = TableInfo::new(TABLE, "t".into(), spec);
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {
             let contact = Contact { machine: machines[server.0 as usize].into(), ..Contact::default() };
@@ -136,7 +129,10 @@ impl Pair {
                 self.sendings.push(self.now);
             }
             match output {
-                Output::Reply(_, reply) => self.answers.push(reply.body),
+                Output::Reply(_, reply) => {
+                    self.answers.push(reply.body);
+                    self.news = reply.news;
+                }
                 Output::Peer(_, message) if self.is_cut => self.unread.extend((at == 0).then_some(message)),
                 Output::Peer(_, message) => {
                     self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
@@ -200,25 +196,15 @@ impl Pair {
             Push {
                 writer,
                 sequence: Sequence(sequence),
-                tag: None,
                 tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-                author: Default::default(),
+                ..Push::default()
             },
             Default::default(),
         ))
     }
 
     fn read(&mut self, confirm: bool) -> Option<ReplyBody> {
-        self.ask(RequestBody::Read(Read {
-            id: RequestId(0),
-            writer: None,
-            after: Sequence(0),
-            confirm,
-            kind: ReadKind::Plain,
-            tables: Vec::new(),
-            author: Default::default(),
-            progress: Default::default(),
-        }))
+        self.ask(RequestBody::Read(Read { confirm, ..Read::default() }))
     }
 
     /// Pushes until the backup, whose arithmetic is wrong meanwhile, notices and throws its rows away.
@@ -344,9 +330,8 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
         let push = Push {
             writer,
             sequence: Sequence(sequence),
-            tag: None,
             tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-            author: Default::default(),
+            ..Push::default()
         };
         let request = Request {
             fingerprint: Default::default(),
@@ -398,13 +383,7 @@ fn pair_with_rows(rows: u64, reserve_bytes: u64, before_the_last_fifth: impl FnO
         (first..first + 100)
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        let push = Push {
-            writer,
-            sequence: Sequence(first / 100 + 1),
-            tag: None,
-            tables,
-            author: Default::default(),
-        };
+        let push = Push { writer, sequence: Sequence(first / 100 + 1), tables, ..Push::default() };
         assert!(matches!(
             pair.ask(RequestBody::Push(push, Default::default())),
             Some(ReplyBody::Acknowledged { .. })
@@ -466,8 +445,7 @@ fn push_rows(pair: &mut Pair, table: TableId, ids: Vec<u64>) {
         ids.iter()
             .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table, rows: rows.finish() }];
-        let push =
-            Push { writer, sequence: Sequence(sequence), tag: None, tables, author: Default::default() };
+        let push = Push { writer, sequence: Sequence(sequence), tables, ..Push::default() };
         assert!(matches!(
             pair.ask(RequestBody::Push(push, Default::default())),
             Some(ReplyBody::Acknowledged { .. })
@@ -644,7 +622,7 @@ fn a_replica_says_how_much_room_its_next_flush_will_keep() {
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         pair.ask(RequestBody::Push(
-            Push { writer, sequence: Sequence(sequence), tag: None, tables, author: Default::default() },
+            Push { writer, sequence: Sequence(sequence), tables, ..Push::default() },
             Default::default(),
         ));
         assert!(sequence > 1 || unsaved_bytes(&pair) == 100 * ROW_BYTES);
@@ -732,16 +710,7 @@ fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_o
     let mut pair = Pair::new();
     let writer = pair.open();
     let (id, after) = (RequestId(7), Sequence(1));
-    let read = Read {
-        id,
-        writer: Some(writer),
-        after,
-        confirm: true,
-        kind: ReadKind::Plain,
-        tables: Vec::new(),
-        author: Default::default(),
-        progress: Default::default(),
-    };
+    let read = Read { id, writer: Some(writer), after, confirm: true, ..Read::default() };
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
     assert!(matches!(pair.push(writer, 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
@@ -758,7 +727,7 @@ fn push_hundred(pair: &mut Pair, first: u64) -> Option<ReplyBody> {
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
     let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
     pair.ask(RequestBody::Push(
-        Push { writer, sequence: Sequence(1), tag: None, tables, author: Default::default() },
+        Push { writer, sequence: Sequence(1), tables, ..Push::default() },
         Default::default(),
     ))
 }
@@ -967,17 +936,15 @@ fn a_wall_clock_that_keeps_pace_or_is_set_back_takes_no_new_mark() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A long silent trainer may miss that servers' memory and clocks were put back"
-)]
-fn a_worker_that_has_passed_no_milestone_notices_a_resumed_pair_even_after_a_restart() {
+fn a_worker_that_has_passed_no_milestone_is_told_that_a_resumed_and_restarted_pair_cannot_vouch_for_it() {
     let (seen, mut resumed, writer) = fork(10);
     (1..=500).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
+    let own = resumed.replicas[0].0.shard().unwrap().landmark();
     resumed.restart();
-    assert!(
-        resumed.notices(seen),
-        "known issue: A long silent trainer may miss that servers' memory and clocks were put back"
-    );
+    for (seen, unvouched) in [(seen, Some(seen.position)), (own, None)] {
+        assert!(!resumed.notices(seen));
+        assert_eq!(resumed.news.unvouched, unvouched);
+    }
 }
 
 #[test]

@@ -298,11 +298,13 @@ mod tests {
             committed: Default::default(),
             lag: 3,
             rebuild: None,
+            expiry_lag: Default::default(),
         };
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();
         let shards = (0..120).map(shard).collect();
         let status = Status {
+            initialized: true,
             warnings: Vec::new(),
             cluster,
             revision,

@@ -11,7 +11,8 @@ use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::LogEntry;
 use embank_wire::{
-    Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Sequence, TableInfo, Time, WriterId,
+    LogIndex, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Sequence, TableInfo, Time,
+    WriterId,
 };
 
 use super::CacheId;
@@ -44,9 +45,10 @@ pub(crate) struct Expiry {
 /// What goes on between one cache and one shard.
 #[derive(Default)]
 struct Link {
-    /// The shard's time in service when it last heard from the host, and at the host's last step.
+    /// The shard's time in service when it last heard from the host, and at the host's last two steps. It has made a call
+    /// between those.
     heard: Duration,
-    stepped: Duration,
+    stepped: [Duration; 2],
     serial: u64,
     /// The tables for which the host is waited for.
     waits: BTreeMap<TableId, Wait>,
@@ -57,8 +59,9 @@ struct Link {
 }
 
 struct Wait {
-    since: Time,
-    /// By then the host has had an answer from within the wait. An earlier update may bear a date from before it.
+    /// The end of the log when it began.
+    since: LogIndex,
+    /// By then the host has heard of that entry. An earlier update may bear a date from before it.
     covers_from: Option<Time>,
 }
 
@@ -123,16 +126,21 @@ impl Expiry {
         caller: Caller,
         updates: &[(&TableInfo, &[RowId])],
     ) {
-        for shard in (0..self.shards).map(ShardId) {
-            let in_service = self.service.of(shard);
-            self.link(cache, shard).stepped = in_service;
-        }
         let update = Update { made: caller.began, accepted: now, step: caller.step };
         for &(table, ids) in updates {
             for &id in ids {
                 let link = self.link(cache, id.shard(table.shard_salt(), self.shards));
                 link.unapplied.entry((table.id, id)).or_default().push_back(update);
             }
+        }
+    }
+
+    /// Notes that all of a host's trainers have handed a step over.
+    pub(super) fn take_step(&mut self, cache: CacheId) {
+        for shard in (0..self.shards).map(ShardId) {
+            let in_service = self.service.of(shard);
+            let link = self.link(cache, shard);
+            link.stepped = [link.stepped[1], in_service];
         }
     }
 
@@ -155,8 +163,8 @@ impl Expiry {
         }
     }
 
-    /// Notes a request that reaches a primary in service.
-    pub fn receive(&mut self, now: Time, via: ConnectionId, request: &Request) {
+    /// Notes a request that reaches a primary in service, whose log has this `tip`.
+    pub fn receive(&mut self, tip: LogIndex, via: ConnectionId, request: &Request) {
         let progress = match &request.body {
             RequestBody::Push(_, attempt) => &attempt.progress,
             RequestBody::Read(Read { writer: Some(_), progress, .. }) => progress,
@@ -164,28 +172,26 @@ impl Expiry {
         };
         let trained =
             Vec::from_iter(self.tables.keys().copied().filter(|&it| progress.watermarks.get(it).is_some()));
+        let in_service = self.service.of(request.shard);
         let link = self.link(self.connections[&via], request.shard);
         if progress.serial >= link.serial.max(1) {
-            link.serial = progress.serial;
+            (link.serial, link.heard) = (progress.serial, in_service);
             for table in trained {
-                link.waits.entry(table).or_insert(Wait { since: now, covers_from: None });
+                link.waits.entry(table).or_insert(Wait { since: tip, covers_from: None });
             }
-            let link =
-                self.links.get_mut(&(self.connections[&via], request.shard)).expect("it was just used");
-            link.heard = self.service.of(request.shard);
         }
     }
 
-    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply, read: Option<&(Time, Read)>) {
+    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply, read: Option<&Read>) {
         let link = self.link(cache, reply.shard);
+        for wait in link.waits.values_mut().filter(|wait| wait.since <= reply.at.position) {
+            wait.covers_from.get_or_insert(now + SPREADING);
+        }
         let (writer, applied) = match (&reply.body, read) {
             (&(ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }), _) => {
                 (writer, applied)
             }
-            (ReplyBody::Rows(rows), Some((asked, read))) => {
-                for wait in link.waits.values_mut().filter(|wait| wait.since <= *asked) {
-                    wait.covers_from.get_or_insert(now + SPREADING);
-                }
+            (ReplyBody::Rows(rows), Some(read)) => {
                 let Some(writer) = read.writer else { return };
                 (writer, rows.applied)
             }
@@ -273,7 +279,7 @@ impl Expiry {
         let (link, in_service) = (self.links.entry((cache, shard)).or_default(), self.service.of(shard));
         let is_silent = !link.waits.is_empty() && in_service - link.heard > self.patience;
         assert!(!(is_silent && self.is_calm), "silent: shard {shard} has not heard from {cache:?} in time");
-        if is_silent || in_service - link.stepped > self.ttl {
+        if is_silent || in_service - link.stepped[0] > self.ttl {
             link.waits.clear();
         }
         link
