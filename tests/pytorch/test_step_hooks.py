@@ -501,3 +501,17 @@ def test_rows_that_a_wrapper_does_not_hold_step_even_if_it_never_comes_to_its_in
     train(model, [Optimizer(model, dense=dense)])
     train(plain, [torch.optim.SGD(plain.parameters(), 1.0)])
     assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("has_new_gradient", [False, True])
+def test_the_rows_step_twice_if_a_subclass_applies_its_rule_twice(twins, has_new_gradient):
+    def first_half(it, dense):
+        torch.optim.SGD.step(dense)
+        if has_new_gradient:
+            dense.zero_grad()
+            loss_of(it(torch.arange(3))).backward()
+
+    model, plain = twins
+    train(plain, [subclass(plain, partial(first_half, plain))])
+    train(model, in_order("wrapped", model, subclass(model, partial(first_half, model))))
+    assert_same_weights(model, plain)

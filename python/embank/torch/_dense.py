@@ -70,7 +70,7 @@ class Gate:
 
     def pass_tables(self, groups: Sequence[Group]) -> None:
         if self.step:
-            self.step.reach_rule(self._rule())
+            self.step.reach_rule(self._rule(), groups[0])
         for weight in tables_in(groups):
             if type(gradient := weight.grad) is Rows:
                 self._rule().state[
@@ -85,14 +85,16 @@ class Step:
 
     def __init__(self, owner: Optimizer, dense: Optimizer, action: Callable[[Optimizer], None]) -> None:
         self.owner, self._action, self.gates = ref(owner), action, _gates_of(dense)
-        self._has_acted = False
+        self._groups_seen: set[int] = set()
         for gate in self.gates:
             gate.step = self
 
-    def reach_rule(self, rule: Optimizer) -> None:
-        if not self._has_acted:
-            self._has_acted = True
+    def reach_rule(self, rule: Optimizer, group: Group) -> None:
+        if id(group) in self._groups_seen:  # A subclass applies the rule again, so the rows step again too.
+            self._groups_seen.clear()
+        if not self._groups_seen:
             self._action(rule)
+        self._groups_seen.add(id(group))
 
     def end(self) -> None:
         for gate in self.gates:
@@ -157,7 +159,7 @@ def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any]
     sources = {it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups)}
     by_optimizer: dict[Any, list[Any]] = {}
     for bank, source in sources.items():
-        pushed, bank.pushed = bank.pushed or pushed_before.get(bank), None
+        pushed, bank.pushed = pushed_before.pop(bank, None) or bank.pushed, None
         is_changed = pushed and not (source and source is pushed() and source.stage is Stage.PUSHED)
         if is_changed or (source and source.stage is Stage.PASSED_BY):
             raise WeightError(

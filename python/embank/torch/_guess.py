@@ -19,8 +19,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from embank.torch._calls import Request, Watch, begin_calls
 from embank.torch._lookup import ID_TYPES, Ids, batches_of, fetch, ids_of, key_of
-from embank.torch._table_module import Request, TableModule, Watch, begin_calls, prepare
+from embank.torch._table_module import TableModule, prepare
 from embank.torch._tracing import is_in_backward, refuse_capture
 
 Path = tuple[Any, ...]

@@ -19,11 +19,12 @@ from torch import Tensor
 from embank.torch import _device
 from embank.torch._autograd import new_gradient
 from embank.torch._bank import Bank
+from embank.torch._calls import new_calls
 from embank.torch._ddp import SIGNAL_SCALE
 from embank.torch._gradient import Sparse, largest_of, total
 from embank.torch._lookup import host_ids, key_of
 from embank.torch._pooling import bag_lengths
-from embank.torch._table_module import MODULES, new_calls
+from embank.torch._table_module import MODULES
 from embank.torch._tracing import after_backward, refuse_compiled_autograd, refuse_export
 
 # A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.

@@ -2,41 +2,36 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Any
 from weakref import ref
 
-import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
-from embank import Batch, Client, Error, Job, Table
-from embank._client import TrackedUpdates
+from embank import Error, Job
 from embank.torch._bank import Bank
 from embank.torch._converted import refuse_dead_copies
 from embank.torch._dense import Step, refuse_closures, tables_in
-from embank.torch._device import download
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
-from embank.torch._gradient import Sparse, Stage, gradient_of, largest_of, total, unscale_as_asked
+from embank.torch._gradient import Stage, gradient_of, unscale_as_asked
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._loading import add_load_hooks
+from embank.torch._push import Pusher
 from embank.torch._ranks import Ranks
 from embank.torch._retry import FailedStep
 from embank.torch._rows_state import RowsState
 from embank.torch._settings import Settings
 from embank.torch._sharded import refuse_unsupported
-from embank.torch._table_module import identity, table_modules
+from embank.torch._table_module import table_modules
 from embank.torch._trainer import Trainer
-
-# A little less than a table accepts, since DDP may reduce in half precision.
-_LARGEST_GRADIENT = 0.9e12
 
 
 class Optimizer(torch.optim.Optimizer, Joinable):
@@ -104,22 +99,15 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._table_modules, self._ranks = table_modules(model), Ranks(group)
         self._banks = list(dict.fromkeys(bank for it in self._table_modules for bank in it._banks))
         self._weights = [it.weight() for it in self._banks]
-        self._clients = list(dict.fromkeys(it.client for it in self._banks))
-        is_alone = len(self._clients) == 1 or self._ranks.size == 1
-        counted = (it.tables[0] for it in self._banks if it.weight().requires_grad or not is_alone)
-        self._client = _only_client(counted) or self._clients[0]
-        """That of the tables that are trained."""
-        self._trained_clients = set[Client]()
         refuse_unsupported(model)
         refuse_dead_copies(model)
         if dense is not None:
             refuse_closures(dense)
 
-        tables: dict[object, Table] = {}
-        for table in (it for module in self._table_modules for it in module.tables):
-            tables.setdefault(identity(table), table)
-        self.tables, numbers = tuple(tables.values()), {key: number for number, key in enumerate(tables)}
-        self._numbers = {it: [numbers[identity(table)] for table in it.tables] for it in self._banks}
+        self.dense = dense
+        self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
+        self._pusher = Pusher(self._table_modules, self._banks, self._trainer, dense)
+        self.tables, self._numbers = self._pusher.tables, self._pusher.numbers
         betas = dense.defaults.get("betas") if dense else None
         groups = [
             {"params": [], "table": it.name, "lr": it.optimizer.lr if lr is None else lr}
@@ -129,7 +117,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         super().__init__(groups, {"betas": betas} if betas else {"momentum": 0.0})
         self._groups.complete(dense)
         Joinable.__init__(self)
-        self.dense = dense
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
             # After an overflow the scaler then skips step(), but on all ranks alike: see `_ddp.py`.
@@ -140,10 +127,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
         all_rows = [it for it in self._banks if it.steps_all_rows]
         self._settings = Settings(self.tables, self._groups.tables, {it.names[0] for it in all_rows})
-        self._every_row: dict[tuple[int, int | None], Batch] = {}
-        self._pushed_rates, self._has_pushed, self._has_agreed = self._rates(), False, False
+        self._pushed_rates = self._rates()
         self._failed: FailedStep | None = None
-        self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
         self._membership: Membership | None = None
         if self._ranks.size > 1:
             self._join_job(synchronous, all_rows)
@@ -156,6 +141,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._early = EarlyPush(model, self._weights, self._push_early, self._cast_vote)
             self._early.vote = self._trainer.vote if self._trainer.exchange else None
         self._rows_state = RowsState(self)
+        self._pusher.before_push = self._rows_state.before_push
 
     @property
     def param_groups(self) -> list[Group]:
@@ -226,8 +212,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        for client in self._to_flush():
-            if job := self._job_on(client):
+        for client in self._pusher.to_flush():
+            if job := self._pusher.job_on(client):
                 job.drain()
             else:
                 client.flush([it for it in self.tables if it.client is client])
@@ -238,7 +224,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
-        for client in self._to_flush():
+        for client in self._pusher.to_flush():
             client.flush([it for it in self.tables if it.client is client])
 
     def join_hook(self, **options: Any) -> JoinHook:
@@ -265,11 +251,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return object.__new__, (_Copy,), self.__getstate__()
-
-    def _to_flush(self) -> list[Client]:
-        """A closed client raises, so it comes last, and not at all if its tables were only read."""
-        needed = self._trained_clients | {self._client}
-        return sorted((it for it in self._clients if it in needed or not it.closed), key=lambda it: it.closed)
 
     def _join_job(self, synchronous: bool, all_rows: list[Bank]) -> None:
         trainer, first_step = self._trainer, max(it.first_step for it in self._banks)
@@ -300,7 +281,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _step_eagerly(self, closure: Callable[[], Any] | None) -> Any:
         failed = self._failed if self._failed and not closure and self._failed.is_being_repeated() else None
-        self._failed, self._has_pushed = None, False
+        self._failed, self._pusher.has_pushed = None, False
         step_rows, dense = partial(self._step_rows, failed), self.dense
         step = Step(self, dense, lambda _rule: step_rows()) if dense else None
         if not (dense and step and step.gates):
@@ -314,7 +295,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 result = dense.step(closure) if closure else dense.step()
             finally:
                 step.end()
-            if not (self._has_pushed or self._begin_rows_step()):
+            if not (self._pusher.has_pushed or self._begin_rows_step()):
                 # It has skipped this step for the tables that it holds. Other ranks may not have.
                 self._push(skipped={it.source.bank for it in tables_in(dense.param_groups)})
         if dense:
@@ -327,13 +308,27 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if failed:
             failed.put_gradients_back()
         try:
-            self._has_pushed = self._begin_rows_step()
-            if not self._has_pushed:
+            self._pusher.has_pushed = self._begin_rows_step()
+            if not self._pusher.has_pushed:
                 self._push()
         except Error:
             if self.dense and not self._early:
                 self._failed = FailedStep([it for group in self.param_groups for it in group["params"]])
             raise
+
+    def _push(self, skipped: Collection[Bank] = ()) -> None:
+        if not self._membership and Ranks(self._ranks.group).size > 1:
+            raise RuntimeError(
+                "this optimizer was made before init_process_group(), so the ranks have declared no job. "
+                "Make it afterwards."
+            )
+        pending, present = self._pusher.pending(skipped)
+        unscale_as_asked(self, pending)
+        if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
+            return self._pusher.skip(present)
+        banks = [it.bank for it in pending if it is not it.bank.due and len(it.values)]
+        self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
+        self._pusher.push(pending, present, self._rates())
 
     def _release_gradients(self, dense: torch.optim.Optimizer) -> None:
         """Both steps are over, also for the tables that the rule of ``dense`` has not seen on this rank."""
@@ -355,7 +350,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if not self._early:
             return False
         is_scaled = hasattr(self, "found_inf")  # GradScaler sets it for the length of the call.
-        has_pushed = self._early.end_step(is_scaled, self._client._options["timeout"])
+        has_pushed = self._early.end_step(is_scaled, self._pusher.client._options["timeout"])
         if self._trainer.exchange and self._early.finds_nan():
             self._early.refuse_step(has_pushed)
             raise ValueError(UNSOUND + (ROWS_HAVE_STEPPED if has_pushed else ""))
@@ -374,16 +369,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     @torch.no_grad()
     def _cast_vote(self, is_dense_finite: bool) -> None:
         """Under ``in_backward``: tells the others whether the tables would take this rank's gradients."""
-        is_sound = is_dense_finite and self._is_sound(self._pending()[0])
+        is_sound = is_dense_finite and self._pusher.is_sound(self._pusher.pending()[0])
         self._trainer.vote.cast(is_sound, in_join=self._join_config.enable)
-
-    def _is_sound(self, sources: list[Sparse]) -> bool:
-        values = [it.values for it in self._by_table(sources).values()]
-        sizes = [it.to(self.join_device) for it in largest_of(values)] if values else []
-        return not sizes or bool(torch.stack(sizes).amax() <= self._limit())
-
-    def _limit(self) -> float:
-        return _LARGEST_GRADIENT / (1 if self._trainer.average else self._ranks.size)
 
     def _rate_groups(self) -> list[Group]:
         """The group from which each table takes its rate."""
@@ -404,126 +391,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             groups = self._rate_groups()
             tables = {id(it.weight()): [groups[number] for number in self._numbers[it]] for it in banks}
             self._settings.check(dense, tables)
-
-    def _pending(self) -> tuple[list[Sparse], list[Sparse]]:
-        """The gradients that this step is to push, and those that the weights have now."""
-        held = set(tables_in(self.dense.param_groups)) if self.dense else ()
-        pending, present = [it.due for it in self._banks if it.due], []
-        for weight in self._weights:
-            if source := gradient_of(weight):
-                present.append(source)
-                if source.stage is Stage.FRESH or (source.stage is Stage.SPENT and weight in held):
-                    pending.append(source)
-        return pending, present
-
-    def _by_table(self, sources: Sequence[Sparse]) -> dict[int, Sparse]:
-        """Sums the gradients by table and row. Adagrad, Adam and norms are not linear, so they need that."""
-        terms: dict[int, list[Sparse]] = {}
-        for source in sources:
-            for number, (batch, values) in zip(self._numbers[source.bank], source.by_table(), strict=True):
-                if len(batch):
-                    terms.setdefault(number, []).append(Sparse(source.bank, (batch,), values))
-        return {number: total(terms[number]) for number in sorted(terms)}
-
-    def _zeros_for_all_rows(self, bank: Bank) -> Sparse:
-        """No rule moves a row of zeros that never has a gradient, so an unstored padding is left out."""
-        key = bank.height, next((it.padding_idx for it in bank.modules if it._has_unstored_padding), None)
-        if (batch := self._every_row.get(key)) is None:
-            ids = np.arange(bank.height)
-            batch = self._every_row[key] = Batch(ids[ids != key[1]])
-        zeros = torch.zeros(len(batch), bank.shape[1], dtype=torch.float32, device=bank.weight().device)
-        return Sparse(bank, (batch,), zeros)
-
-    def _push(self, skipped: Collection[Bank] = ()) -> None:
-        if not self._membership and Ranks(self._ranks.group).size > 1:
-            raise RuntimeError(
-                "this optimizer was made before init_process_group(), so the ranks have declared no job. "
-                "Make it afterwards."
-            )
-        pending, present = ([it for it in its if it.bank not in skipped] for its in self._pending())
-        unscale_as_asked(self, pending)
-        if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
-            # A `GradScaler` skips this step. Other ranks may have had no overflow, and would wait for it.
-            return self._send([], present, Stage.USED_UP)
-        banks = [it.bank for it in pending if it is not it.bank.due and len(it.values)]
-        self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
-        for module in self._table_modules:
-            module._follow_fsdp()
-        if self._trainer.needs_vote() and not self._has_agreed:
-            self._has_agreed = self._trainer.all_agree(self._is_sound(pending))
-            if not self._has_agreed:
-                raise ValueError(UNSOUND)
-        # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
-        stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
-        self._send(pending + [self._zeros_for_all_rows(it) for it in stepped], present, Stage.PUSHED)
-
-    def _send(self, sources: list[Sparse], present: list[Sparse], stage: Stage) -> None:
-        """Takes the rows' step on ``sources``, which brings the ``present`` gradients to ``stage``."""
-        by_table, all_rates, divisor = self._by_table(sources), self._rates(), self._trainer.divisor()
-        tables, rates = [self.tables[it] for it in by_table], [all_rates[it] for it in by_table]
-        self._client = _only_client(tables) or self._client
-        matrices = [it.values for it in by_table.values()]
-        # What DDP has told all ranks about these gradients shares their copy from the device.
-        if sizes := [it.largest.to(self.join_device) for it in sources if it.largest is not None]:
-            matrices.append(torch.stack(sizes).view(-1, 1))
-        arrays = download([it if it.dtype is torch.float32 else it.float() for it in matrices], divisor)
-        if sizes and not np.abs(arrays.pop()).max() * divisor <= self._limit() and not self._early:
-            raise ValueError(UNSOUND)
-
-        self._rows_state.before_push(list(dict.fromkeys(it.bank for it in sources if len(it.values))))
-        self._trained_clients.update(it.client for it in tables)
-        for module in self._table_modules:
-            module._calls.forget()
-        batches = [it.batches[0] for it in by_table.values()]
-        updates = TrackedUpdates(list(zip(tables, batches, arrays, strict=True)))
-        stages = [(it, self._next_stage(it, stage)) for it in present]
-        job = self._job_on(self._client)
-        handovers = job._native.handovers() if job else 0
-        try:
-            if job:
-                job.step(updates, lr=rates)
-            elif updates:
-                self._client.update_many(updates, lr=rates)
-            self._note_push(stages)
-        except BaseException:
-            # A signal handler may raise after they were taken.
-            if updates.receipts or (job and job._native.handovers() != handovers):
-                self._note_push(stages)
-            raise
-
-    def _next_stage(self, source: Sparse, stage: Stage) -> Stage:
-        if source.stage is Stage.SPENT:
-            return stage if self.dense else Stage.PASSED_BY
-        if source.stage is Stage.SET_ASIDE:
-            return Stage.SPENT
-        return stage if source.stage is Stage.FRESH else source.stage
-
-    def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
-        self._has_pushed, self._has_agreed = True, False
-        for bank in self._banks:
-            bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
-            bank.era += bank.is_under_fsdp
-            if bank.trainer:
-                bank.trainer.has_stepped = True
-        for source, stage in stages:
-            source.stage = stage
-            if stage is Stage.PUSHED and not (self.dense or self._early):
-                source.bank.pushed = ref(source)
-
-    def _job_on(self, client: Client) -> Job | None:
-        if self._membership:
-            return self._membership.open_job()
-        return next((table.job for table in self.tables if table.client is client and table.job), None)
-
-
-def _only_client(tables: Iterable[Table]) -> Client | None:
-    clients = {table.client for table in tables}
-    if len(clients) > 1:
-        raise ValueError(
-            "the model's tables belong to several clients, so a step that failed could have reached some and "
-            "not the others. Open them all on one client, or make an Optimizer for each client's modules."
-        )
-    return next(iter(clients), None)
 
 
 class _Copy(torch.optim.Optimizer):

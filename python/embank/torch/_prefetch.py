@@ -12,17 +12,10 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from embank import Job
+from embank.torch._calls import MAX_BATCHES_AHEAD, Request, Watch, announce, expect_calls
 from embank.torch._guess import Guesser
 from embank.torch._lookup import Call, key_of
-from embank.torch._table_module import (
-    MAX_BATCHES_AHEAD,
-    Request,
-    TableModule,
-    Watch,
-    announce,
-    expect_calls,
-    table_modules,
-)
+from embank.torch._table_module import TableModule, table_modules
 from embank.torch._untouched import Untouched
 
 T = TypeVar("T")
