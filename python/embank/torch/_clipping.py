@@ -60,7 +60,7 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
         norm: Tensor = gather(nn.utils.get_total_norm(gradients), keep=True)
         return norm.to(device, torch.float32).square()
 
-    by_table = sparse._by_table([it for it in sources if it.stage is not Stage.USED_UP])
+    by_table = sparse._pusher.by_table([it for it in sources if it.stage is not Stage.USED_UP])
     rows = [(sparse.tables[number].name, it.batches[0], it.values) for number, it in by_table.items()]
     if exchange := trainer.exchange:
         Join.notify_join_context(sparse)

@@ -127,11 +127,11 @@ class Converted(TableModule):
             )
 
 
-class ConvertedEmbedding(Converted, Embedding, nn.Embedding):  # type: ignore[misc,override]
+class ConvertedEmbedding(Converted, Embedding, nn.Embedding):  # type: ignore[override]
     pass
 
 
-class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: ignore[misc,override]
+class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: ignore[override]
     pass
 
 

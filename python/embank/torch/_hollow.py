@@ -91,7 +91,7 @@ class Hollow(Tensor):
     def share_memory_(self) -> Hollow:
         return self
 
-    def __repr__(self, *, tensor_contents: Any = None) -> str:
+    def __repr__(self, *, tensor_contents: Any = None) -> str:  # type: ignore[override]
         return f"{type(self).__name__}({self.source.names}, size={tuple(self.shape)})"
 
     def _set_data(self, value: Tensor) -> None:

@@ -171,7 +171,7 @@ class Pusher:
     def to_flush(self) -> list[Client]:
         """A closed client raises, so it comes last, and not at all if its tables were only read."""
         needed = self._trained_clients | {self.client}
-        return sorted((it for it in self.clients if it in needed or not it.closed), key=lambda it: it.closed)
+        return sorted((it for it in self._clients if it in needed or not it.closed), key=lambda it: it.closed)
 
 
 def _only_client(tables: Iterable[Table]) -> Client | None:

@@ -271,7 +271,8 @@ def _copy(_op: Any, args: Any, kwargs: Options) -> Any:
         return it.copy(dtype, device)
     if (parameter := it.source.bank.weight()) is not None:
         parameter.expect_dense_gradient()
-    return snapshot(it.alias(it.source.bank.shape)).view(it.shape).to(device, dtype)
+    whole: Any = it.alias(it.source.bank.shape)
+    return snapshot(whole).view(it.shape).to(device, dtype)
 
 
 def _copy_into(_op: Any, args: Any, _kwargs: Options) -> Any:
