@@ -238,7 +238,9 @@ def test_local_sgd(run):
 @needs_rows_in_the_state_dict
 def test_average_parameters_after_unequal_loads(run):
     run.start(order=None)
-    for seed in range(run.rank + 1, 0, -1):
-        run.model.load_state_dict(Model(seed).state_dict())
-    dist.barrier()
+    # One after the other, since loads of different rows at the same time raise `Conflict`.
+    for seed in range(1, dist.get_world_size() + 1):
+        if seed <= run.rank + 1:
+            run.model.load_state_dict(Model(seed).state_dict())
+        dist.barrier()
     average_parameters(run)
