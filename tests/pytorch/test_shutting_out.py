@@ -646,7 +646,9 @@ def test_an_idle_trainer_is_shut_out_of_its_save_and_next_job(client, tmp_path, 
             load(model, 10)
         with shut_out() if loader == "another" else ExitStack():
             save(tmp_path, {"model": models[0]})
-        assert list(pool.map(train_again, range(2))) == [loader == "another", False]
+        # A cache reports a refusal to all of its trainers.
+        told = [True, shares_cache] if loader == "another" else [False, False]
+        assert list(pool.map(train_again, range(2))) == told
     assert values(client) == {10 if loader == "another" else 11}
 
 

@@ -256,7 +256,7 @@ def _differences(bank: Bank, rows: Tensor) -> tuple[NDArray[Any], NDArray[Any]]:
         raise RowsMismatch(
             f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "
             "leave as they are now. Keep such a model with embank.torch.save and resume, or call "
-            f"restore_tables first. To set these rows and keep the others, use table.overwrite. {_DENSE_ALONE}"
+            f"restore_tables first. To set these rows alone, use table.overwrite. {_DENSE_ALONE}"
         )
     if not rows[ids].isfinite().all():
         raise RowsMismatch(f"the state dict has NaN or infinity for {table.name!r}, which no table takes")

@@ -27,7 +27,7 @@ class TableRecord:
     """What this job has done to a table. All the handles that one client has of it share this."""
 
     is_own: bool | None = None
-    """Whether the job has changed the rows, in this process or before a save. ``None`` until that is known."""
+    """Whether the job has changed the rows, in this process or before a save. ``None`` if not known."""
     is_spared: bool = False
     """Whether a roll-back was told that the table is another job's. Loads then leave it alone too."""
     named: set[str] = field(default_factory=set)

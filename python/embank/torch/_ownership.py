@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any
 
-from embank import Client, Moment, Table
+from embank import Client, Moment
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch, is_accepting
@@ -23,7 +23,7 @@ class Notes:
 
     moments: dict[str, str]
     aliases: list[str]
-    """The moments that state dicts had named since the last step. Lightning takes its own before the drain."""
+    """The moments that state dicts had named since the last step, as Lightning's do before the drain."""
     trained: list[str]
     to_be_trained: list[str]
     """Those of optimizers that had yet to take a step."""

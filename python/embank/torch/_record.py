@@ -24,7 +24,7 @@ class BankRecord:
     check: Callable[[Bank], None] | None = None
     """Has to pass before the rows are used again."""
     state: object = None
-    """Stands for the rows' optimizer state. There is none before the first step, and a reset makes a new one."""
+    """Stands for the rows' optimizer state. The first step makes one, and each reset another."""
     has_had_gradient: bool = False
     was_trainable: bool = False
     """Whether it was not frozen when an optimizer was made. Unlike gradients, that is alike on all ranks."""

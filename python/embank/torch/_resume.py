@@ -153,7 +153,7 @@ class _Resuming:
                 self._check_loaded()
 
     def _finish(self) -> None:
-        """An object that copied or set rows in its load, as to keep the best model, loads again beside them."""
+        """An object that copied or set rows in its load, as to keep the best model, loads again now."""
         for bank in self._visit.banks:
             bank.saved.awaited = bank.saved.check = None
         self._visit.moment_of = None
@@ -215,8 +215,8 @@ class _Resuming:
                         f"the save belongs with {describe(saved.get(name, _migration.UNNAMED))} in the table "
                         f"{name!r}. That has {describe(str(now))}, which are older, or another run's, or "
                         "which load_state_dict() or overwrite() has set since. Resume with "
-                        'tables="roll back" to bring the saved rows back. If these rows do continue the saved '
-                        f"ones, {_ACCEPT}"
+                        'tables="roll back" to bring the saved rows back. If these rows do continue the '
+                        f"saved ones, {_ACCEPT}"
                     )
             return ahead
 

@@ -1,8 +1,8 @@
 """The rows' optimizer state, such as Adagrad's sums, belongs to the optimizer that made it.
 
-A program that opens a table gets that state with the rows, and its first optimizer goes on from there. A later
-one resets it, as a new optimizer in PyTorch has none. Only a checkpoint carries it, so an optimizer's state
-dict names its moment. That is checked at the next step and not at the load, since
+A program that opens a table gets that state with the rows, and its first optimizer goes on from there. A
+later one resets it, as a new optimizer in PyTorch has none. Only a checkpoint carries it, so an optimizer's
+state dict names its moment. That is checked at the next step and not at the load, since
 ``torch.distributed.checkpoint`` loads the optimizer before the tables can be restored.
 """
 
@@ -135,7 +135,7 @@ class RowsState:
             after(optimizer)
 
     def _labels(self, tables: Sequence[Table]) -> list[str]:
-        """They get no key of their own, since ``torch.distributed.checkpoint`` needs all keys in old files."""
+        """With a key of their own, ``torch.distributed.checkpoint`` would refuse earlier files."""
         to_reset = {it.name for it in self._inherited(filter(self._was_trained_here, self._banks))}
         labels = []
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
@@ -218,7 +218,7 @@ class RowsState:
                 _enforce_load(bank)
 
     def _begin_steps(self) -> None:
-        """Trainers that step together reset all of their tables now. One alone waits for each one's gradient."""
+        """Trainers that step together reset all their tables now. One alone waits for each gradient."""
         _warn_of_dense_state(self._dense, self._banks)
         membership, inherited = self._membership, self._inherited(self._banks)
         job = membership.open_job() if membership else next((it.job for it in _with_state(self._banks)), None)

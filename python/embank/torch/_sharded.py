@@ -89,7 +89,7 @@ def consolidate(stateful: Any, ranks: Ranks) -> bool:
 
 
 def shard_for(target: Any, saved: Any, present: Any) -> Any:
-    """``saved``, a whole state dict, sharded as the ``present`` one of ``target``. Every rank must call it."""
+    """``saved``, a whole state dict, sharded as ``target``'s ``present`` one. Every rank must call it."""
     if not isinstance(target, Optimizer):
         return _shard_like(saved, present)
     # A new optimizer has no state yet, but each of its tensors will be sharded as its parameter is.

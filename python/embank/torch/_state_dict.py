@@ -102,7 +102,7 @@ class Visit:
     A checkpoint holds the rows meanwhile, so nothing reads or writes them.
     """
 
-    moment_of: Callable[[Table], str] | None = lambda _: UNKNOWN  # noqa: E731
+    moment_of: Callable[[Table], str] | None = lambda _: UNKNOWN
     """What copies are to name. ``None`` once the rows are back, and can be copied."""
     is_resuming: bool = False
     may_be_ahead: bool = False

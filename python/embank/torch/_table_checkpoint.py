@@ -151,8 +151,8 @@ class RollBack:
         found, moments = ranks.on_first(lambda: find_checkpoint(saved)) or ({}, {})
         if missing := [it for it in names if it not in found]:
             raise RowsMismatch(
-                f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them as "
-                f"they were saved: it has {sorted(found)}."
+                f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them "
+                f"as they were saved: it has {sorted(found)}."
             )
         own, is_told = notes.own(banks, trains, ranks), trains is not None
         wanted = self._moments = {it: moments[it] for it in names}
