@@ -124,10 +124,11 @@ def test_a_penalty_over_parameters(run):
 
 
 LOADS = {
-    "assign .data": lambda it: setattr(it.weight, "data", torch.ones(ROWS, DIM)),
+    "copy_": lambda it: it.weight.data.copy_(torch.ones(ROWS, DIM)),
     "write into a state dict": lambda it: it.state_dict()["weight"].copy_(torch.ones(ROWS, DIM)),
 }
 WRITES = {
+    "assign .data": lambda it: setattr(it.weight, "data", torch.ones(ROWS, DIM)),
     "assign the weight": lambda it: setattr(it, "weight", nn.Parameter(torch.ones(ROWS, DIM))),
     "nn.init": lambda it: nn.init.ones_(it.weight),
     "clamp": lambda it: it.weight.data.clamp_(-1, 1),
@@ -148,7 +149,22 @@ def test_write_to_the_weight(run, write):
     WRITES[write](run.start().model.users)
 
 
-@needs_small_tables
+@refused
+def test_swap_an_average_in_and_out(run):
+    """Assigning `.data` leaves the old values in `kept`, so it cannot be a load."""
+    for parameter in run.start().model.parameters():
+        kept, parameter.data = parameter.data, torch.ones(parameter.shape)
+        parameter.data = kept
+
+
+@refused
+def test_tie_two_tables_through_their_data(run):
+    model = run.start().model
+    model.items.weight.data = model.users.weight.data
+    run.train()
+
+
+@refused
 def test_vector_to_parameters(run):
     vector = nn.utils.parameters_to_vector(run.start().model.parameters()).detach()
     nn.utils.vector_to_parameters(vector / 2, run.model.parameters())
