@@ -46,7 +46,7 @@ def test_a_module_that_is_unfrozen_later_is_trained_from_then_on(make_table):
 def test_a_gradient_that_comes_after_the_push_raises_and_is_kept(make_table):
     model = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
     sparse, ids = Optimizer(model, in_backward=True), torch.tensor([3])
-    model[0].load_state_dict(model[0].state_dict(), assign=True)
+    model[0].double()
     (model[0](ids) * model[1](ids)).sum().backward()
     with pytest.raises(RuntimeError, match="after the push"):
         sparse.step()

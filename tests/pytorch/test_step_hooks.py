@@ -505,6 +505,7 @@ def test_rows_that_a_wrapper_does_not_hold_step_even_if_it_never_comes_to_its_in
 
 @pytest.mark.parametrize("has_new_gradient", [False, True])
 def test_the_rows_step_twice_if_a_subclass_applies_its_rule_twice(twins, has_new_gradient):
+    @torch.enable_grad()
     def first_half(it, dense):
         torch.optim.SGD.step(dense)
         if has_new_gradient:

@@ -560,7 +560,14 @@ def set_gradients_aside_in_a_callback(client):
 
 
 def zero_grad_before_ddp_fills_the_gradients(client):
-    job, queue = Job(client), torch.autograd.Variable._execution_engine.queue_callback
+    """DDP does not fill a table's again, as for any parameter that it ignores."""
+
+    def wrap(model):
+        if not client:
+            model._ddp_params_and_buffers_to_ignore = [f"{it}.weight" for it in ("users", "items", "biases")]
+        return DistributedDataParallel(model)
+
+    job, queue = Job(client, wrap), torch.autograd.Variable._execution_engine.queue_callback
     loss = job.loss()
     loss.register_hook(lambda _: queue(lambda: job.model.zero_grad(set_to_none=False)))
     loss.backward()

@@ -518,8 +518,8 @@ def test_what_asks_no_subclass_can_train_but_neither_write_nor_take_the_memory(c
         nn.Embedding(ROWS, 4).weight.data = weight
     torch.tensor(weight).zero_()
     assert (weight.layout, weight.is_sparse, weight.is_leaf) == (torch.strided, False, True)
-    with pytest.raises(embank.torch.WeightError, match="too large"):
-        torch.tensor(convert(nn.Embedding(10**12, 4, device="meta"), client, prefix="large").weight)
+    with pytest.raises(embank.torch.WeightError, match="too many"):
+        torch.tensor(convert(nn.Embedding(10**12, 4, device="meta"), client, prefix="large").weight).sum()
 
 
 @pytest.mark.parametrize("is_trained", [False, True])

@@ -186,6 +186,11 @@ class Rows(Hollow):
         source.stage = Stage.FRESH
         return self
 
+    def _set_data(self, value: Tensor) -> None:
+        """As in PyTorch, earlier aliases keep the old value."""
+        self.source.before_write()
+        self.source = as_rows(self, value.detach()).source
+
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
         return self.detach().clone()
 

@@ -95,7 +95,7 @@ class Hollow(Tensor):
         return f"{type(self).__name__}({self.source.names}, size={tuple(self.shape)})"
 
     def _set_data(self, value: Tensor) -> None:
-        self.detach().copy_(value.detach())
+        raise WeightError(f"{self!r} has no memory that could be replaced. Use copy_(). {LEAVE_IT_OUT}")
 
     data = property(Tensor.data.__get__, lambda self, value: self._set_data(value))  # type: ignore[attr-defined]
 

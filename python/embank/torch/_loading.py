@@ -65,11 +65,14 @@ def load_module(module: TableModule, state: dict[str, Any], prefix: str, metadat
     """A module's ``_load_from_state_dict``. PyTorch's own reports the keys, and would wrap our errors."""
     _refit(module, state, prefix)
     loads = _gathered.of_module = Loads()
-    try:
+    swaps = torch.__future__.get_swap_module_params_on_conversion()
+    try:  # A weight can only be copied into.
+        torch.__future__.set_swap_module_params_on_conversion(False)
         options = metadata | {"assign_to_params_buffers": False}
         nn.Module._load_from_state_dict(module, state, prefix, options, *rest)
     finally:
         _gathered.of_module = None
+        torch.__future__.set_swap_module_params_on_conversion(swaps)
     if _gathered.of_model and _gathered.of_model[0] is rest[1]:
         _gathered.of_model[2].update(loads)
     else:

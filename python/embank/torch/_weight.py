@@ -104,8 +104,10 @@ class Weight(Hollow):
         return vars(self).setdefault("_copy", rows).copy_(rows)
 
     def _set_data(self, value: Tensor) -> None:
-        super()._set_data(value)
-        self.source.bank.era += 1  # In PyTorch, earlier state dicts would keep the old memory.
+        """In PyTorch this gives the parameter other memory, and aliases keep the old. Rows cannot do that."""
+        bank = self.source.bank
+        if not (bank.is_copy or (type(value) is Weight and value.source.bank is bank)):
+            raise cannot_write(bank)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:
