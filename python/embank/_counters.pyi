@@ -49,7 +49,8 @@ class Counters:
     evictions: int
     """Rows dropped to make room for others."""
     foreign_writes: int
-    """How often a shard showed that someone else had written the table. A free-running job cannot tell."""
+    """How often a shard said that someone outside this client or its job had written the table since it was
+    read."""
     oversized_rounds: int
     """How often a host of a job had more gradients for one shard than its share of a round. The excess may
     have taken an optimizer step of its own."""
