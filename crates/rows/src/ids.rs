@@ -34,37 +34,37 @@ macro_rules! number {
 number! {
     /// How many optimizer steps a row has taken on its shard. A row that was never written is at 0.
     ///
-    /// Once a table has lost rows, all ids that have no row are at the start of a later *generation*, and new rows go
+    /// Once a table has lost rows, all ids that have no row are at the start of a later *era*, and new rows go
     /// on from there. So no id's version falls.
     #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
     Version(u64)
 }
 
 impl Version {
-    /// A generation has this many versions. A row that outgrows it goes on into the next.
-    const GENERATION: u64 = 1 << 36;
+    /// An era has this many versions. A row that outgrows it goes on into the next.
+    const ERA: u64 = 1 << 36;
 
     /// How many steps the row has taken since it was made, if those are fewer than 68 billion.
     #[inline]
     pub fn age(self) -> u64 {
-        self.0 % Self::GENERATION
+        self.0 % Self::ERA
     }
 
-    /// Which generation it is in, from 0.
+    /// Which era it is in, from 0.
     #[inline]
-    pub fn generation(self) -> u64 {
-        self.0 / Self::GENERATION
+    pub fn era(self) -> u64 {
+        self.0 / Self::ERA
     }
 
-    /// The version of this `age` in that `generation`.
+    /// The version of this `age` in that `era`.
     #[inline]
-    pub fn new(generation: u64, age: u64) -> Self {
-        Self(generation.wrapping_mul(Self::GENERATION).wrapping_add(age))
+    pub fn new(era: u64, age: u64) -> Self {
+        Self(era.wrapping_mul(Self::ERA).wrapping_add(age))
     }
 
-    /// The start of the next generation, unless this is the last of the 268 million.
-    pub fn next_generation(self) -> Option<Self> {
-        (self.0 - self.age()).checked_add(Self::GENERATION).map(Self)
+    /// The start of the next era, unless this is the last of the 268 million.
+    pub fn next_era(self) -> Option<Self> {
+        (self.0 - self.age()).checked_add(Self::ERA).map(Self)
     }
 }
 

@@ -132,7 +132,7 @@ impl Shard {
     }
 
     pub(crate) fn check_removal(&self, id: TableId) -> Result<(), Refusal> {
-        let next = self.table(id.owner())?.1.push_stats.version_bound.next_generation();
+        let next = self.table(id.owner())?.1.push_stats.version_bound.next_era();
         next.map(drop)
             .ok_or_else(|| invalid("the table has used up its versions, so no more rows can be removed"))
     }

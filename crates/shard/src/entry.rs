@@ -37,7 +37,7 @@ pub enum LogEntry {
     /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
-    /// version of a later generation. Expired rows were older than their `ttl` at the position `cut`.
+    /// version of a later era. Expired rows were older than their `ttl` at the position `cut`.
     Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
     /// One optimizer step for each row, on the sum of many hosts' gradients.
     Round(Round),

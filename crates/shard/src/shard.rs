@@ -359,7 +359,7 @@ impl Shard {
         if listed.retention.has_admission() {
             if was_in_use && !table.retention.has_admission() {
                 // Solo hosts may have stepped their copies of rows that will now not be admitted.
-                table.begin_generation();
+                table.begin_era();
             }
             self.add_candidates(listed.id);
         }
@@ -435,7 +435,7 @@ impl Shard {
     pub(crate) fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
         // Forgetting candidates changes no row, but it does change how the table trains. So hosts hear of it too.
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
-        let Some(()) = owner.begin_generation() else { return };
+        let Some(()) = owner.begin_era() else { return };
         if !id.is_candidates() {
             owner.push_stats.retention.add_removed(cause, ids.len());
         }

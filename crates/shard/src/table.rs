@@ -89,7 +89,7 @@ pub(crate) struct ShardTable {
     pub retention: Retention,
     pub push_stats: PushStats,
     pub rows: RowStore,
-    /// The sum of the rows' versions, each counted from the start of its generation.
+    /// The sum of the rows' versions, each counted from the start of its era.
     pub versions: u64,
     pub removed: RemovedIds,
     /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.

@@ -25,26 +25,26 @@ pub struct WantedRow {
 const WANTS_STATE: u8 = 1;
 const HOLDS_COPY: u8 = 2;
 const IS_KEPT: u8 = 4;
-/// In a question and in an answer. As one number, the version of a later generation would take at least six bytes.
-const HAS_GENERATION: u8 = 128;
+/// In a question and in an answer. As one number, the version of a later era would take at least six bytes.
+const HAS_ERA: u8 = 128;
 
 #[inline]
-fn generation_flag(version: Version) -> u8 {
-    HAS_GENERATION * u8::from(version.generation() > 0)
+fn era_flag(version: Version) -> u8 {
+    HAS_ERA * u8::from(version.era() > 0)
 }
 
 #[inline]
 fn put_version(counts: &mut Vec<u8>, version: Version) {
     columns::put(counts, version.age());
-    if version.generation() > 0 {
-        columns::put(counts, version.generation());
+    if version.era() > 0 {
+        columns::put(counts, version.era());
     }
 }
 
 #[inline]
 fn take_version(counts: &mut &[u8], flags: u8) -> Option<Version> {
     let age = columns::take(counts)?;
-    Some(Version::new(if flags & HAS_GENERATION == 0 { 0 } else { columns::take(counts)? }, age))
+    Some(Version::new(if flags & HAS_ERA == 0 { 0 } else { columns::take(counts)? }, age))
 }
 
 /// The rows that a read asks for.
@@ -127,7 +127,7 @@ impl WantedRowsBuilder {
     pub fn add(&mut self, WantedRow { id, held, with_state, is_kept }: WantedRow) {
         self.ids.extend_from_slice(&id.0.to_le_bytes());
         let flags = (WANTS_STATE * u8::from(with_state)) | (IS_KEPT * u8::from(is_kept));
-        self.counts.push(flags | held.map_or(0, |version| HOLDS_COPY | generation_flag(version)));
+        self.counts.push(flags | held.map_or(0, |version| HOLDS_COPY | era_flag(version)));
         held.inspect(|&version| put_version(&mut self.counts, version));
     }
 
@@ -319,7 +319,7 @@ impl FoundRowsBuilder {
         self.begin_row(
             ROW | (HAS_STATE * u8::from(!state.is_empty()))
                 | (IS_CHANGE * u8::from(is_change))
-                | generation_flag(version),
+                | era_flag(version),
             lease,
         );
         put_version(&mut self.counts, version);

@@ -425,7 +425,7 @@ impl Oracle {
         }
     }
 
-    /// How many of a worker's updates to a row were acknowledged before the generation of this `version` began.
+    /// How many of a worker's updates to a row were acknowledged before the era of this `version` began.
     fn in_earlier_lives(&self, table: TableId, id: RowId, worker: usize, version: Version) -> u64 {
         let (row, first) = (self.rows.get(&(table, id)), Version(version.0 - version.age()));
         let acks = row.into_iter().flat_map(|row| row.acknowledged.iter().zip(&row.acknowledged_at));

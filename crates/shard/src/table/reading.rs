@@ -95,7 +95,7 @@ impl ShardTable {
                         _ => precision.serving(calendar.samples_served(usage, lease)),
                     };
                     let state = if with_state { state } else { &[] };
-                    // Not the whole version: a restore does not keep the generation in which new rows begin.
+                    // Not the whole version: a restore does not keep the era in which new rows begin.
                     let noise = mix(id.0 ^ mix(version.age()));
                     found.row((id, version), lease, values, state, precision, noise);
                 }

@@ -81,9 +81,9 @@ impl ShardTable {
     }
 
     /// Puts all ids that have no row above any version that the table has had, unless it has no versions left.
-    pub fn begin_generation(&mut self) -> Option<()> {
+    pub fn begin_era(&mut self) -> Option<()> {
         let stats = &mut self.push_stats;
-        stats.first_version = stats.version_bound.next_generation()?;
+        stats.first_version = stats.version_bound.next_era()?;
         stats.version_bound = stats.first_version;
         planted!(Bug::CopyOutlivesRow, return Some(()));
         // So every copy of the table's rows is checked before its next use.

@@ -448,7 +448,7 @@ fn under_a_limit_no_fixed_lease_covers_more_steps_than_its_row_has_had_occurrenc
 }
 
 #[test]
-fn a_row_is_rounded_alike_in_whichever_generation_it_began() {
+fn a_row_is_rounded_alike_in_whichever_era_it_began() {
     let served = |is_turned_on_late: bool| {
         let mut logged = Logged::new(config(), SGD, Staleness::default());
         if is_turned_on_late {
