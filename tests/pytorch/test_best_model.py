@@ -123,12 +123,12 @@ def test_a_deep_copy_cannot_overwrite_the_rows_that_it_shares(model):
         twin.load_state_dict(Model(seed=1).state_dict())
 
 
-def test_a_larger_table_warns_at_its_first_state_dict_but_not_in_a_save(client, tmp_path):
+def test_a_larger_table_warns_at_the_first_copy_of_its_state_dict_but_not_in_a_save(client, tmp_path):
     model = convert(nn.Sequential(nn.Embedding(ROWS, 4)), client, optimizer=ADAGRAD, small_table_bytes=ROWS)
     embank.torch.save(tmp_path, {"model": model})
     with pytest.warns(RuntimeWarning, match=r"too large.*embank\.torch\.save"):
-        state = model.state_dict()
-    assert "0.weight" not in model.state_dict()
+        state = copy.deepcopy(model.state_dict())
+    assert list(copy.deepcopy(model.state_dict())) == ["0.weight"]
     model(IDS).sum().backward()
     Optimizer(model).step()
     with pytest.raises(embank.torch.RowsMismatch):
@@ -137,7 +137,7 @@ def test_a_larger_table_warns_at_its_first_state_dict_but_not_in_a_save(client, 
 
 def test_a_save_does_not_hold_the_rows_twice(model, tmp_path):
     embank.torch.save(tmp_path, {"model": model})
-    assert "users.weight" not in torch.load(tmp_path / "dense.pt")["stateful"]["model"]
+    assert model.users.weight.detach().numpy().tobytes() not in (tmp_path / "dense.pt").read_bytes()
 
 
 def exactly(table, rank):
@@ -261,13 +261,13 @@ def with_these_tables(names, table, rank):
     optimizer.drain()
     stats = [it.table.stats() for it in model.values()]
     harms = sum(it.foreign_writes + it.updates_refused for it in stats)
-    return all(served), harms, len(model._load_state_dict_post_hooks)
+    return all(served), harms
 
 
 @pytest.mark.parametrize("names", [("a", "cba", "bc"), ("bca", "a", "cb")])
 def test_the_first_ranks_rows_count_if_ranks_share_different_numbers_of_tables(client, tmp_path, names):
     found = on_ranks(3, partial(with_these_tables, names), client.table("unused", 1), tmp_path)
-    assert found == [(True, 0, 0)] * 3
+    assert found == [(True, 0)] * 3
 
 
 def with_a_load_that_the_last_rank_misses(table, rank):
@@ -296,14 +296,14 @@ def test_ranks_that_share_different_numbers_of_tables_do_not_hang_if_one_does_no
 @pytest.mark.parametrize("names", [("a", "a", "z"), ("z", "ba", "ay")])
 def test_ranks_load_a_shared_table_beside_a_rank_that_shares_none(client, tmp_path, names):
     found = on_ranks(3, partial(with_these_tables, names), client.table("unused", 1), tmp_path)
-    assert found == [(True, 0, 0)] * 3
+    assert found == [(True, 0)] * 3
 
 
 def with_a_first_rank_that_shares_and_loads_nothing(table, rank):
     model = nn.ModuleDict({"shared" if rank else "own": nn.Embedding(ROWS, 4)})
     optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
     if rank:
-        with pytest.raises(embank.torch.RowsMismatch, match="no finite rows"):  # Only rank 1 looks.
+        with pytest.raises(embank.torch.RowsMismatch, match="NaN or infinity"):  # Only rank 1 looks.
             model.load_state_dict({"shared.weight": torch.full((ROWS, 4), torch.nan)})
         model.load_state_dict({"shared.weight": torch.full((ROWS, 4), float(rank))})
         assert (model["shared"](IDS) == 1).all()

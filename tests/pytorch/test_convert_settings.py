@@ -77,8 +77,9 @@ def test_a_fill_that_a_table_cannot_follow_needs_an_init(client, kind):
     assert client.tables()[0].init == embank.Zeros()
 
 
-def test_any_fill_will_do_for_weights_that_are_imported(client):
-    model = Collection(nn.init.trunc_normal_, rows=5, device="cpu")
+@pytest.mark.parametrize("fill", [nn.init.trunc_normal_, lambda weight: weight.numpy().fill(1)])
+def test_any_fill_will_do_for_weights_that_are_imported(client, fill):
+    model = Collection(fill, rows=5, device="cpu")
     weight = model.embedding_bags.ads.weight.detach().clone()
     assert torch.equal(convert(model, client).embedding_bags.ads.weight, weight)
 

@@ -18,7 +18,6 @@ from embank.torch import (
     Optimizer,
     RowsMismatch,
     WeightError,
-    _fingerprint,
     accept_current_rows,
     convert,
     resume,
@@ -26,7 +25,6 @@ from embank.torch import (
 )
 from embank.torch._ranks import Ranks
 from harness import wait_until
-from known_issues import expect, known_issue
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
 
@@ -91,33 +89,6 @@ def test_keeping_going_minds_neither_earlier_loads_nor_one_that_changed_nothing(
         train(model, optimizer)
         model.load_state_dict(kept(model))
         assert resume(tmp_path, state, tables=tables) == {}
-
-
-@known_issue("What a build with protocol 4 has saved is checked less strictly")
-def test_keeping_going_from_an_earlier_versions_save_refuses_rows_set_since(client, tmp_path, monkeypatch):
-    model, optimizer = start(client)
-    train(model, optimizer)
-    with monkeypatch.context() as patch:
-        patch.setattr(_fingerprint, "asdict", lambda it: vars(it) | {"overwrites": None})
-        save(tmp_path, state := {"model": model})
-    model[0].table.overwrite(IDS.numpy(), torch.ones(len(IDS), 4).numpy())
-    expect(refusal(RowsMismatch, lambda: resume(tmp_path, state, tables="keep going")), "it has kept going")
-
-
-def test_keeping_going_from_a_save_of_an_earlier_version(client, tmp_path, monkeypatch):
-    def as_it_was(fingerprint):
-        return {key: it for key, it in vars(fingerprint).items() if key != "overwrites"}
-
-    model, optimizer = start(client)
-    with monkeypatch.context() as patch:
-        patch.setattr(_fingerprint, "asdict", as_it_was)
-        save(tmp_path, state := {"model": model})
-    train(model, optimizer)
-    assert resume(tmp_path, state, tables="keep going") == {}
-    with embank.connect(client.address) as other:
-        start(other)[0].load_state_dict(plain(seed=1).state_dict())
-    with pytest.raises(RowsMismatch, match="has set since"):
-        resume(tmp_path, state, tables="keep going")
 
 
 class Learner:
@@ -244,16 +215,17 @@ WAYS = pytest.mark.parametrize("way", ["Client.restore", "reopen", "restore_tabl
 @SIZES
 @WAYS
 @pytest.mark.parametrize("by_module", [False, True])
-def test_a_state_dict_that_was_not_copied_does_not_load_after_a_restore(
+def test_a_state_dict_that_was_not_copied_follows_a_restore_and_loads_nothing(
     client, tmp_path, way, size, by_module
 ):
     model, optimizer = start(client, **size)
     expected, tables = train(model, optimizer), embank.torch.save_tables(model, tmp_path)
     uncopied, copied = model.state_dict(), kept(model)
     train_and_restore(client, model, optimizer, tables, way)
-    with pytest.raises(RowsMismatch, match="was not copied"):
-        (nn.Sequential(*model) if by_module else model).load_state_dict(uncopied)
-    for state in copied, uncopied:  # The first has made the second right again.
+    before = client.moments(["0"]), model[1].weight.tolist()
+    (nn.Sequential(*model) if by_module else model).load_state_dict(uncopied)
+    assert (client.moments(["0"]), model[1].weight.tolist()) == before
+    for state in copied, uncopied:
         model.load_state_dict(state)
         assert outputs(model) == expected
 
@@ -270,6 +242,10 @@ def test_it_loads_if_its_dense_weights_have_not_moved(client, tmp_path, way, siz
         state |= {key: it.clone() for key, it in state.items() if key.startswith("1.")}
     train_and_restore(client, model, optimizer, tables, way)
     model.load_state_dict(state)
+    if way == "Client.restore":  # Or any survivor of a roll-back could let itself in again.
+        with pytest.raises(embank.HistoryChanged):
+            outputs(model)
+        model[0].table.reopen()
     assert outputs(model) == expected
 
 
@@ -285,67 +261,6 @@ def test_it_loads_if_it_was_filled_in_place_as_by_a_distributed_checkpoint(clien
     assert outputs(model) == expected
 
 
-def as_an_earlier_version_saved(optimizer):
-    state = kept(optimizer)
-    for group in state["param_groups"]:
-        if "table" in group:
-            group["table"] = group["table"].partition(" ")[0]
-    return state
-
-
-@pytest.mark.parametrize(
-    "rows", ["loaded into new", "loaded into later", "loaded by another", "loaded before convert"]
-)
-def test_an_earlier_versions_optimizer_does_not_step_without_the_rows_state(client, rows):
-    train(*(first := start(client)))
-    weights, state = kept(first[0]), as_an_earlier_version_saved(first[1])
-    train(*first)
-    model = plain()
-    if rows == "loaded before convert":
-        model.load_state_dict(weights)
-    if rows == "loaded by another":  # Such as an attempt that was refused.
-        with embank.connect(client.address) as other:
-            start(other)[0].load_state_dict(weights)
-    is_new = rows in ("loaded into new", "loaded before convert")
-    model, optimizer = start(client, model, prefix="new.") if is_new else first
-    optimizer.load_state_dict(state)
-    model.load_state_dict(weights)
-    with pytest.raises(RowsMismatch, match="Adagrad state"):
-        train(model, optimizer)
-    assert torch.equal(kept(model)["0.weight"], weights["0.weight"])
-    with accept_current_rows():
-        optimizer.load_state_dict(state)
-    train(model, optimizer)
-
-
-@pytest.mark.parametrize("has_stepped", [False, True])
-@pytest.mark.parametrize("way", ["restore_tables", "Client.restore"])
-def test_an_earlier_versions_optimizer_steps_on_from_restored_rows(client, tmp_path, way, has_stepped):
-    model, optimizer = start(client)
-    if has_stepped:
-        train(model, optimizer)
-    tables = embank.torch.save_tables(model, tmp_path)
-    weights, state = kept(model), as_an_earlier_version_saved(optimizer)
-    expected = train(model, optimizer)
-    optimizer.load_state_dict(state)
-    if way == "restore_tables":
-        embank.torch.restore_tables(model, tables)
-    else:
-        client.restore(tmp_path, overwrite=True)
-    model.load_state_dict(weights)
-    assert train(model, optimizer) == expected
-
-
-@known_issue("What a build with protocol 4 has saved is checked less strictly")
-def test_an_earlier_versions_optimizer_does_not_step_from_a_later_state(client):
-    model, optimizer = start(client)
-    train(model, optimizer)
-    state = as_an_earlier_version_saved(optimizer)
-    train(model, optimizer)
-    optimizer.load_state_dict(state)
-    expect(refusal(RowsMismatch, lambda: train(model, optimizer)), "it has stepped from the later sums")
-
-
 def average_after_loading_unequally_often(table, rank):
     model, state = convert(plain(), table.client), plain(seed=1).state_dict()
     if rank == 0:
@@ -354,16 +269,17 @@ def average_after_loading_unequally_often(table, rank):
         dist.barrier()
         if rank == turn:
             model.load_state_dict(state)
-    for parameter in model.parameters():
+    for parameter in embank.torch.dense_parameters(model):
         dist.all_reduce(parameter.data)
         parameter.data /= 2
-    return bool(refusal(WeightError, lambda: outputs(model)))
+    with pytest.raises(WeightError, match="dense_parameters"):
+        dist.all_reduce(model[0].weight.data)
+    return outputs(model)
 
 
-@known_issue("An average of `parameters()` over ranks can raise before there is an `Optimizer`")
 def test_ranks_may_average_equal_models_that_they_have_loaded_unequally_often(client, tmp_path):
-    raised = on_ranks(2, average_after_loading_unequally_often, client.table("unused", 1), tmp_path)
-    expect(not any(raised), "a WeightError for a write")
+    found = on_ranks(2, average_after_loading_unequally_often, client.table("unused", 1), tmp_path)
+    assert found == [outputs(plain(seed=1))] * 2
 
 
 def mix_after_unequal_steps(way, table, rank):
@@ -379,11 +295,10 @@ def mix_after_unequal_steps(way, table, rank):
     return bool(refusal(WeightError, lambda: outputs(model)))
 
 
-@known_issue("Ranks that have taken unequal steps cannot share their `parameters()`")
 @pytest.mark.parametrize("way", ["by hand", "DDP", "FSDP2"])
 def test_ranks_that_ran_free_may_share_their_parameters(client, tmp_path, way):
     raised = on_ranks(2, partial(mix_after_unequal_steps, way), client.table("unused", 1), tmp_path)
-    expect(not any(raised), "a WeightError for a write")
+    assert not any(raised), "a WeightError for a write"
 
 
 def padded(client, device="cpu"):
@@ -443,7 +358,6 @@ def test_an_object_that_loads_only_the_keys_it_has_cannot_keep_going_on_other_ro
         resume(tmp_path, {"trainer": trainer_of(start(other)[0])}, tables="keep going")
 
 
-@known_issue("A state dict that an object takes during `resume` has no rows")
 def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(client, tmp_path):
     (model, optimizer), best = start(client), {}
     stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
@@ -452,7 +366,7 @@ def test_a_state_dict_that_an_object_takes_while_it_keeps_going_has_the_rows(cli
     resume(tmp_path, state, tables="keep going")
     train(model, optimizer)
     error = refusal(RowsMismatch, lambda: model.load_state_dict(best))
-    expect(not error, error)
+    assert not error, error
     assert outputs(model) == expected
 
 
@@ -472,7 +386,6 @@ def refusal(error, call):
     return None
 
 
-@known_issue("A state dict that an object takes during `resume` has no rows")
 def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(client, tmp_path):
     (model, optimizer), best = start(client), {}
     stopper = SimpleNamespace(state_dict=dict, load_state_dict=lambda _: best.update(kept(model)))
@@ -482,7 +395,7 @@ def test_a_state_dict_that_an_object_takes_while_it_is_rolled_back_has_the_rows(
     resume(tmp_path, state, tables="roll back")
     train(model, optimizer)
     error = refusal(RowsMismatch, lambda: model.load_state_dict(best))
-    expect(not error, error)
+    assert not error, error
     assert outputs(model) == expected
 
 
@@ -624,3 +537,27 @@ def test_a_model_that_trains_on_another_cluster_is_not_left_out_of_a_save(client
         state = {"teacher": teacher_on(other), "student": Learner(start(client)[0])}
         with pytest.raises(ValueError, match="one cluster"):
             save(tmp_path, state)
+
+
+def steps_ahead_after_seven(shared, folder, table, _rank):
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=shared)) as own:
+        model, optimizer = start(own)
+        save(folder, state := {"model": model, "optimizer": optimizer})
+        for step in range(7):
+            optimizer.zero_grad()
+            model(IDS).sum().backward()
+            optimizer.step()
+            if step % 3 == 1:
+                optimizer.drain()  # Its empty steps use no data.
+        optimizer.drain()
+        return [
+            resume(folder, state, tables=it).steps_ahead for it in ("keep going", "roll back", "keep going")
+        ]
+
+
+@pytest.mark.parametrize(
+    ("ranks", "shared"), [(1, None), (2, None), (2, False)], ids=["alone", "one host", "two hosts"]
+)
+def test_resume_tells_how_many_steps_the_rows_are_ahead(client, tmp_path, ranks, shared):
+    job = partial(steps_ahead_after_seven, shared, tmp_path / "run")
+    assert on_ranks(ranks, job, client.table("unused", 1), tmp_path) == [[7, 0, 0]] * ranks

@@ -1,326 +1,340 @@
-"""Takes a small converted table's rows for a state dict, and puts them back, as early stopping does."""
+"""Loading a weight: rows are written to a small table, and a moment must be the one that the table is at.
+
+``load_state_dict`` of a converted model checks all of its tables before it loads anything, and writes them
+together at its end. So the ranks of a job meet once, whichever tables each has.
+"""
 
 from __future__ import annotations
 
-import hashlib
-import sys
-from collections import Counter, OrderedDict
-from collections.abc import Callable
-from contextlib import ExitStack
-from types import FrameType
-from weakref import WeakKeyDictionary, ref
+import threading
+from collections.abc import Mapping
+from functools import partial
+from typing import TYPE_CHECKING, Any
+from weakref import ref
 
-import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from embank import HistoryChanged, Job, Table, TableDropped
+from embank import Job, Table
 from embank._batch import as_weights
-from embank._generations import _wait_for_other_jobs
-from embank.torch import _anchor, _handed_out
-from embank.torch._fingerprint import RowsMismatch
-from embank.torch._fsdp import stepped_anchor
-from embank.torch._job import Membership
-from embank.torch._past import past_of
-from embank.torch._sharded import is_sharded
+from embank.torch import _migration
+from embank.torch._bank import UNBOUNDED, Bank
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._hollow import Hollow
+from embank.torch._job import membership_of
+from embank.torch._moments import REPLACED, describe, is_at, is_untrained, moments_of, record_of
+from embank.torch._state_dict import Entry, MomentTensor, current_visit, moment_tensor, snapshot
+from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
 from embank.torch._weight import Weight
 
-_DISTRIBUTED_STATE_DICT = "torch.distributed.checkpoint.state_dict"
-_LOAD_STATE_DICT = "load_state_dict", "torch.nn.modules.module"
-_HOOK = -1  # PyTorch numbers its hooks from 0.
-_LAST_LOADS: WeakKeyDictionary[Table, tuple[object, ref[Tensor]]] = WeakKeyDictionary()
-_WRITERS: WeakKeyDictionary[Membership, tuple[object, dict[str | None, int]]] = WeakKeyDictionary()
-"""The latest call of ``load_state_dict``, and the rank that has written each table during it."""
+if TYPE_CHECKING:
+    from embank.torch._table_module import TableModule
+
+Loads = dict[Bank, Tensor]
+
+_DENSE_ALONE = "To load the dense weights alone, do it inside `with embank.torch.accept_current_rows():`."
 
 
-def fingerprint_as_weight(weight: Weight) -> Tensor:
-    """Stands for a table that a weight cannot hold: a hash of it, spelled in NaN and infinity.
-
-    No table takes such values, and they outlast any change of dtype.
-    """
-    table = weight.table
-    values, counts = weight.snapshot.read()[0], table.client.table_stats(table.name)
-    digest = hashlib.sha256(values.tobytes() + str(list(counts)).encode()).digest()
-    bits = np.resize(np.unpackbits(np.frombuffer(digest, np.uint8)), values.shape)
-    return torch.where(torch.from_numpy(bits == 1), torch.inf, torch.nan).to(weight.device, weight.dtype)
+class _Gathered(threading.local):
+    of_module: Loads | None = None
+    """What PyTorch copies into the weights of the module that it is loading."""
+    of_model: tuple[list[str], ref[nn.Module], Loads] | None = None
+    """The same for a whole model. PyTorch's list of missing keys tells one call from another."""
 
 
-def is_called_by(function: str) -> bool:
-    """Whether this function behind PyTorch's ``get_state_dict`` or ``set_state_dict`` is among the callers.
-
-    They assume that a module's keys are the names of its parameters, and have no hook for one whose are not.
-    """
-    return _call_of(function) is not None
+_gathered = _Gathered()
 
 
-def is_being_gathered(weight: Weight) -> bool:
-    """Whether ``get_state_dict`` is making copies of the dense weights that go with this one."""
-    call = _call_of("_get_model_state_dict")
-    is_full = call and getattr(call.f_locals.get("info"), "full_state_dict", True)
-    return bool(is_full) and is_sharded(weight.owner().anchor)
+def add_load_hooks(model: nn.Module) -> None:
+    if _after_load not in model._load_state_dict_post_hooks.values():
+        model.register_load_state_dict_pre_hook(_before_load)  # type: ignore[no-untyped-call]
+        handle = model.register_load_state_dict_post_hook(_after_load)  # type: ignore[no-untyped-call]
+        model._load_state_dict_post_hooks.move_to_end(handle.id, last=False)  # type: ignore[attr-defined]
 
 
-def _call_of(function: str) -> FrameType | None:
-    frame: FrameType | None = sys._getframe() if _DISTRIBUTED_STATE_DICT in sys.modules else None
-    while frame:
-        if frame.f_code.co_name == function and frame.f_globals.get("__name__") == _DISTRIBUTED_STATE_DICT:
-            break
-        frame = frame.f_back
-    return frame
+def remove_load_hooks(model: nn.Module) -> None:
+    for module in model.modules():
+        for hooks in module._load_state_dict_pre_hooks, module._load_state_dict_post_hooks:
+            for key, hook in list(hooks.items()):
+                if getattr(hook, "hook", hook) in (_before_load, _after_load):
+                    del hooks[key]
 
 
-def load_rows(weight: Weight, given: Tensor, call: object) -> None:
-    """Gives the weight's table these rows. In a job every rank calls it, and the first rank's count.
-
-    ``call`` is the same object for all modules in one call of ``load_state_dict``.
-    """
-    table, gradients, rows = weight.table, weight.owner()._gradients, _handed_out.as_it_is(given)
-    is_repeated, changes = _is_repeated(table, given, call), past_of(table).changes
-    for owner in weight.owners:
-        owner._calls.ready.clear()  # Rows that were fetched ahead are about to be out of date.
-    # No host may still hold a gradient, which would land on the new rows, nor keep a copy of the old ones.
-    if not is_repeated and is_restored_to(weight, rows):
-        table.reopen()  # As for a fingerprint. Nothing is left to write, and the table's job is over.
-        past_of(table).changes += 1
-        written = 0
-    elif gradients.membership and not gradients.membership.job.closed:
-        # Another rank may have the table in fewer modules, and would not come to a second meeting.
-        written = 0 if is_repeated else _load_on_ranks(weight, rows, gradients.membership, call)
-    elif (
-        (job := table.job)
-        and job.hosts * job.trainers > 1
-        and (gradients.has_optimizer or job._drained_at != job.next_step)
-    ):
-        written = 0 if is_repeated else _load_in_declared_job(weight, rows, job)
-    else:
-        written = _prepare(weight, rows)()
-    past_of(table).note_load(table, written)
-    past_of(table).note_move(table)
-    # In a process group, another rank may have been first to write them.
-    if past_of(table).changes != changes or torch.distributed.is_initialized():
-        _anchor.note_load([weight.owner()], [stepped_anchor(weight.owner())])
-    _handed_out.note_loaded(table, rows)
-    weight.follow_padding()
-    _handed_out.guard()
-
-
-def is_restored_to(weight: Weight, rows: Tensor) -> bool:
-    """Whether the weight's table has been replaced, as by a restore, with one that has these ``rows``.
-
-    Raises if that has others, or a survivor of a roll-back could write its rows over those of the new job.
-    """
-    try:
-        weight.table.read([0])
-    except (HistoryChanged, TableDropped):
-        with weight.table._as_if_reopened():
-            if not len(differing_ids(weight, rows)):
-                return True
-        raise
-    return False
-
-
-def _is_repeated(table: Table, given: Tensor, call: object) -> bool:
-    """Whether this ``call`` has just given the table the same rows, as for a tied weight."""
-    earlier_call, earlier = _LAST_LOADS.get(table, (None, None))
-    _LAST_LOADS[table] = call, ref(given)
-    rows = earlier() if earlier and earlier_call is call else None
-    return rows is not None and torch.equal(
-        _handed_out.as_it_is(rows), _handed_out.as_it_is(given).to(rows.device)
-    )
-
-
-def _load_on_ranks(weight: Weight, rows: Tensor, membership: Membership, call: object) -> int:
-    table, job = weight.table, membership.job
-    if not membership.is_shared(table):
-        # The other ranks have other tables, and perhaps not as many, so they cannot be met for each.
-        if job.hosts * job.trainers == 1:
-            job.drain()
-        table.flush()
-        return _prepare(weight, rows)()
-    if not membership.shares_evenly:
-        _stay_until_all_have_loaded(membership, call)
-    return _meet(membership, call, weight, rows) or 0
-
-
-def _stay_until_all_have_loaded(membership: Membership, call: object) -> None:
-    """Has this rank come to the others' meetings at the end of the ``call``, when it has no table left."""
-    frame = loading_frame()
-    if not frame or frame.f_locals.get("error_msgs") is not call:
-        membership.roll_call.call_off()
-        raise _refusal("the call is not that of an nn.Module")
-    frame.f_locals["self"]._load_state_dict_post_hooks[_HOOK] = _attend_the_rest
-
-
-def _attend_the_rest(model: nn.Module, _keys: object) -> None:
-    hooks = model._load_state_dict_post_hooks  # PyTorch is going through them, so they must not change.
-    model._load_state_dict_post_hooks = OrderedDict(it for it in hooks.items() if it[0] != _HOOK)
-    # A call that raised has left this hook behind, perhaps on what is now only a part of the model.
-    if (frame := loading_frame()) and frame.f_locals["self"] is model:
-        for membership, (call, _) in list(_WRITERS.items()):
-            if call is frame.f_locals.get("error_msgs") and not membership.shares_evenly:
-                while _meet(membership, call) is not None:
-                    pass
-        _handed_out.guard()
-
-
-def loading_frame() -> FrameType | None:
-    """PyTorch tells no module on which one ``load_state_dict`` was called."""
-    frame: FrameType | None = sys._getframe()
-    while frame and (frame.f_code.co_name, frame.f_globals.get("__name__")) != _LOAD_STATE_DICT:
-        frame = frame.f_back
-    return frame
-
-
-def _refusal(reason: str) -> ValueError:
-    return ValueError(
-        f"the ranks share different numbers of tables, and cannot meet in load_state_dict(): {reason}. "
-        "Load before making embank.torch.Optimizer, or use embank.torch.save and resume."
-    )
-
-
-def _meet(
-    membership: Membership, call: object, weight: Weight | None = None, rows: Tensor | None = None
-) -> int | None:
-    """Each rank brings a table to load, or none. Counts the rows written to it. None if no rank has one."""
-    ranks, own = membership.members, weight.table.name if weight is not None else None
-    timeout = membership.tables[0].client._options["timeout"]
-    if not membership.shares_evenly and not membership.roll_call.all_come(timeout):
-        raise _refusal(
-            "in this load or an earlier one, not all came within the client's timeout. Each must load all of "
-            "its tables in one call. Some tables may have been loaded"
-        )
-    # Ranks may come to their tables in different orders, so others of this rank's may be written now too.
-    names = ranks.gather(own)
-    if all(name is None for name in names):
-        return None
-    # A job that a restore has just declared holds nothing, and must go on from the step that was saved.
-    job = membership.job
-    is_new = job._drained_at == job.next_step and all(
-        past_of(it).is_just_restored for it in membership.tables
-    )
-    if not all(ranks.gather(is_new)):
-        ranks.on_all(job.drain)
-    tables = [weight.table] if weight is not None else []
-    others = [it for it in membership.tables if it.name in names and it.name != own]
-    is_first = _writers(membership, call, names).get(own) == ranks.rank
-    writes: list[Callable[[], int]] = []
-    written = [0]
-
-    def prepare() -> None:
-        if weight is not None and rows is not None:
-            _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
-            if is_first:
-                writes.append(_prepare(weight, rows))
-
-    def write() -> None:
-        if writes:
-            written[0] = writes[0]()
-
-    def drop_copies() -> None:
-        for it in tables + others:
-            it.overwrite([], [])
-
-    ranks.on_all(prepare)
-    with ExitStack() as stack:
-        for it in tables + others:
-            stack.callback(it._rejoin)
-        ranks.on_all(write)
-    ranks.on_all(drop_copies)
-    counts = Counter[str | None]()
-    for name, count in ranks.gather((own, written[0])):
-        counts[name] += count
-    for other in others:
-        past_of(other).note_load(other, counts[other.name])
-    return counts[own]
-
-
-def _writers(membership: Membership, call: object, names: list[str | None]) -> dict[str | None, int]:
-    """The first rank that has come to each table in this ``call``, with those at ``names`` now."""
-    earlier_call, writers = _WRITERS.get(membership, (None, {}))
-    writers = writers if earlier_call is call else {}
-    for rank, name in enumerate(names):
-        writers[name] = min(rank, writers.get(name, rank))
-    _WRITERS[membership] = call, writers
-    return writers
-
-
-def _load_in_declared_job(weight: Weight, rows: Tensor, job: Job) -> int:
-    """Its trainers have no process group, so they meet in empty steps."""
-    if job.hosts > 1 and not job.synchronous:
-        raise ValueError(
-            f"the hosts of the job {job.name!r} run freely, so gradients that they hold would land on the "
-            f"rows that load_state_dict() gives {weight.table.name!r}. Load before any of them has "
-            "declared the job, or after all have closed it."
-        )
-
-    def meet() -> None:
-        job.step()
-        job.drain()
-
-    job.drain()
-    meet()
-    try:
-        write, count = _prepare(weight, rows), len(differing_ids(weight, rows))
+def load_module(module: TableModule, state: dict[str, Any], prefix: str, metadata: Any, *rest: Any) -> None:
+    """A module's ``_load_from_state_dict``. PyTorch's own reports the keys, and would wrap our errors."""
+    _refit(module, state, prefix)
+    loads = _gathered.of_module = Loads()
+    swaps = torch.__future__.get_swap_module_params_on_conversion()
+    try:  # A weight can only be copied into.
+        torch.__future__.set_swap_module_params_on_conversion(False)
+        options = metadata | {"assign_to_params_buffers": False}
+        nn.Module._load_from_state_dict(module, state, prefix, options, *rest)
     finally:
-        meet()  # Nobody writes before all have looked.
-    with ExitStack() as stack:
-        stack.callback(weight.table._rejoin)
-        try:
-            if job.host == job.trainer == 0:
-                write()
-        finally:
-            meet()
-    weight.table.overwrite([], [])
-    return count
+        _gathered.of_module = None
+        torch.__future__.set_swap_module_params_on_conversion(swaps)
+    if _gathered.of_model and _gathered.of_model[0] is rest[1]:
+        _gathered.of_model[2].update(loads)
+    else:
+        load(loads)
 
 
-def _prepare(weight: Weight, rows: Tensor) -> Callable[[], int]:
-    """Raises if ``rows`` must not be loaded. The result writes those that differ, and counts them.
+def load_weight(weight: Weight, given: Tensor) -> None:
+    """This is ``weight.copy_(given)``."""
+    bank = weight.source.bank
+    if _gathered.of_module is not None:
+        _gathered.of_module[bank] = given
+        return
+    values = _values_to_load({bank: given})
+    try:
+        _check(values)
+    except (RowsMismatch, *REPLACED):
+        is_of_weight = bank.is_small or isinstance(values[bank], MomentTensor)
+        if not (isinstance(weight.source, Entry) and is_of_weight):
+            raise
+        # `torch.distributed.checkpoint` fills a state dict before the script can know which rows to restore.
+        bank.saved.awaited, bank.saved.check = values[bank].clone(), _require_awaited
+    else:
+        _commit(values)
 
-    So loading a table's own state changes nothing: it raises no version, stores no row that was never
+
+def load(loads: Loads) -> None:
+    """In a job every rank calls it, and the first rank's rows count."""
+    _check(values := _values_to_load(loads))
+    _commit(values)
+
+
+Entry.load = lambda bank, rows: load({bank: rows})
+
+
+def _before_load(model: nn.Module, state: dict[str, Any], prefix: str, *rest: Any) -> None:
+    state, given = dict(state), Loads()
+    modules: list[tuple[str, Any]] = list(model.named_modules(prefix=prefix.removesuffix(".")))
+    for name, module in modules:
+        if not _has_only_our_hooks(module):
+            given.clear()  # They may change what gets loaded.
+            break
+        if hasattr(type(module), "_weights") and "_banks" in vars(module):
+            _refit(module, state, start := f"{name}." if name else "")
+            for key, bank in zip(module._names, module._banks, strict=True):
+                if isinstance(it := state.get(start + key), Tensor) and it.shape == bank.shape:
+                    given[bank] = it
+    if not (is_accepting() or current_visit()):
+        _check(_values_to_load(given))
+    # A hook after the load of some part expects that part's rows to be there.
+    may_wait = all(
+        hook is _after_load for _, it in modules[1:] for hook in it._load_state_dict_post_hooks.values()
+    )
+    if may_wait and not (_gathered.of_model and _gathered.of_model[0] is rest[2]):
+        _gathered.of_model = rest[2], ref(model), {}
+
+
+def _after_load(model: nn.Module, keys: Any) -> None:
+    if (call := _gathered.of_model) and call[0] is keys.missing_keys and call[1]() is model:
+        _gathered.of_model = None
+        load(call[2])
+
+
+def _has_only_our_hooks(module: nn.Module) -> bool:
+    return all(getattr(it, "hook", it) is _before_load for it in module._load_state_dict_pre_hooks.values())
+
+
+def _refit(module: TableModule, state: dict[str, Any], prefix: str) -> None:
+    """A moment loads into a weight of any height, but rows need a weight that has some."""
+    old = _migration.take_old_moments(module, state, prefix)
+    for name, bank in zip(module._names, module._banks, strict=True):
+        given = state.get(key := prefix + name)
+        if old:
+            state[key] = moment_tensor(dict(old[it] for it in bank.names), bank.shape, torch.float32)
+        elif isinstance(given, MomentTensor):
+            state[key] = moment_tensor(given.source.moments, (bank.height, given.shape[-1]), given.dtype)
+        elif isinstance(given, Tensor) and bank.height == UNBOUNDED and not isinstance(given, Hollow):
+            if not is_accepting():
+                raise _too_large(bank)
+            state[key] = bank.weight()
+
+
+def _values_to_load(loads: Loads) -> Loads:
+    """Plain rows or a moment, for each bank that has something to load."""
+    values, visit = Loads(), current_visit()
+    for bank, given in loads.items():
+        if visit and visit.is_resuming:
+            visit.banks[bank] = None
+            if is_accepting() or isinstance(given, MomentTensor):
+                visit.loaded[bank] = None if is_accepting() else given.source.moments  # type: ignore[attr-defined]
+                continue
+            if visit.moment_of:
+                visit.wants_rows |= not _is_own(bank, given)
+                continue
+        if is_accepting() or all(record_of(it).is_spared for it in bank.tables):
+            bank.saved.awaited = bank.saved.check = None
+        elif not _is_own(bank, given):
+            values[bank] = _plain_or_moment(bank, given)
+        elif bank.saved.awaited is not None:
+            values[bank] = bank.saved.awaited
+        else:
+            given.source.check_era()  # type: ignore[attr-defined]
+    return values
+
+
+def _is_own(bank: Bank, given: Tensor) -> bool:
+    """Whether ``given`` is these very rows, also through another model or client."""
+    if not isinstance(given, Weight) or given.source.bank.client.closed:
+        return False
+    return (given.source.bank.client.address, given.source.names) == (bank.client.address, bank.names)
+
+
+def _plain_or_moment(bank: Bank, given: Tensor) -> Tensor:
+    given = snapshot(given) if isinstance(given, Weight) else given
+    if isinstance(given, MomentTensor):
+        return given
+    return (given.plain() if isinstance(given, Hollow) else given.detach()).expand(bank.shape)
+
+
+def _check(values: Loads) -> None:
+    """Raises if one of these cannot be loaded. It changes nothing, and needs no other rank."""
+    named: dict[Table, str] = {}
+    for bank, value in values.items():
+        if not isinstance(value, MomentTensor):
+            _check_rows(bank, value)
+        elif len(value.source.moments) != len(bank.tables):
+            raise RowsMismatch(f"the state dict has the tables {value.source.names} in place of {bank.names}")
+        else:
+            named.update(zip(bank.tables, value.source.moments.values(), strict=True))
+    for (table, saved), now in zip(named.items(), moments_of(list(named)), strict=True):
+        if not (is_at(table, saved, now) or record_of(table).is_spared):
+            raise RowsMismatch(
+                f"this state dict does not hold the rows of the table {table.name!r}. It belongs with "
+                f"{describe(saved)}, but the table has {describe(now)}. To keep dense weights and rows "
+                f"together, use embank.torch.save and resume, or call restore_tables first. {_DENSE_ALONE}"
+            )
+
+
+def _check_rows(bank: Bank, rows: Tensor) -> None:
+    if not bank.is_small:
+        raise _too_large(bank)
+    try:
+        if len(_differences(bank, rows)[0]):
+            _refuse_if_anothers(bank)
+    except REPLACED:
+        # Rows that a restore has brought back load. With others a survivor would write over the new job's.
+        with bank.tables[0]._as_if_reopened():
+            if len(_differences(bank, rows)[0]):
+                raise
+
+
+def _refuse_if_anothers(bank: Bank) -> None:
+    """A job may destroy only what it trains."""
+    [table] = bank.tables
+    is_only_read = bank.trainer and not (bank.weight().requires_grad or record_of(table).is_own)
+    if is_only_read and not bank.saved.was_trainable and not is_untrained(table, *moments_of([table])):
+        raise RowsMismatch(
+            f"this job keeps the table {table.name!r} frozen, and loading other rows into it would destroy "
+            "another's training. Leave its key out, or call restore_tables with `trains` first. To overwrite "
+            "it even so, load before you freeze it, or before you make the optimizer."
+        )
+
+
+def _require_awaited(bank: Bank) -> None:
+    awaited = bank.saved.awaited
+    assert awaited is not None
+    _check({bank: awaited})
+    if not isinstance(awaited, MomentTensor) and len(_differences(bank, awaited)[0]):
+        raise RowsMismatch(f"rows were copied into a state dict of {bank.names}. Load that state dict first.")
+
+
+def _differences(bank: Bank, rows: Tensor) -> tuple[NDArray[Any], NDArray[Any]]:
+    """The ids and values to set. Raises if that would not make the table the same as ``rows``.
+
+    So loading a table's own rows changes nothing: it raises no version, stores no row that was never
     updated, and does not round the table to the dtype of the model.
     """
-    table = weight.table
-    _wait_for_other_jobs(table)
-    ids = differing_ids(weight, rows)
-    if len(ids) and not weight.owner()._value.is_checked:
+    (matrix, has_rows_beyond), [table] = bank.read(), bank.tables
+    now = torch.from_numpy(matrix).to(bank.weight().dtype if bank.weight() is not None else rows.dtype)
+    rows, is_resumed = rows.to(now), record_of(table).resumed
+    if rows.numel() and not rows.isfinite().any() and _migration.UNNAMED in is_resumed:
+        rows = now  # That is how an earlier release marked a table that had outgrown its weight.
+    ids = torch.nonzero((rows != now).any(dim=1)).flatten()
+    if has_rows_beyond and (len(ids) or not is_resumed):
+        raise RowsMismatch(
+            f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "
+            "leave as they are now. Keep such a model with embank.torch.save and resume, or call "
+            f"restore_tables first. To set these rows alone, use table.overwrite. {_DENSE_ALONE}"
+        )
+    if not rows[ids].isfinite().all():
+        raise RowsMismatch(f"the state dict has NaN or infinity for {table.name!r}, which no table takes")
+    if len(ids) and bank.is_copy:
         raise RowsMismatch(
             f"this copy of a model shares the live rows of {table.name!r}, so loading other rows would "
             "change the original too. Load them into the original, or into a model that is not converted."
         )
-    _handed_out.catch_up(rows.untyped_storage(), may_differ=False)
-
-    def differences() -> tuple[np.ndarray, np.ndarray]:
-        changed = differing_ids(weight, rows)
-        return changed.numpy(), as_weights(rows[changed])
-
-    def write() -> int:
-        if weight.owner()._value.is_checked:
-            return table._load(differences, trains=weight.owner()._gradients.has_optimizer)
-        table.overwrite([], [])
-        return 0
-
-    return write
+    return ids.numpy(), as_weights(rows[ids])
 
 
-def differing_ids(weight: Weight, rows: Tensor) -> Tensor:
-    """The ids at which the table is not as in ``rows``. Raises if setting those would not be enough."""
-    table, (now, has_rows_beyond) = weight.table, weight.read_and_look_beyond()
-    if rows.numel() and not rows.isfinite().any():
-        if has_rows_beyond and torch.equal(rows.isnan().cpu(), fingerprint_as_weight(weight).isnan().cpu()):
-            return torch.zeros(0, dtype=torch.int64)
-        raise RowsMismatch(
-            f"the state dict has no finite rows for {table.name!r}. If the table had ids beyond "
-            "num_embeddings, get_state_dict() gave a fingerprint in their place, and the table has other "
-            "rows now. Call restore_tables first. To load the dense weights alone, do it inside "
-            "`with embank.torch.accept_current_rows():`."
-        )
-    ids = torch.nonzero((rows.to(now) != now).any(dim=1)).flatten().cpu()
-    if has_rows_beyond and (len(ids) or not past_of(table).is_just_restored):
-        raise RowsMismatch(
-            f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "
-            "leave as they are now. Keep such a model with embank.torch.save and resume. To set these rows "
-            "and keep the others, use table.overwrite, and load the dense weights inside "
-            "`with embank.torch.accept_current_rows():`."
-        )
-    return ids
+def _commit(values: Loads) -> None:
+    by_job: dict[Job | None, Loads] = {}
+    for bank, value in values.items():
+        bank.saved.awaited = bank.saved.check = None
+        if _reopen_if_replaced(bank):  # Its rows are these, and its job is over.
+            continue
+        if isinstance(value, MomentTensor):
+            for table in bank.tables:
+                table._open().set_generation(None)
+        elif not bank.is_copy:
+            by_job.setdefault(bank.tables[0].job, {})[bank] = value
+    for job, its in by_job.items():
+        try:
+            _write(its, job)
+        finally:
+            for bank in its:
+                bank.rows_changed()
+
+
+def _write(values: Mapping[Bank, Tensor], job: Job | None) -> None:
+    changes = {bank.tables[0]: partial(_write_rows, bank, rows) for bank, rows in values.items()}
+    membership = membership_of(job)
+    if job and membership and any(map(membership.is_shared, changes)):
+        timeout = membership.tables[0].client._options["timeout"]
+        if not membership.shares_evenly and not membership.roll_call.all_come(timeout):
+            raise ValueError(
+                "the ranks share different numbers of tables, and in this load or an earlier one, not all "
+                "came within the client's timeout. Each must load all of its tables in one call. Or load "
+                "before making embank.torch.Optimizer, or use embank.torch.save and resume."
+            )
+        change_on_ranks(changes, membership, membership.members)
+    elif job and not membership and has_others(job) and _has_begun(job, values):
+        change_in_declared_job(changes, job, "load_state_dict()")
+    else:
+        for change in changes.values():
+            change()
+
+
+def _has_begun(job: Job, banks: Mapping[Bank, Tensor]) -> bool:
+    """Until then each trainer may load by itself, however late it comes."""
+    return job._drained_at != job.next_step or any(it.trainer for it in banks)
+
+
+def _write_rows(bank: Bank, rows: Tensor) -> None:
+    [table] = bank.tables
+    trains = bank.trainer is not None and bank.weight().requires_grad
+    if table._load(partial(_differences, bank, rows), trains=trains):
+        record_of(table).named.clear()
+        record_of(table).is_own = True
+
+
+def _reopen_if_replaced(bank: Bank) -> bool:
+    try:
+        bank.client.read_many([(it, [0]) for it in bank.tables])
+    except REPLACED:
+        for table in bank.tables:
+            table.reopen()
+        bank.rows_changed()
+        return True
+    return False
+
+
+def _too_large(bank: Bank) -> RowsMismatch:
+    return RowsMismatch(
+        f"the rows of {bank.names} are too many to be set from a tensor. Bring an nn.Embedding's weights to "
+        f"the cluster with convert or Client.import_table. {_DENSE_ALONE}"
+    )

@@ -2,49 +2,36 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
-from functools import cached_property
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
 from typing import Any
+from weakref import ref
 
-import numpy as np
 import torch
 import torch.distributed as dist
-from torch import Tensor, nn
+from torch import nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
-from embank import Batch, Client, Job, Table
-from embank._client import TrackedUpdates
-from embank.torch import _ddp, _fsdp, _handed_out  # noqa: F401 (`_ddp` only sets hooks)
-from embank.torch._anchor import WeightError, agree_on_tags, put_back
-from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
-from embank.torch._dense import Settings, refuse_closures, step_dense, unscale_as_asked
-from embank.torch._device import download
+from embank import Error, Job
+from embank.torch._bank import Bank
+from embank.torch._converted import refuse_dead_copies
+from embank.torch._dense import Step, refuse_closures, tables_in
+from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
-from embank.torch._finetuning import follow_rates, watch_finetuning
-from embank.torch._fingerprint import RowsMismatch
-from embank.torch._gradients import BackwardPass, RowGradient, check_anchors, merge
+from embank.torch._gradient import Stage, gradient_of, unscale_as_asked
 from embank.torch._groups import Group, Groups
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
-from embank.torch._optimizer_state import (
-    agree_on_old_state,
-    before_push,
-    load_state,
-    refuse_old_state,
-    state_of,
-    tables_to_check,
-)
+from embank.torch._loading import add_load_hooks
+from embank.torch._push import Pusher
 from embank.torch._ranks import Ranks
-from embank.torch._sharded import is_managed, is_sharded, refuse_unsupported
-from embank.torch._step_hooks import EarlyHooks
-from embank.torch._table_checkpoint import first_step_of
-from embank.torch._table_module import identity, table_modules
-from embank.torch._vote import Vote
-
-# A little less than a table accepts, since DDP may reduce in half precision.
-_LARGEST_GRADIENT = 0.9e12
+from embank.torch._retry import FailedStep
+from embank.torch._rows_state import RowsState
+from embank.torch._settings import Settings
+from embank.torch._sharded import refuse_unsupported
+from embank.torch._table_module import table_modules
+from embank.torch._trainer import Trainer
 
 
 class Optimizer(torch.optim.Optimizer, Joinable):
@@ -54,9 +41,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
     which ``OneCycleLR`` sets, has no effect, and under ``step_all_rows`` with Adam a change of it raises.
 
-    A new optimizer does not reset that state. If this client has trained a table and then loaded other rows
-    into it, its first step raises ``RowsMismatch``, unless it was made inside :func:`accept_current_rows`
-    or has loaded a state.
+    A model's first optimizer goes on from the state that its tables have. A later one starts with none, as in
+    PyTorch, unless it loads a state, has the same ``dense``, or is made inside :func:`accept_current_rows`.
 
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
@@ -68,8 +54,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             tables that are trained must be those of one client. In a process group frozen ones must too.
         dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
             and any that are added later after them. ``step``, ``zero_grad`` and ``state_dict`` cover
-            both. Give schedulers the result. If it was made before :func:`convert`, it gets the converted
-            model's parameters.
+            both. Give schedulers the result. It may hold the tables only if its step ends in one of
+            PyTorch's own rules. Make any other from :func:`dense_parameters`.
         lr: Replaces the rates that the tables were created with.
         average: Divides gradients by the number of ranks, as DDP does with the dense ones, or by FSDP2's
             own factor. Turn it off if the loss is already divided by the global batch size.
@@ -110,95 +96,52 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     ) -> None:
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
-        self._table_modules = table_modules(model)
-        self._clients = list(dict.fromkeys(it.tables[0].client for it in self._table_modules))
-        is_alone = len(self._clients) == 1 or Ranks(group).size == 1
-        counted = (it for it in self._table_modules if it.anchor.requires_grad or not is_alone)
-        self._client = _only_client(it.tables[0] for it in counted) or self._clients[0]
-        """That of the tables that are trained."""
-        self._trained_clients = set[Client]()
-        self._finetuning_schedulers: Sequence[Any] = ()
-        """Those that Lightning has for this, once a fine-tuning callback has begun an epoch."""
-        # Modules with tied weights have one anchor and one gradient.
-        self._owners = list({module._gradients: module for module in self._table_modules}.values())
+        self._table_modules, self._ranks = table_modules(model), Ranks(group)
+        self._banks = list(dict.fromkeys(bank for it in self._table_modules for bank in it._banks))
+        self._weights = [it.weight() for it in self._banks]
         refuse_unsupported(model)
         refuse_dead_copies(model)
-        watch_finetuning()
         if dense is not None:
             refuse_closures(dense)
-            replace_old_weights(dense)
-        held = {id(it) for group in dense.param_groups for it in group["params"]} if dense else set()
-        by_identity: dict[object, _TableGradients] = {}
-        for module in self._owners:
-            module._gradients.has_optimizer = True
-            if module._gradients.early_push:
-                module._gradients.early_push.remove()
-                module._gradients.early_push = None
-            for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
-                by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
-            if isinstance(module, Converted) and module._steps_all_rows:
-                by_identity[identity(module.tables[0])].all_rows = (
-                    Batch(np.arange(len(module.weight))),
-                    module,
-                )
-            if id(module.anchor) not in held:
-                by_identity[identity(module.tables[0])].anchors.append(module.anchor)
-        self._by_table = list(by_identity.values())
-        self.tables = tuple(it.table for it in self._by_table)
+
+        self.dense = dense
+        self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
+        self._pusher = Pusher(self._table_modules, self._banks, self._trainer, dense)
+        self.tables, self._numbers = self._pusher.tables, self._pusher.numbers
         betas = dense.defaults.get("betas") if dense else None
-        defaults = {"betas": betas} if betas else {"momentum": 0.0}
-        self._groups = Groups()
-        super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
+        groups = [
+            {"params": [], "table": it.name, "lr": it.optimizer.lr if lr is None else lr}
+            for it in self.tables
+        ]
+        self._groups = Groups({it.weight(): its[0] for it, its in self._numbers.items()})
+        super().__init__(groups, {"betas": betas} if betas else {"momentum": 0.0})
         self._groups.complete(dense)
         Joinable.__init__(self)
-        self.dense, self._early_hooks = dense, EarlyHooks()
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
-            # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
+            # After an overflow the scaler then skips step(), but on all ranks alike: see `_ddp.py`.
             self._step_supports_amp_scaling = in_backward
             self._adopt(dense)
-            dense.register_load_state_dict_post_hook(self._adopt)
-        self._ranks = Ranks(group)
-        self._averages = average
-        all_rows = {it.table.name for it in self._by_table if it.all_rows}
-        self._settings = Settings(self.tables, self._table_groups(), all_rows)
+            if hasattr(dense, "_optimizer_load_state_dict_post_hooks"):  # TorchRec's wrappers have no hooks.
+                dense.register_load_state_dict_post_hook(self._adopt)
+
+        all_rows = [it for it in self._banks if it.steps_all_rows]
+        self._settings = Settings(self.tables, self._groups.tables, {it.names[0] for it in all_rows})
         self._pushed_rates = self._rates()
-        numbers = {key: number for number, key in enumerate(by_identity)}
-        self._numbers = [[numbers[identity(table)] for table in it.tables] for it in self._owners]
-        for module, its in zip(self._owners, self._numbers, strict=True):
-            is_shared = any(len(self._by_table[number].parts) > 1 for number in its)
-            others = "other ranks" if self._ranks.size > 1 else "other modules" if is_shared else None
-            module._gradients.other_parts = others
-        self._early = None
-        if in_backward:
-            self._early = EarlyPush(model, self._table_modules, self._push_early, self._cast_vote)
-        converted = (it for it in self._owners if isinstance(it, Converted))
-        self._loadable = {it.tables[0].name for it in converted if it.weight.is_small}
-        self._yet_to_step = tables_to_check(self)
-        """The tables that PyTorch would now step from no state."""
-        self._membership = None
+        self._failed: FailedStep | None = None
+        self._membership: Membership | None = None
         if self._ranks.size > 1:
-            self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
-            self._membership.assumes_all_ranks = average and group is None
-            agree_on_tags(self._owners, [_fsdp.stepped_anchor(it) for it in self._owners], self._ranks.gather)
-            agree_on_old_state(self)
-            stepped = {it.table: it.all_rows for it in self._by_table if it.all_rows}
-            self._membership.check_all_rows(
-                {table: len(rows) for table, (rows, _) in stepped.items()},
-                trained=[table for table, (_, module) in stepped.items() if module.anchor.requires_grad],
-            )
+            self._join_job(synchronous, all_rows)
+            add_load_hooks(model)  # It may have been converted in parts.
         else:
             end_earlier_jobs(self.tables, self._ranks)
-        self._ranks.on_all(self._begin_training) if self._membership else self._begin_training()
-        for module in self._owners:
-            module._gradients.membership = self._membership
-            module._follow_rows()  # Until now any one rank may have loaded them.
-        self._exchange = None
-        if self._membership and synchronous:
-            self._exchange = Exchange(self.tables, self._ranks, in_backward=in_backward)
-            if self._early:
-                self._early.vote = Vote(self._exchange, self._ranks)
-        _fsdp.share_overflows(self._owners if self._exchange else [])
+        self._take_over_tables()
+        self._early: EarlyPush | None = None
+        if in_backward:
+            self._early = EarlyPush(model, self._weights, self._push_early, self._cast_vote)
+            self._early.vote = self._trainer.vote if self._trainer.exchange else None
+        self._rows_state = RowsState(self)
+        self._pusher.before_push = self._rows_state.before_push
 
     @property
     def param_groups(self) -> list[Group]:
@@ -221,10 +164,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         In a job each call is one step, even with no gradients or after an overflow. It waits only for this
         rank's previous step.
 
-        A gradient is pushed once and then forgotten. If this raises, no table has accepted its gradient,
-        and all are kept: call it again, after :meth:`zero_grad` if you want to drop them. A signal handler
-        may raise, as on Ctrl-C, after they were accepted. They are then forgotten, so a second call does not
-        push them again, but in a job it is another step: ``job.next_step`` tells.
+        With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
+        weight moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any
+        other is pushed once, and needs no :meth:`zero_grad`.
+
+        If this raises, no table has accepted its gradient, and all are kept: call it again, after
+        :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
+        accepted. A second call then does not push them again, but in a job it is another step:
+        ``job.next_step`` tells.
 
         Args:
             closure: Computes the loss and its gradients, as for any optimizer.
@@ -235,48 +182,16 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             ValueError: A gradient of the rows is not finite, or is above 1e12. Under DDP or FSDP2 every rank
                 raises.
         """
-        result = None
-        if closure is not None:
-            with torch.enable_grad():
-                result = closure()
-        self._step_eagerly()
-        return result
-
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def _step_eagerly(self) -> None:
-        Join.notify_join_context(self)
-        BackwardPass.hand_over_early()
-        found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
-        timeout = self._client._options["timeout"]
-        has_pushed = bool(self._early and self._early.end_step(found_inf is not None, timeout))
-        if found_inf or self._has_overflowed():
-            self.zero_grad()
-            self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
-            self._finish_step()
-            _handed_out.guard()
-            return
-        check_anchors(self._owners)
-        for module in self._owners:
-            if isinstance(module, Converted) and module._gradients.is_waiting:
-                _handed_out.refuse_writes(module.weight)
-        self._refuse_for_any_rank(has_pushed)
-        with self._early_hooks.before_push(self.dense, self._owners) as rest_of_dense_step:
-            self._check_settings(has_pushed)
-            if not has_pushed:
-                unscale_as_asked(self, self._owners)
-                self._push(self._divisor())
-            self._finish_step()
-            if self.dense is not None:
-                step_dense(self.dense, rest_of_dense_step, self._table_modules)
-        _handed_out.guard()
+        return self._step_eagerly(closure)
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
         super().zero_grad(set_to_none)
-        for module in self._table_modules:
-            module._gradients.discard()
+        for bank in self._banks:
+            bank.due, bank.pushed, bank.steps_missed = None, None, 0
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
+        """A table in the new group, as when it is unfrozen, takes its rate from that group."""
         if "table" in param_group:
             return super().add_param_group(param_group)
         if self.dense is None:
@@ -285,11 +200,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def state_dict(self) -> dict[str, Any]:
         """That of ``dense``, and each table's group. The rows' own state stays on the cluster."""
-        return state_of(self)
+        return self._rows_state.state_dict(self)
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """If the rows' own state is not the one that goes with it, :meth:`step` raises ``RowsMismatch``."""
-        load_state(self, state_dict)
+        self._rows_state.load_state_dict(self, state_dict)
 
     def drain(self) -> None:
         """Returns once every update so far is acknowledged. Every rank must call it.
@@ -297,8 +212,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        for client in self._to_flush():
-            if job := self._job_on(client):
+        for client in self._pusher.to_flush():
+            if job := self._pusher.job_on(client):
                 job.drain()
             else:
                 client.flush([it for it in self.tables if it.client is client])
@@ -309,25 +224,25 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
-        for client in self._to_flush():
+        for client in self._pusher.to_flush():
             client.flush([it for it in self.tables if it.client is client])
 
     def join_hook(self, **options: Any) -> JoinHook:
         """For PyTorch's ``Join``: a rank that has run out of data goes on taking empty steps."""
-        if not (self._membership and self._exchange):
+        if not (self._membership and self._trainer.exchange):
             return JoinHook()
         if not options.get("divide_by_initial_world_size", True):
             raise ValueError(
                 "the rows' gradients are always divided by the number of all ranks, so they cannot follow "
                 "divide_by_initial_world_size=False. Leave that option out."
             )
-        exchange = (self._early and self._early.vote) or self._exchange
-        return EmptySteps(self._membership, exchange, self._owners)
+        exchange = (self._early and self._early.vote) or self._trainer.exchange
+        return EmptySteps(self._membership, exchange, partial(self._rows_state.before_push, []))
 
     @property
     def join_device(self) -> torch.device:
         """For PyTorch's ``Join``: the device of its collective operations."""
-        return self._owners[0].anchor.device
+        return self._table_modules[0]._device
 
     @property
     def join_process_group(self) -> Any:
@@ -337,219 +252,145 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def __reduce__(self) -> tuple[Any, ...]:
         return object.__new__, (_Copy,), self.__getstate__()
 
-    def _to_flush(self) -> list[Client]:
-        """A closed client raises, so it comes last, and not at all if its tables were only read."""
-        needed = self._trained_clients | {self._client}
-        return sorted((it for it in self._clients if it in needed or not it.closed), key=lambda it: it.closed)
+    def _join_job(self, synchronous: bool, all_rows: list[Bank]) -> None:
+        trainer, first_step = self._trainer, max(it.first_step for it in self._banks)
+        self._membership = trainer.membership = Membership(self.tables, self._ranks, synchronous, first_step)
+        self._membership.assumes_all_ranks = trainer.average and self._ranks.group is None
+        stepped = {self.tables[self._numbers[it][0]]: it for it in all_rows}
+        self._membership.check_all_rows(
+            {table: it.height for table, it in stepped.items()},
+            trained=[table for table, it in stepped.items() if it.weight().requires_grad],
+        )
+        if synchronous:
+            trainer.exchange = Exchange(self.tables, self._ranks, in_backward=trainer.in_backward)
 
-    def _begin_training(self) -> None:
-        for table in (it for it in self.tables if it.name in self._loadable):
-            if not table._enforce_load():
-                raise RowsMismatch(
-                    f"the table {table.name!r} has been trained since this model's state dict was loaded, so "
-                    "its rows no longer belong with the dense weights. Load the state dict again."
-                )
-        for table in self.tables:
-            table._open().set_generation(None)
+    def _take_over_tables(self) -> None:
+        for earlier in {it.trainer for it in self._banks if it.trainer}:
+            earlier.drop_used_gradients()
+            if early := getattr(earlier.optimizer(), "_early", None):
+                early.stop()
+        for bank in self._banks:
+            bank.trainer = self._trainer
+        for module in self._table_modules:
+            module._follow_fsdp()
+            vars(module).pop("_followed_through", None)  # Until now any one rank may have loaded its padding.
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         self.state = dense.state
 
-    def _table_groups(self) -> list[dict[str, Any]]:
-        return self._groups.tables
-
-    def _divisor(self) -> float:
-        return _fsdp.divisor_of(self._owners, self._ranks.size) if self._averages else 1
-
-    def _refuse_for_any_rank(self, has_pushed: bool) -> None:
-        """A rank whose gradient a table refuses would raise by itself, and the others would step."""
-        if not self._exchange:
-            return
-        sizes = [0.0] * len(self.tables)
-        for module, numbers in zip(self._owners, self._numbers, strict=True):
-            for number in numbers:
-                sizes[number] += module._gradients.size
-        if (self._early and self._early.finds_nan()) or not all(it <= self._limit() for it in sizes):
-            if self._early:
-                self._early.refuse_step(has_pushed)
-            raise ValueError(UNSOUND + (ROWS_HAVE_STEPPED if has_pushed else ""))
-
-    @torch.no_grad()
-    def _cast_vote(self, is_dense_finite: bool) -> None:
-        """Under ``in_backward``: tells the others whether the tables would take this rank's gradients."""
-        assert self._early and self._early.vote
-        BackwardPass.hand_over_early()
-        by_table = [[values for _, values in it.given() if values.numel()] for it in self._by_table]
-        sizes = [sum(it.abs().amax().to(self.join_device) for it in parts) for parts in by_table if parts]
-        is_sound = not sizes or bool(torch.stack(sizes).amax() <= self._limit())  # type: ignore[arg-type]
-        self._early.vote.cast(is_sound and is_dense_finite, in_join=self._join_config.enable)
-
-    def _limit(self) -> float:
-        scale = getattr(self, "grad_scale", None)
-        return (
-            _LARGEST_GRADIENT
-            * float(1 if scale is None else scale)
-            / (1 if self._averages else self._ranks.size)
-        )
-
-    def _rates(self) -> list[float]:
-        return [float(group["lr"]) for group in self._table_groups()]
-
-    def _check_settings(self, has_pushed: bool) -> None:
-        """Raises if the user has set a rate for the rows that they would not get."""
-        follow_rates(self, self.dense.param_groups if self.dense else [], self._table_groups())
-        groups, rates = self._table_groups(), self._rates()
-        if has_pushed and rates != self._pushed_rates:
-            raise WeightError(
-                "the rows' rate was changed between backward() and step(), but in_backward=True had already "
-                "pushed their gradient at the old one. Set the rate before backward(), or after step()."
-            )
-        self._settings.check_tables(groups)
-        tables, others = {}, {self.dense}
-        for module, numbers in zip(self._owners, self._numbers, strict=True):
-            if module._gradients.is_waiting or (has_pushed and module.anchor.requires_grad):
-                tables[id(module.anchor)] = [groups[number] for number in numbers]
-                others.add(module._gradients.dense() if module._gradients.dense else None)
-        for dense in filter(None, others):
-            self._settings.check(dense, tables)
-
-    def _has_overflowed(self) -> bool:
-        """Whether a ``GradScaler`` has skipped the step of a dense optimizer that holds the anchors."""
-        scaled = [it._gradients for it in self._owners if it._gradients.found_inf is not None]
-        for gradients in scaled:
-            gradients.before_use()
-        return any({id(it.found_inf): it.found_inf for it in scaled}.values())
-
-    def _finish_step(self) -> None:
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _step_eagerly(self, closure: Callable[[], Any] | None) -> Any:
+        failed = self._failed if self._failed and not closure and self._failed.is_being_repeated() else None
+        self._failed, self._pusher.has_pushed = None, False
+        step_rows, dense = partial(self._step_rows, failed), self.dense
+        step = Step(self, dense, lambda _rule: step_rows()) if dense else None
+        if not (dense and step and step.gates):
+            with torch.enable_grad():
+                result = closure() if closure else None
+            step_rows()
+            if dense:
+                dense.step()
+        else:
+            try:
+                result = dense.step(closure) if closure else dense.step()
+            finally:
+                step.end()
+            if not (self._pusher.has_pushed or self._begin_rows_step()):
+                # It has skipped this step for the tables that it holds. Other ranks may not have.
+                self._push(skipped={it.source.bank for it in tables_in(dense.param_groups)})
+        if dense:
+            self._release_gradients(dense)
         if self._early:
             self._early.has_agreed = False
-        # While FSDP has an anchor gathered, a write to it would be lost.
-        owners = (it for it in self._owners if is_sharded(it.anchor) or not is_managed(it))
-        trained = [it for it in owners if it.anchor.requires_grad]
+        return result
+
+    def _step_rows(self, failed: FailedStep | None) -> None:
+        if failed:
+            failed.put_gradients_back()
         try:
-            for module in trained:
-                module._value.advance(module.anchor.dtype)
-            put_back(trained)
-        except BaseException:  # After a signal handler's, the next step would take them for written to.
-            put_back(trained)
+            self._pusher.has_pushed = self._begin_rows_step()
+            if not self._pusher.has_pushed:
+                self._push()
+        except Error:
+            if self.dense and not self._early:
+                self._failed = FailedStep([it for group in self.param_groups for it in group["params"]])
             raise
 
-    @torch.no_grad()
-    def _push_early(self) -> None:
-        BackwardPass.hand_over_early()
-        try:
-            self._check_settings(has_pushed=False)
-        finally:
-            self._pushed_rates = self._rates()
-        divisor = self._divisor()
-        # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
-        gradients = [it for module in self._owners for it in module._gradients.values()]
-        if not gradients or divisor == 1:
-            return self._push(1)
-        torch._foreach_div_(gradients, divisor)
-        try:
-            self._push(1)
-        except BaseException:
-            torch._foreach_mul_(gradients, divisor)
-            raise
-
-    def _push(self, divisor: float) -> None:
+    def _push(self, skipped: Collection[Bank] = ()) -> None:
         if not self._membership and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
                 "Make it afterwards."
             )
-        refuse_old_state(self)
-        for module in self._table_modules:
-            module._calls.forget()
-        tables, batches, gradients, rates = list[Table](), list[Batch](), list[Tensor](), list[float]()
-        for it, rate in zip(self._by_table, self._rates(), strict=True):
-            if merged := it.update():
-                tables.append(it.table)
-                batches.append(merged[0])
-                gradients.append(merged[1])
-                rates.append(rate)
-        self._client = _only_client(tables) or self._client
-        self._trained_clients.update(it.client for it in tables)
-        before_push(tables)
-        updates = TrackedUpdates(list(zip(tables, batches, download(gradients, divisor), strict=True)))
-        job = self._job_on(self._client)
-        handovers = job._native.handovers() if job else 0
-        try:
-            if job:
-                job.step(updates, lr=rates)
-            elif updates:
-                self._client.update_many(updates, lr=rates)
-            self._forget_gradients()
-        except BaseException:
-            # A signal handler may raise after they were taken.
-            if updates.receipts or (job and job._native.handovers() != handovers):
-                self._forget_gradients()
-            raise
+        pending, present = self._pusher.pending(skipped)
+        unscale_as_asked(self, pending)
+        if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
+            return self._pusher.skip(present)
+        banks = [it.bank for it in pending if it is not it.bank.due and len(it.values)]
+        self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
+        self._pusher.push(pending, present, self._rates())
 
-    def _job_on(self, client: Client) -> Job | None:
-        if self._membership:
-            return self._membership.open_job()
-        return next((table.job for table in self.tables if table.client is client and table.job), None)
+    def _release_gradients(self, dense: torch.optim.Optimizer) -> None:
+        """Both steps are over, also for the tables that the rule of ``dense`` has not seen on this rank."""
+        held = set(tables_in(dense.param_groups))
+        for weight in self._weights:
+            if (source := gradient_of(weight)) and source.stage is Stage.PUSHED:
+                source.stage = Stage.SPENT if weight in held else Stage.USED_UP
 
-    def _forget_gradients(self) -> None:
-        for module in self._table_modules:
-            module._gradients.note_push(has_dense=self.dense is not None)
+    def _before_separate_step(self, dense: torch.optim.Optimizer, banks: list[Bank]) -> None:
+        """Hears that an optimizer which holds these banks, and which this does not step, is about to move."""
+        self._check_settings(banks, [dense])
+        self._rows_state.before_dense_step(dense, banks)
+        for bank in banks:
+            bank.holder = ref(dense)
 
+    def _begin_rows_step(self) -> bool:
+        """Says whether the backward pass has pushed this step's gradients already."""
+        Join.notify_join_context(self)
+        if not self._early:
+            return False
+        is_scaled = hasattr(self, "found_inf")  # GradScaler sets it for the length of the call.
+        has_pushed = self._early.end_step(is_scaled, self._pusher.client._options["timeout"])
+        if self._trainer.exchange and self._early.finds_nan():
+            self._early.refuse_step(has_pushed)
+            raise ValueError(UNSOUND + (ROWS_HAVE_STEPPED if has_pushed else ""))
+        if has_pushed and self._rates() != self._pushed_rates:
+            raise WeightError(
+                "the rows' rate was changed between backward() and step(), but in_backward=True had already "
+                "pushed their gradient at the old one. Set the rate before backward(), or after step()."
+            )
+        return has_pushed
 
-def _only_client(tables: Iterable[Table]) -> Client | None:
-    clients = {table.client for table in tables}
-    if len(clients) > 1:
-        raise ValueError(
-            "the model's tables belong to several clients, so a step that failed could have reached some and "
-            "not the others. Open them all on one client, or make an Optimizer for each client's modules."
-        )
-    return next(iter(clients), None)
+    @torch.no_grad()
+    def _push_early(self) -> None:
+        self._pushed_rates = self._rates()
+        self._push()
 
+    @torch.no_grad()
+    def _cast_vote(self, is_dense_finite: bool) -> None:
+        """Under ``in_backward``: tells the others whether the tables would take this rank's gradients."""
+        is_sound = is_dense_finite and self._pusher.is_sound(self._pusher.pending()[0])
+        self._trainer.vote.cast(is_sound, in_join=self._join_config.enable)
 
-@dataclass
-class _TableGradients:
-    """One table's gradient, which has a part from each module that uses the table."""
+    def _rate_groups(self) -> list[Group]:
+        """The group from which each table takes its rate."""
+        groups = list(self._groups.tables)
+        for group in self._groups.added_later():
+            for weight in tables_in([group]):
+                for number in self._numbers.get(weight.source.bank, ()):
+                    groups[number] = group | {"table": self.tables[number].name}
+        return groups
 
-    table: Table
-    parts: list[RowGradient] = field(default_factory=list)
-    anchors: list[Tensor] = field(default_factory=list)
-    all_rows: tuple[Batch, Converted] | None = None
-    """The rows that take a step whenever any does, under ``step_all_rows``, and their module."""
+    def _rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self._rate_groups()]
 
-    def parameter_group(self, lr: float | None) -> dict[str, Any]:
-        return {
-            "params": self.anchors,
-            "table": self.table.name,
-            "lr": self.table.optimizer.lr if lr is None else lr,
-        }
-
-    def merged(self) -> tuple[Batch, Tensor] | None:
-        parts = self.given()
-        return merge(parts) if parts else None
-
-    def update(self) -> tuple[Batch, Tensor] | None:
-        """As in PyTorch, all rows also take a step on a gradient that ``zero_grad`` has left as zeros."""
-        parts = self.given()
-        if self.all_rows:
-            anchor = self.all_rows[1].anchor
-            if parts or getattr(anchor.grad, "was_zeroed", False):
-                every_row = (
-                    self._without_padding if self.all_rows[1]._has_unstored_padding else self.all_rows[0]
-                )
-                shape, device = (len(every_row), self.table.dim), anchor.device
-                parts.append((every_row, torch.zeros(shape, dtype=torch.float32, device=device)))
-        return merge(parts) if parts else None
-
-    @cached_property
-    def _without_padding(self) -> Batch:
-        """No rule moves a row of zeros that never has a gradient."""
-        assert self.all_rows
-        every_row, module = self.all_rows
-        return Batch(every_row.distinct[every_row.distinct != module.padding_idx])
-
-    def given(self) -> list[tuple[Batch, Tensor]]:
-        return [(it.batch, it.values) for it in self.parts if it.values is not None]
+    def _check_settings(self, banks: list[Bank], holders: Iterable[torch.optim.Optimizer | None]) -> None:
+        """Raises if the user has set something for the rows of these banks that they would not get."""
+        self._settings.check_tables(self._groups.tables)
+        for dense in filter(None, holders):
+            groups = self._rate_groups()
+            tables = {id(it.weight()): [groups[number] for number in self._numbers[it]] for it in banks}
+            self._settings.check(dense, tables)
 
 
 class _Copy(torch.optim.Optimizer):

@@ -12,17 +12,10 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from embank import Job
+from embank.torch._calls import MAX_BATCHES_AHEAD, Request, Watch, announce, expect_calls
 from embank.torch._guess import Guesser
 from embank.torch._lookup import Call, key_of
-from embank.torch._table_module import (
-    MAX_BATCHES_AHEAD,
-    Request,
-    TableModule,
-    Watch,
-    announce,
-    expect_calls,
-    table_modules,
-)
+from embank.torch._table_module import TableModule, table_modules
 from embank.torch._untouched import Untouched
 
 T = TypeVar("T")
@@ -32,8 +25,8 @@ _MAX_DEPTH = 8
 
 
 # Prefetching is off unless the loader is wrapped in this. Gain: a converted DLRM's step took 1.01 times the
-# original's in place of 1.06 with 26 tables, and 0.99 in place of 1.10 with 400 (docs/reference/performance.md;
-# medians, on the CPU at efe876e).
+# original's in place of 1.06 with 26 tables, and 0.99 in place of 1.10 with 400
+# (docs/reference/performance.md; medians, on the CPU at efe876e).
 # Why off: only the caller has the next batches.
 # Turn on: in any training loop, and most of all with small batches, where the round trip weighs most.
 # Journal: journal/design/pytorch-step.md, journal/design/convert.md.
