@@ -67,7 +67,7 @@ fn a_synchronous_job_begins_when_its_last_host_does() {
 }
 
 #[test]
-#[should_panic(expected = "the job is shut out")]
+#[should_panic(expected = "partial:")]
 fn hosts_that_do_not_agree_on_a_generation_are_caught() {
     embank_planted::with(Bug::RoundMixesGenerations, || load_before_the_last_host_begins(0));
 }
