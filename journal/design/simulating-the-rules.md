@@ -26,7 +26,7 @@ trainer first made each call, and which cache owns each writer.
 | Any other host is told | `untold:` | `CutNotLogged`, `OvertakenUntold` |
 | A dead, hung or idle host does not stop expiry | Staged scenarios | `WaitsForSilentHost`, `WaitsForHungHost`, `IdleHostIsSilent` |
 | No gradient from before a load lands after it | `overwritten:` | `AdmitsOldGeneration`, `PushNamesLatestGeneration` |
-| Nobody is shut out needlessly, or of only some shards | `needless:`, `partial:` | `RoundMixesGenerations`, in a scenario |
+| Nobody is shut out needlessly, or of only some shards | `needless:`, `partial:` | `RoundMixesGenerations`, for `partial:`. No planted bug trips `needless:` |
 | A moment names one state, and a reset clears the state once | `moment:`, `reset:` | `MomentOutlivesWrite`, `ResetKeepsState` |
 | Whole rows undo nobody's write | `replaced:` | `TakesRowsOverForeignWrite`, `RowsAsIsAfterForeignWrite` |
 | An outside write is told, and an own one is not | `unwarned:`, `blamed:` | `ForgetsForeignWrite`, `BlamesOwnWrite` |
@@ -38,18 +38,23 @@ A solo job was compared with plain training to within 1e-4. It is now compared e
 
 ## What it found
 
-All were in the host's half, within the first 7,000 seeds:
+Four faults were in the host's half, and showed within the first 5,000 seeds or in a scenario:
 
 - A host's last trainer asked for the generation of a table that had been dropped meanwhile, and waited for ever.
 - A read that was planned before the shard said that it could not vouch still named the old copy's version.
 - A generation that a job agreed on in one shard's round did not reach the host's other shards. If the job then ended, it was shut out of only those.
 - A host whose first step was empty proposed generation 0 without asking, and its job was shut out needlessly.
 
+Two were on the servers. In seed 777237 of `loads`, forty workers kept a shard's queue so full that no load ever got in. And
+the fuzzer of log entries, once it could make whole rows, took a minute to store a negative sum of Adagrad's, which the next
+gradient turned into NaN.
+
 ## Wrong guesses in the checks
 
 - **That any accepted call shows a host to be moving.** A call that is blocked for four seconds and then accepted is not a new one. The check now goes by whole steps of the host.
 - **That a host's first read is the first answer that reaches it.** A cache ignores the answer to a read that it has sent again. The check now starts when a trainer is shown rows.
 - **That a read's id is used once.** Heartbeats share one, and the check missed the acknowledgements in their later answers.
+- **That every outside write must be counted.** A cache that has handed a table to another expects that one's writes.
 - **A loader that tries again after half a second.** Sixteen of them filled a slow shard's queue with their own retries.
 - **That pausing one host of a synchronous job lets its rows expire after `patience`.** The host that waits for it keeps them for a whole `ttl`.
 

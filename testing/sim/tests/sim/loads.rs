@@ -89,3 +89,8 @@ fn a_worker_that_sleeps_through_a_load_is_shut_out_until_it_reopens() {
         world.finish();
     });
 }
+
+#[test]
+fn hosts_that_do_not_agree_are_caught_in_random_runs_too() {
+    assert_caught_in(Mode::Loads, Bug::RoundMixesGenerations, &["partial:"]);
+}
