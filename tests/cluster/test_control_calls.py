@@ -687,12 +687,11 @@ def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
             # The log grows past all that the trainer has seen.
             for _ in range(10):
                 add_one(cluster.address, IDS + 1000)
-            if call == "update":
-                table.update(IDS, np.ones((len(IDS), 1), np.float32))
-            with pytest.raises(embank.Error, match="lost updates that it had acknowledged"):
-                table.flush() if call == "update" else table.read(IDS)
-            with pytest.raises(embank.UpdatesLost) if call == "update" else contextlib.nullcontext():
-                client.close()
+            # A first update asks the shard for its generation, so it is refused before it is accepted.
+            with pytest.raises(embank.Refused, match="lost updates that it had acknowledged"):
+                table.update(IDS, np.ones((len(IDS), 1), np.float32)) if call == "update" else table.read(IDS)
+            assert table.stats().updates == 0
+            client.close()
             assert counts(cluster) == {1}
 
 

@@ -935,15 +935,13 @@ fn a_wall_clock_that_keeps_pace_or_is_set_back_takes_no_new_mark() {
 }
 
 #[test]
-fn a_worker_that_has_passed_no_milestone_is_told_that_a_resumed_and_restarted_pair_cannot_vouch_for_it() {
+fn a_worker_that_has_passed_no_milestone_notices_a_resumed_pair_even_after_a_restart() {
     let (seen, mut resumed, writer) = fork(10);
     (1..=500).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
     let own = resumed.replicas[0].0.shard().unwrap().landmark();
     resumed.restart();
-    for (seen, unvouched) in [(seen, Some(seen.position)), (own, None)] {
-        assert!(!resumed.notices(seen));
-        assert_eq!(resumed.news.unvouched, unvouched);
-    }
+    assert_eq!([seen, own].map(|it| resumed.notices(it)), [true, false]);
+    assert_eq!(resumed.news.unvouched, None);
 }
 
 #[test]

@@ -260,6 +260,27 @@ impl Optimizer {
         }
     }
 
+    /// Whether steps can have left this `state`. From any other, such as a negative sum of squares, they may give NaN.
+    pub fn is_sound_state(&self, state: &[f32]) -> bool {
+        let within = |floats: &[f32], least, most| floats.iter().all(|x| (least..=most).contains(x));
+        match *self {
+            Self::Sgd { .. } | Self::Adagrad { .. } | Self::RowwiseAdagrad { .. } => {
+                within(state, 0.0, MAX_SUM)
+            }
+            Self::Adam { .. } => {
+                let (corrections, moments) = state.split_at(2);
+                let (means, squares) = moments.split_at(moments.len() / 2);
+                within(corrections, 0.0, 1.0)
+                    && within(means, -MAX_PUSHED_GRADIENT, MAX_PUSHED_GRADIENT)
+                    && within(squares, 0.0, MAX_SQUARE)
+            }
+            Self::Ftrl { l1, .. } => {
+                let (sums, subgradients) = state.split_at(state.len() / 2);
+                within(sums, 0.0, MAX_SUM) && within(subgradients, -l1, l1)
+            }
+        }
+    }
+
     /// Takes one step on `row`, which holds as many values as `gradient` and then the state.
     #[inline]
     pub fn step(&self, row: &mut [f32], gradient: &[f32], lr: f32) {

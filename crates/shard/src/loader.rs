@@ -113,7 +113,7 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
         return Err(Malformed::Content("an impossible table"));
     }
     let mut shard = Shard::new(config);
-    (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail.loaded());
+    (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail);
     shard.adopt(&head.catalog);
     (shard.writers, shard.overlaps, shard.timeline) = (head.writers, head.overlaps, head.timeline);
     for (id, push_stats) in head.push_stats {

@@ -72,7 +72,7 @@ impl Shard {
 
     /// The block with all replicated state but the rows.
     pub(crate) fn header(&self) -> Bytes {
-        self.header_with(self.trail.to_save())
+        self.header_with(self.trail.clone())
     }
 
     /// Replicas of one log may know more or less of its `trail`.

@@ -1,7 +1,7 @@
 //! A running checksum of the log, which tells it from one that the same primary wrote before its memory was put back.
 //!
 //! Such a primary has the same [mark](embank_wire::Mark) in both. So a worker is also given the checksum up to the entry
-//! that it has seen, and shows it again. The trail has a bound, and only its milestones and its very end are saved.
+//! that it has seen, and shows it again. The trail has a bound, and is saved and copied with its shard.
 //! Where it knows nothing, any checksum passes, and the worker is told that the shard cannot vouch for it.
 
 use std::collections::VecDeque;
@@ -14,19 +14,14 @@ use crate::entry::LogEntry;
 
 /// The checksum is kept for so many of the latest entries, and for as many milestones. That takes 512 kB in all.
 const KEPT: usize = 1 << 16;
-/// So many of the latest are saved, so that a restarted or copied shard can vouch for the workers that were active.
-const SAVED: usize = 256;
 const UNKNOWN: u32 = 0;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Trail {
     /// Of all entries since the last mark, that included. The files of an earlier release have none.
     running: Option<u64>,
-    #[serde(skip)]
-    entries: Window,
     milestones: Window,
-    /// The end of `entries`, in a header only.
-    saved_entries: Window,
+    entries: Window,
 }
 
 impl Trail {
@@ -39,23 +34,6 @@ impl Trail {
         if index.0.is_multiple_of(Landmark::MILESTONE_ENTRIES) {
             self.milestones.add(index.0 / Landmark::MILESTONE_ENTRIES, checksum);
         }
-    }
-
-    /// The part of it that goes into a shard's header.
-    pub fn to_save(&self) -> Self {
-        let Window { checksums, last } = &self.entries;
-        let checksums = checksums.range(checksums.len().saturating_sub(SAVED)..).copied().collect();
-        Self {
-            running: self.running,
-            entries: Window::default(),
-            milestones: self.milestones.clone(),
-            saved_entries: Window { checksums, last: *last },
-        }
-    }
-
-    /// The trail of which this is the saved part.
-    pub fn loaded(self) -> Self {
-        Self { entries: self.saved_entries, saved_entries: Window::default(), ..self }
     }
 
     /// Whether a log that had these `checksums` at a position is known to be this one.

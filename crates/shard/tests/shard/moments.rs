@@ -136,15 +136,16 @@ fn a_copy_that_has_the_state_is_not_taken_for_unchanged_after_a_reset() {
 }
 
 #[test]
-fn a_restarted_or_copied_shard_vouches_for_its_latest_entries_only() {
+fn a_restarted_or_copied_shard_vouches_for_as_many_entries_as_the_original() {
     let mut shard = Shard::new(config());
-    let seen = Vec::from_iter((1..=1000).map(|index| {
+    let seen = Vec::from_iter((1..=66_000).map(|index| {
         shard.apply_logged(LogIndex(index), &LogEntry::Mark(Mark(1)), &[]);
         shard.landmark()
     }));
     let header = shard.next_block(&mut shard.scan(), 0).unwrap();
     let (copy, _) =
         Loader::new(config(), Default::default(), header).unwrap().finish(shard.applied()).unwrap();
-    assert_eq!([0, 800, 999].map(|place| copy.vouches_for(seen[place])), [false, true, true]);
-    assert!(shard.vouches_for(seen[0]));
+    for shard in [shard, copy] {
+        assert_eq!([0, 500, 65_999].map(|place| shard.vouches_for(seen[place])), [false, true, true]);
+    }
 }

@@ -287,11 +287,15 @@ impl PushedRows {
         if self.has_whole_rows() {
             ensure(self.format == Format::F32, "whole rows in a lossy format")?;
             ensure(self.states.len() == rows * state_bytes, "whole rows without their optimizer state")?;
+            let mut state = vec![0.0; spec.state_floats()];
+            for bytes in self.states.chunks_exact(state_bytes.max(1)) {
+                self.format.decode_state(bytes, &mut state);
+                ensure(spec.optimizer.is_sound_state(&state), "an optimizer state that no steps can leave")?;
+            }
         }
         ensure(are_rates_sound, "a learning rate is negative, too large or not finite")?;
-        let limit = if self.has_whole_rows() { f32::MAX } else { MAX_PUSHED_GRADIENT };
         ensure(
-            self.format.is_within(&self.gradients, spec.dim, limit)
+            self.format.is_within(&self.gradients, spec.dim, MAX_PUSHED_GRADIENT)
                 && self.format.is_state_finite(&self.states, spec.state_floats()),
             "a gradient is too large or not finite",
         )
@@ -521,6 +525,29 @@ mod tests {
             assert!(
                 PushedRows { gradients: gradients.to_vec().into(), ..rows.clone() }.check(&spec).is_err()
             );
+        }
+    }
+
+    #[test]
+    fn whole_rows_pass_only_with_a_state_that_steps_can_leave() {
+        let passes = |optimizer, value, state: &[f32]| {
+            push(ROW, &[value], state, 0.1)
+                .into_whole_rows()
+                .check(&TableSpec { optimizer, ..spec(1) })
+                .is_ok()
+        };
+        let (lr, eps, weight_decay, corrects_eps, decays_first) = (0.1, 1e-8, 0.0, true, false);
+        let adam =
+            Optimizer::Adam { lr, beta1: 0.9, beta2: 0.99, eps, weight_decay, corrects_eps, decays_first };
+        let adagrad = spec(1).optimizer;
+        assert!(passes(adagrad, -1.0, &[2.0]) && passes(adam, -1.0, &[0.1, 1.0, -3.0, 9.0]));
+        assert!(
+            !passes(adagrad, 1.0, &[-2.0]) && !passes(adagrad, 1.0, &[]) && !passes(adagrad, 3e38, &[2.0])
+        );
+        for state in
+            [[-0.1, 0.5, 1.0, 1.0], [0.5, 2.0, 1.0, 1.0], [0.5, 0.5, 3e38, 1.0], [0.5, 0.5, 1.0, -1.0]]
+        {
+            assert!(!passes(adam, 1.0, &state), "{state:?}");
         }
     }
 
