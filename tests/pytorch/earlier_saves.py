@@ -1,7 +1,8 @@
 """The job behind `saves-format-4.zip` and `saves-format-5.zip`, which the builds of those formats wrote.
 
 To add a release's own, run this with that release's Python: `python earlier_saves.py FOLDER`. Zip FOLDER
-without the clusters' logs, locks, `address`, `room` and `.spare`.
+without the clusters' logs, locks, `room` and `.spare`. Use the oldest PyTorch, which cannot read a newer
+one's distributed checkpoints.
 """
 
 import os

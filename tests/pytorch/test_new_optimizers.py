@@ -202,3 +202,19 @@ def test_a_second_stage_starts_with_no_state(client):
         train(model, new_optimizer(model))
         results.append(train(model, new_optimizer(model)))
     assert torch.allclose(*results, atol=1e-5), results
+
+
+def test_so_does_an_optimizer_whose_state_was_cleared(client):
+    def script(model):
+        dense = torch.optim.Adam(model[1].parameters())
+        is_plain, optimizer = type(model[0]) is nn.Embedding, None
+        for _ in range(2):
+            if is_plain:
+                optimizer = torch.optim.Adagrad(model[0].parameters(), 0.1)
+                optimizer.register_step_post_hook(lambda *_: (dense.step(), dense.zero_grad()))
+            optimizer = optimizer or Optimizer(model, dense=dense)
+            outputs = train(model, optimizer)
+            dense.state.clear()
+        return outputs
+
+    assert_as_in_pytorch(client, script)

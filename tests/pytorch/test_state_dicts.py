@@ -921,3 +921,12 @@ def test_a_program_is_not_exported_without_its_rows(client, strict):
 def test_a_graph_is_not_traced_with_the_rows_of_its_example(client, pre_dispatch):
     with pytest.raises(WeightError, match="revert"):
         make_fx(start(client)[0], pre_dispatch=pre_dispatch)(IDS)
+
+
+def test_a_state_that_was_not_copied_does_not_bring_back_only_the_weights_that_a_load_has_replaced(client):
+    model, _ = start(client)
+    earlier = model.state_dict()
+    model.load_state_dict(plain(seed=1).state_dict(), assign=True)
+    with pytest.raises(RowsMismatch, match="not copied"):
+        model.load_state_dict(earlier)
+    assert torch.equal(model(IDS), plain(seed=1)(IDS))

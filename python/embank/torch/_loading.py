@@ -72,6 +72,8 @@ def load_module(module: TableModule, state: dict[str, Any], prefix: str, metadat
         nn.Module._load_from_state_dict(module, state, prefix, options, *rest)
     finally:
         _gathered.of_module = None
+    for bank, given in loads.items() if metadata.get("assign_to_params_buffers") else ():
+        bank.era += not _is_own(bank, given)  # Earlier state dicts keep the old dense weights.
         torch.__future__.set_swap_module_params_on_conversion(swaps)
     if _gathered.of_model and _gathered.of_model[0] is rest[1]:
         _gathered.of_model[2].update(loads)

@@ -52,7 +52,7 @@ class RowsState:
         """The tables for which a state from before the first step was loaded."""
         self._holders: WeakSet[object] | None = None
         """The separate dense optimizers that have stepped beside this one."""
-        self._has_begun = False
+        self._has_begun = self._dense_had_state = False
         self._follows_another = False
         """Whether it does on any rank. They must all come to the reset, or none."""
         if self._membership:
@@ -65,6 +65,11 @@ class RowsState:
         """Makes the state of these banks, which have gradients, this optimizer's own, or raises."""
         if self._awaited:
             self._require_awaited()
+        entries = getattr(self._dense, "state", {})
+        if self._dense_had_state and not entries:  # `state.clear()` is another way to start afresh.
+            self._states.clear()
+            self._goes_on = self._has_begun = False
+        self._dense_had_state = any(isinstance(it, dict) and it for it in entries.values())
         if not self._has_begun:
             self._begin_steps()
         for bank in banks:
@@ -151,7 +156,7 @@ class RowsState:
 
     def _await(self, labels: dict[Table, str]) -> None:
         self._states.clear()
-        self._awaited, self._found, self._to_reset = {}, {}, set()
+        self._awaited, self._found, self._to_reset, self._dense_had_state = {}, {}, set(), False
         self._goes_on, self._has_begun, self._follows_another, self._holders = True, False, False, None
         stepped = {name for it in self._banks if self._was_trained_here(it) for name in it.names}
         for table, label in () if is_accepting() else labels.items():

@@ -36,6 +36,11 @@ class Named:
         return list(self.moments)
 
     def whole(self, *_args: Any) -> NoReturn:
+        if not self.moments:
+            raise WeightError(
+                "this stands for an optimizer's state of a table, which stays on the cluster. After revert() "
+                "or a deep copy, make a new optimizer."
+            )
         raise WeightError(
             f"this copy of a weight names the rows of {self.names} and does not hold them, since they are "
             "too many, or have ids beyond num_embeddings. Keep them with embank.torch.save or Client.export."
