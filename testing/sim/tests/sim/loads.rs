@@ -67,7 +67,7 @@ fn a_synchronous_job_begins_when_its_last_host_does() {
 }
 
 #[test]
-#[should_panic(expected = "the job is shut out")]
+#[should_panic(expected = "partial:")]
 fn hosts_that_do_not_agree_on_a_generation_are_caught() {
     embank_planted::with(Bug::RoundMixesGenerations, || load_before_the_last_host_begins(0));
 }
@@ -88,4 +88,9 @@ fn a_worker_that_sleeps_through_a_load_is_shut_out_until_it_reopens() {
         assert!(trains(&mut world, 3.0) && world.updates_lost() == lost);
         world.finish();
     });
+}
+
+#[test]
+fn hosts_that_do_not_agree_are_caught_in_random_runs_too() {
+    assert_caught_in(Mode::Loads, Bug::RoundMixesGenerations, &["partial:"]);
 }
