@@ -102,6 +102,14 @@ def test_a_restart_finds_its_own_init_without_a_warning(client):
     assert client.tables()[0].init.high == pytest.approx((6 / HUGE) ** 0.5)
 
 
+def test_another_tables_rows_are_taken_only_as_a_copy(client):
+    trained = convert(nn.Embedding(5, DIM), client).weight
+    with pytest.raises(ValueError, match=r"weight of the table 'embedding'.*clone\(\)"):
+        convert(nn.Embedding.from_pretrained(trained.data), client, prefix="next.")
+    module = convert(nn.Embedding.from_pretrained(trained.detach().clone()), client, prefix="next.")
+    assert torch.equal(module.weight, trained)
+
+
 def test_an_eviction_policy_is_warned_of(client):
     with pytest.warns(RuntimeWarning, match="Retention"):
         convert(Collection(nn.init.zeros_, virtual_table_eviction_policy=object()), client)

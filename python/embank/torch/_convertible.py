@@ -16,6 +16,7 @@ from embank._config import Init
 from embank.torch._converted import Plain
 from embank.torch._creating import NewTable
 from embank.torch._first_values import traced_init
+from embank.torch._hollow import Hollow
 from embank.torch._modules import check_options
 from embank.torch._table_module import TableModule
 
@@ -85,6 +86,11 @@ def _check_movable(name: str, module: Plain) -> None:
             f"has the optimizer {attached[0].__name__} from apply_optimizer_in_backward, which cannot run on "
             "the servers. In place of that call, give convert the rule, as in optimizer=embank.Sgd(lr), and "
             "make an embank.torch.Optimizer"
+        )
+    elif isinstance(module.weight, Hollow):
+        problem = (
+            f"has the weight of the table {module.weight.source.names[0]!r}. To start from a small table's "
+            "rows, give it weight.detach().clone(). To share them, use that table's module"
         )
     elif type(module.weight) is not nn.Parameter or list(module.state_dict()) != ["weight"]:
         problem = "has more than a plain weight"
