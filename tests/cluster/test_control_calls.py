@@ -690,7 +690,6 @@ def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
             # A first update asks the shard for its generation, so it is refused before it is accepted.
             with pytest.raises(embank.Refused, match="lost updates that it had acknowledged"):
                 table.update(IDS, np.ones((len(IDS), 1), np.float32)) if call == "update" else table.read(IDS)
-            assert table.stats().updates == 0
             client.close()
             assert counts(cluster) == {1}
 

@@ -11,7 +11,7 @@ from harness import Cluster, Node, wait_until
 from known_issues import IDS, STEADY, counting_table, ones
 
 SHARDS = 6
-RUNBOOK = Path(__file__).parents[2] / "docs/operate/runbook.md"
+RUNBOOK = Path(__file__).parents[2] / "docs/operate/salvage.md"
 
 
 def add(table: embank.Table, amount: int) -> None:
@@ -110,7 +110,7 @@ def test_the_right_disks_bring_back_every_shard_wherever_it_has_moved(tmp_path: 
 
 
 def test_the_way_back_gives_up_no_sound_shard_that_has_moved_to_those_servers(tmp_path: Path) -> None:
-    steps = RUNBOOK.read_text().split("### Old disks were noticed late")[1].lower()
+    steps = RUNBOOK.read_text().split("## Back to the right disks")[1].lower()
     lists_first = steps.index("list the shards") < steps.index("start the coordinators")
 
     def in_state(state: str) -> set[int]:

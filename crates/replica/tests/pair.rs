@@ -305,13 +305,14 @@ fn the_disk_does_not_grow_with_the_length_of_training() {
     let writer = pair.open();
     let mut most = [0; 2];
     // No time passes, so only the growth of the log can drive the flushes.
-    for sequence in 1..=40_000 {
+    for sequence in 1..=106_000 {
         pair.push(writer, sequence, 1.0);
         let used = pair.replicas.iter_mut().map(|(_, disk)| disk.fs_mut().used_bytes()).max().unwrap();
-        let half = &mut most[usize::from(sequence > 4_000)];
+        // The manifest grows until it has its 65,536 checksums.
+        let half = &mut most[usize::from(sequence > 70_000)];
         *half = used.max(*half);
     }
-    assert!(most[1] <= most[0] * 5 / 4, "{most:?}");
+    assert!(most[0] < 450_000 && most[1] <= most[0] + 8_000, "{most:?}");
 }
 
 /// As many blocks as in a real server, so that an extent has sixteen.
