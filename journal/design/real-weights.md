@@ -53,6 +53,7 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - **That "unscaled" is a fact about a gradient.** After `unscale_(dense)`, adding noise made a new gradient, which the rows' optimizer unscaled again: a step 65,536 times too small. It is a fact about the step.
 - **That a plain tensor in `.grad` could be converted at the step.** A program whose gradients are views of one buffer then lost the table from its second step on. Assigning converts at once, and a later use of the buffer raises.
 - **That a rank's empty part needs a life of its own.** Ranks then dropped their gradients at different times, and asked for different norms.
+- **That assigning `weight.data` is a load.** In PyTorch it rebinds, so the usual `backup = p.data; p.data = average; ...; p.data = backup` lost the trained rows. It raises now.
 - **That the dispatcher sees only basic operators.** In inference mode it gets `to` and `reshape` whole, and their schemas call them views.
 - **That overriding `data_ptr` in Python is enough.** `to_dlpack` asks in C++, and got a null pointer.
 
@@ -79,4 +80,5 @@ Milliseconds of the training thread's CPU time in a step, on a machine that was 
 A collection gains because its tables of one width are one parameter, with one kernel. Separate modules cost about what they did.
 
 `python benchmarks scoreboard equal-1000 --rivals none --hosts 2 --servers 2 --seeds 11 --steps 140 --heldout 4096` on four cores gave the same log loss to seven digits.
-In turn, a step took 131 (before), 122, 99 (before), 117, 86 (before) and 100 ms. Those medians are 99 and 117, but the load moved the same code by a half, so it needs a quiet machine.
+Run in turn, a step took 131, 99 and 86 ms before, and 122, 117 and 100 now. With only the PyTorch layer exchanged, on one native module, it took 122, 116, 116 and 84 before,
+and 124, 108, 107 and 107 now. The same code varies by a half there, so a quiet machine has to settle it.
