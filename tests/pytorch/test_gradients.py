@@ -2,6 +2,7 @@
 
 import copy
 import gc
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -257,3 +258,37 @@ def test_clipping_a_model_with_another_optimizers_table_raises(table, make_table
     (both[0](ONE).sum() + both[1](ONE).sum()).backward()
     with pytest.raises(embank.torch.WeightError, match="neither counted nor clipped"):
         embank.torch.clip_grad_norm_(both, Optimizer(both[0]), 0.1)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_anomaly_detection_checks_each_part_of_a_gradient(table):
+    both = nn.ModuleList([Embedding(table), Embedding(table)])
+    sparse = Optimizer(both)
+    with torch.autograd.detect_anomaly():
+        (both[0](ONE) + both[1](ONE)).sum().backward()
+        sparse.step()
+        with pytest.raises(RuntimeError, match=r"_LookupBackward.*nan"):
+            both[0](ONE).backward(torch.full((1, 1), torch.nan))
+    assert pushed(table) == 2
+
+
+def test_a_gradient_that_a_hook_keeps_is_not_the_one_that_is_stored(table, model):
+    kept = []
+    model[0].weight.register_hook(kept.append)
+    model(ONE).sum().backward()
+    model[0].weight.grad.mul_(3)
+    Optimizer(model).step()
+    assert (kept[0].sum(), pushed(table)) == (1, 3)
+
+
+def test_two_tables_cannot_share_one_gradient(make_table):
+    one, other = Embedding(make_table()), Embedding(make_table())
+    one(ONE).sum().backward()
+    with pytest.raises(embank.torch.WeightError, match="clone"):
+        other.weight.grad = one.weight.grad
+
+
+def test_prefetching_refuses_a_loader_whose_last_batch_ends_an_accumulation(model):
+    loader = SimpleNamespace(gradient_state=SimpleNamespace(num_steps=4, sync_with_dataloader=True))
+    with pytest.raises(ValueError, match="sync_with_dataloader=False"):
+        embank.torch.prefetch(loader, model)

@@ -377,7 +377,9 @@ def test_a_model_on_the_meta_device_may_be_given_memory_and_reset(client):
         model[0].reset_parameters()
 
 
-def test_an_average_of_the_dense_weights_may_be_kept_in_a_copy(model):
+@pytest.mark.parametrize("small_table_bytes", [0, 1 << 20])
+def test_an_average_of_the_dense_weights_may_be_kept_in_a_copy(client, device, small_table_bytes):
+    model = convert(new_model().to(device), client, optimizer=SGD, small_table_bytes=small_table_bytes)
     with embank.torch.accept_current_rows():
         average = torch.optim.swa_utils.AveragedModel(model)
     optimizer = Optimizer(model)
@@ -400,6 +402,7 @@ def test_a_large_tables_weight_has_a_shape_and_no_values(client):
     model = convert(new_model(), client, small_table_bytes=ROWS * 4 * 4 - 1).double()
     weight = model[0].weight
     assert (weight.shape, weight.dtype, len(weight)) == ((ROWS, 4), torch.float64, ROWS)
+    assert_close(weight.new_ones(2, 3), torch.ones(2, 3).double())
     with pytest.raises(embank.Error, match=r"too large.*small_table_bytes"):
         weight.sum()
 

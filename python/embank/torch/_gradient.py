@@ -21,6 +21,7 @@ from embank import Batch, _native
 from embank.torch import _device
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
+from embank.torch._tracing import is_in_backward
 
 if TYPE_CHECKING:
     from embank.torch._bank import Bank
@@ -79,7 +80,9 @@ class Sparse:
         return "other ranks" if dist.is_initialized() and dist.get_world_size() > 1 else None
 
     def need_all_of_it(self, what: str) -> None:
-        if others := self.other_parts():
+        # Anomaly detection asks about what this rank has just computed.
+        is_about_part = what in ("isnan", "_is_any_true") and torch.is_anomaly_enabled() and is_in_backward()
+        if (others := self.other_parts()) and not is_about_part:
             raise WeightError(
                 f"`{what}` needs the whole gradient of the rows of {self.names}, but {others} have parts of "
                 "it. It can be scaled, added and zeroed. Clip with embank.torch.clip_grad_norm_, which also "

@@ -60,6 +60,12 @@ def prefetch(
         raise ValueError(f"depth must be from 0 to {_MAX_DEPTH}, not {depth}")
     if batches_per_step < 1:
         raise ValueError(f"batches_per_step must be at least 1, not {batches_per_step}")
+    accumulation: Any = getattr(loader, "gradient_state", None)
+    if getattr(accumulation, "num_steps", 1) > 1 and accumulation.sync_with_dataloader:
+        raise ValueError(
+            "this loader of Accelerate's ends an accumulation when its last batch is taken, which prefetch "
+            "does early. Give its GradientAccumulationPlugin sync_with_dataloader=False."
+        )
     if isinstance(inputs, nn.Module):
         return _wrap(loader, _Prefetcher[T](table_modules(inputs), {}, depth, batches_per_step))
     if not isinstance(inputs, Mapping) or not all(isinstance(key, TableModule) for key in inputs):

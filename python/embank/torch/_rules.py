@@ -34,8 +34,12 @@ Rule = Callable[[Any, Any, Options], Any]
 
 
 def dispatch(op: Any, args: Any, kwargs: Options) -> Any:
-    if op._schema.is_mutable and type(args[0]) is Weight and args[0].source.bank.is_copy:
-        return args[0]  # It was made to show the live rows, while its owner averages the other weights.
+    if (
+        args
+        and type(args[0]) is Weight
+        and (result := _average_with_itself(op, args, kwargs)) is not NotImplemented
+    ):
+        return result
     result = _rule_for(op)(op, args, kwargs)
     return _on_whole_matrices(op, args, kwargs) if result is NotImplemented else result
 
@@ -85,6 +89,20 @@ def _on_whole_matrices(op: Any, args: Any, kwargs: Options) -> Any:
     for source in written:
         source.store(wholes[source])
     return result
+
+
+def _average_with_itself(op: Any, args: Any, kwargs: Options) -> Any:
+    """A copy that shares the rows was made to show them live, while its owner averages the other weights."""
+    first, other = args[0], args[1] if len(args) > 1 else None
+    bank, name = first.source.bank, _name(op)
+    adds_nothing = (
+        name == "add" and type(other) is Rows and not (len(other.source.values) or other.source.fill)
+    )
+    if bank.is_copy and (adds_nothing or name.endswith("_")):
+        return first.alias(first.shape) if adds_nothing else first
+    if name == "sub" and type(other) is Weight and other.source.bank.is_copy and not kwargs:
+        return Rows.constant(first) if other.source.bank.tables == bank.tables else NotImplemented
+    return NotImplemented
 
 
 def _view(op: Any, args: Any, kwargs: Options) -> Any:
@@ -303,17 +321,26 @@ def _constant(fill: Any, _op: Any, args: Any, kwargs: Options) -> Any:
     return Rows.constant(args[0], fill, kwargs.get("dtype"), kwargs.get("device"))
 
 
+def _new(op: Any, args: Any, kwargs: Options) -> Any:
+    """These take only a dtype and a device. Autograd makes its copy of a gradient in this way too."""
+    like, size = args[:2]
+    if type(like) is Rows and tuple(size) == like.shape and _name(op).startswith("new_empty"):
+        return _constant(0, op, args, kwargs)
+    return op(torch.empty(0, dtype=like.dtype, device=like.device), *args[1:], **kwargs)
+
+
 def _full_like(op: Any, args: Any, kwargs: Options) -> Any:
     """``torch.optim.Adagrad`` makes a state for every parameter at once."""
     return blank_state(args[0]) if type(args[0]) is Weight else _constant(args[1], op, args, kwargs)
 
 
-_EXTREMES = "any", "all", "max", "min", "amax", "amin"
+_EXTREMES = "any", "all", "max", "min", "amax", "amin", "_is_any_true", "_is_all_true"
 _RULES: dict[str, Rule] = {
     **dict.fromkeys(("linalg_vector_norm", "norm", "sum", "mean", "count_nonzero", *_EXTREMES), _reduce),
     **dict.fromkeys(("fill_", "masked_fill", "masked_fill_"), _pointwise),
     **dict.fromkeys(("clone", "_to_copy"), _copy),
     **dict.fromkeys(("zeros_like", "empty_like"), partial(_constant, 0)),
+    **dict.fromkeys(("new_zeros", "new_ones", "new_full", "new_empty", "new_empty_strided"), _new),
     "ones_like": partial(_constant, 1),
     "full_like": _full_like,
     "is_pinned": lambda *_: False,

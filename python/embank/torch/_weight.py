@@ -13,7 +13,7 @@ from torch import Tensor, nn
 
 from embank.torch._bank import Bank
 from embank.torch._errors import LEAVE_IT_OUT, RowsMismatch, WeightError, is_accepting
-from embank.torch._gradient import as_rows, too_large
+from embank.torch._gradient import Rows, as_rows, too_large
 from embank.torch._hollow import Hollow
 from embank.torch._trainer import note_gradient
 
@@ -113,6 +113,11 @@ class Weight(Hollow):
     def _set_grad(self, value: Tensor | None) -> None:
         """``.grad`` is always ``Rows``, so that whatever is done to it comes to the dispatcher."""
         if isinstance(value, Tensor) and value.shape == self.shape:
+            bank = value.source.bank if type(value) is Rows else self.source.bank
+            if bank is not self.source.bank and getattr(bank.weight(), "grad", None) is value:
+                raise WeightError(
+                    f"{bank.names} and {self.source.names} cannot share a .grad. Assign a clone()."
+                )
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
