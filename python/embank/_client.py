@@ -361,8 +361,7 @@ class Client:
 
         Given the names of some `tables`, it loads only those and starts no new history. Their old handles
         raise `TableDropped`, as after an import, and the workers of other tables notice nothing.
-        Every rank of a job may make the same call. A repeat that finds the tables still as saved loads
-        nothing, and only shuts out those who hold updates for them.
+        Every rank of a job may make the same call.
 
         Until this client trains a table that it has restored, it follows another's restore of the same
         checkpoint by itself.
@@ -374,7 +373,7 @@ class Client:
         return self._restore(url, checkpoint, tables, overwrite=overwrite, progress=progress)
 
     def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
-        """Restore these tables unless they are still as saved. All ranks must then `reopen` them."""
+        """Restore these tables. All ranks must then `reopen` them."""
         self._restore(url, checkpoint, tables, overwrite=True, progress=True, is_roll_back=True)
 
     def _restore(

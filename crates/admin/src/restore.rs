@@ -30,8 +30,7 @@ pub struct RestoreOptions {
     // Turn on: to roll one job back on a shared cluster.
     // Journal: journal/design/convert.md, "Restoring one job".
     /// The names of the only tables to load. These get new ids, which shuts out their old workers, so
-    /// no new history is needed and other tables' workers carry on. If a restore of this checkpoint has made all of
-    /// them, and they are still as saved, they stay and only get a new generation.
+    /// no new history is needed and other tables' workers carry on.
     pub tables: Option<Vec<String>>,
     // Off by default. Gain: live tables need not be dropped first, and stay if the restore fails. Not
     // measured.
@@ -46,8 +45,7 @@ pub struct RestoreOptions {
     // Off by default, since a restore of named tables promises no new history. The roll-back of
     // `embank.torch` turns it on, to shut out a job's old workers. Gain not measured. Journal:
     // journal/bugs/torch/other-jobs-roll-back-fails-a-save.md.
-    /// The caller is a job, all of whose ranks will reopen the named `tables`. Those then stay if they are as saved, even
-    /// if they were never restored. Otherwise a new history starts, if the cluster has no other tables.
+    /// Start a new history although `tables` are named, if the cluster has no others when they are put in place.
     pub is_roll_back: bool,
 }
 
@@ -120,11 +118,9 @@ impl Transfers {
         }
         let key = self.hold_key(&options.tables);
         location.with_hold(checkpoint.id, key, || {
-            // A restore of all tables promises a new history, which neither short cut would start.
+            // A restore of all tables promises a new history, which another's restore may not have started.
             if options.tables.is_none() {
                 return self.load_tables(&tables, swap, fill);
-            } else if self.keep_if_as_saved(&checkpoint, &catalog, options.is_roll_back)? {
-                return Ok(());
             }
             match self.load_tables(&tables, swap, fill) {
                 Err(Error::Refused(Cause::TableDropped { .. } | Cause::Conflict(_)))

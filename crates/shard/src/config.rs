@@ -13,6 +13,8 @@ pub struct ShardConfig {
     pub hash_seed: u64,
     /// How many closed writers are remembered. Replicas must agree on it.
     pub tombstones: usize,
+    /// For how many of the latest entries the log's checksum is kept, and for how many milestones.
+    pub checksums: usize,
     /// A [`crate::Snapshot`] may hold this many bytes of rows, or a tenth of the shard if that is more.
     pub snapshot_bytes: u64,
 }
@@ -20,7 +22,7 @@ pub struct ShardConfig {
 impl ShardConfig {
     /// The usual settings for `shard` out of `shards`.
     pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
-        Self { shard, shards, hash_seed, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
+        Self { shard, shards, hash_seed, tombstones: 1 << 16, checksums: 1 << 16, snapshot_bytes: 16 << 20 }
     }
 }
 

@@ -70,7 +70,7 @@ impl Loader {
 
     /// As [`Self::apply`], in the way of [`Shard::apply_logged`].
     pub fn apply_logged(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8]) {
-        self.shard.trail.add(index, entry, payload);
+        self.shard.trail.add(index, entry, payload, self.shard.config.checksums);
         self.apply(index, entry);
     }
 

@@ -216,7 +216,7 @@ impl Shard {
 
     /// As [`Self::apply`], for an entry that the log holds as this `payload`. Landmarks then have checksums.
     pub fn apply_logged(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8]) -> Option<u64> {
-        self.trail.add(index, entry, payload);
+        self.trail.add(index, entry, payload, self.config.checksums);
         self.apply(index, entry)
     }
 

@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::LogEntry;
 
-/// The checksum is kept for so many of the latest entries, and for as many milestones. That takes 512 kB in all.
-const KEPT: usize = 1 << 16;
 const UNKNOWN: u32 = 0;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,14 +23,14 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
-    /// Adds the entry after the last.
-    pub fn add(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8]) {
+    /// Adds the entry after the last. So many entries are `kept`, and as many milestones.
+    pub fn add(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8], kept: usize) {
         let before = if let LogEntry::Mark(_) = entry { Some(index.0) } else { self.running };
         self.running = before.map(|it| mix(it ^ u64::from(frame::checksum(payload))));
         let checksum = self.running.map_or(UNKNOWN, |it| (it as u32).max(1));
-        self.entries.add(index.0, checksum);
+        self.entries.add(index.0, checksum, kept);
         if index.0.is_multiple_of(Landmark::MILESTONE_ENTRIES) {
-            self.milestones.add(index.0 / Landmark::MILESTONE_ENTRIES, checksum);
+            self.milestones.add(index.0 / Landmark::MILESTONE_ENTRIES, checksum, kept);
         }
     }
 
@@ -64,10 +62,10 @@ struct Window {
 }
 
 impl Window {
-    fn add(&mut self, place: u64, checksum: u32) {
+    fn add(&mut self, place: u64, checksum: u32, kept: usize) {
         if self.last.checked_add(1) != Some(place) {
             self.checksums.clear();
-        } else if self.checksums.len() >= KEPT {
+        } else if self.checksums.len() >= kept {
             self.checksums.pop_front();
         }
         self.checksums.push_back(checksum);
@@ -84,13 +82,15 @@ impl Window {
 mod tests {
     use super::*;
 
+    const KEPT: usize = 1 << 16;
+
     /// A log with a mark every 100,000 entries, in which only the entry `fork` is not the usual one.
     fn trail(entries: std::ops::RangeInclusive<u64>, fork: u64) -> Trail {
         let mut trail = Trail::default();
         for index in entries {
             let entry =
                 if index % 100_000 == 1 { LogEntry::Mark(Default::default()) } else { LogEntry::Epoch };
-            trail.add(LogIndex(index), &entry, &[u8::from(index == fork)]);
+            trail.add(LogIndex(index), &entry, &[u8::from(index == fork)], KEPT);
         }
         trail
     }

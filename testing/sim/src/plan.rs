@@ -91,6 +91,8 @@ pub struct Plan {
     pub replica: ReplicaConfig,
     /// How many closed writers a shard remembers.
     pub tombstones: usize,
+    /// For how many entries a shard keeps the log's checksum.
+    pub checksums: usize,
     /// The longest usual delay of a message.
     pub latency: Duration,
     /// The share of messages that is lost; as many are repeated, and as many delayed for long.
@@ -158,6 +160,7 @@ impl Plan {
                 writer_expiry: Duration::from_secs(60),
             },
             tombstones: 1024,
+            checksums: 1 << 16,
             latency: Duration::from_millis(1),
             mishaps: 0.0,
             disk_latency: Duration::from_millis(2),

@@ -285,6 +285,7 @@ impl Process {
         env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
         let mut settings = embank_shard::ShardConfig::new(shard, env.plan.settings.shards, env.rng.random());
         settings.tombstones = env.plan.tombstones;
+        settings.checksums = env.plan.checksums;
         let epochs = Epochs::new(&found);
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));

@@ -31,9 +31,9 @@ fn an_own_write_that_is_told_as_an_outside_one_is_caught() {
     assert_caught_in(Mode::Restarts, Bug::BlamesOwnWrite, &["blamed:"]);
 }
 
-/// A restart forgets the checksums of all but the latest few hundred entries.
+/// The hosts sleep for longer than these shards keep checksums.
 fn sleep_through_a_restart(seed: u64, training: Training) -> Counters {
-    let mut plan = Plan { training, ..Plan::calm(seed, 2, 1) };
+    let mut plan = Plan { training, checksums: 256, ..Plan::calm(seed, 2, 1) };
     (plan.cache.bytes, plan.replica.min_log_bytes) = (1 << 20, 1024);
     let mut world = World::new(plan);
     assert!(trains(&mut world, 3.0));
