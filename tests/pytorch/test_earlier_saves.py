@@ -140,7 +140,9 @@ def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, 
 @BOTH_FORMATS
 def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
     job = new_job(client, folder)
-    dcp.load(saved := job.distributed_state(dict(NO_TABLES)), checkpoint_id=folder / "distributed")
+    saved = job.distributed_state(dict(NO_TABLES))
+    saved["dense"]["param_groups"][0].pop("decoupled_weight_decay", None)  # PyTorch 2.6's Adam saved none.
+    dcp.load(saved, checkpoint_id=folder / "distributed")
     with pytest.raises(RowsMismatch, match="restore_tables"):
         job.outputs()
     restore_tables(job.model, saved["tables"])
