@@ -42,6 +42,8 @@ Ranks meet for it through the process group's store, since DDP or `Join` may be 
 
 - Loading an uncopied state dict at first reopened a table that had been restored. Any survivor of a roll-back could have let itself in that way, so it now does nothing.
 - A restore that finds its tables unchanged only takes a new generation. The caller's own buffered updates were then refused, and reported at its next step. A roll-back now flushes first.
+- "The first optimizer goes on" was too wide. A new model for each fold, on one table, got the pretrained rows with the last fold's sums. A load that changes trained rows
+  before the weight's first step now makes their state an earlier optimizer's. Trainers without a process group cannot agree on that, so there the step raises.
 - `resume` restores last, so that dense state which does not fit leaves the cluster alone. An object that copied the model in its own load therefore got no rows.
   Restoring first would lose that safety, and comparing keys beforehand would refuse modules that migrate their state. Such an object is now loaded a second time, after the restore.
 
@@ -50,3 +52,21 @@ Ranks meet for it through the process group's store, since DDP or `Join` may be 
 `tests/pytorch/saves-format-4.zip` and `saves-format-5.zip` hold what those builds wrote. `_migration.py` lets an old fingerprint take the place of a moment, so no other code has two paths.
 A converter script would have been smaller, but cannot help a job that restarts by itself after an upgrade. Two of PyTorch's functions ask no module, and are wrapped:
 the planner of distributed loads, which wants every key, and `Optimizer.load_state_dict`, since a collection now has a parameter for each width. The second is wrapped only once old data has been seen.
+
+## Where the lines are
+
+Lines of code / docstrings and comments / blanks, by whole files. Before, the modules' own files held more of the loading, which is not counted.
+
+| Subject | `ab2880d4` | Now |
+|---|--:|--:|
+| State dicts and copies | 468 / 101 / 162 | 265 / 44 / 92 |
+| Loads | 374 / 57 / 89 | 311 / 29 / 77 |
+| The optimizer's state | 174 / 24 / 43 | 267 / 26 / 43 |
+| Saves and roll-backs | 445 / 105 / 110 | 516 / 106 / 112 |
+| Whose tables, and each rank's state | 0 / 0 / 0 | 163 / 27 / 47 |
+| Earlier files | 29 / 5 / 14 | 115 / 15 / 40 |
+| Files, ranks, signals and jobs | 597 / 105 / 183 | 622 / 111 / 191 |
+| **All** | 2,087 / 397 / 601 | 2,259 / 358 / 602 |
+
+This half was expected to shrink by over 1,000 lines, and did not. The estimate took the fingerprints and the optimizer's checks to go with nothing in their place.
+The servers now answer "is it the same?" and "who is shut out?", but the layer must still ask at the right time, and agree on it across ranks. Resets, ownership, each rank's state and the migration are new.

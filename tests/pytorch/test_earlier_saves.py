@@ -141,7 +141,9 @@ def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, 
 def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
     job = new_job(client, folder)
     saved = job.distributed_state(dict(NO_TABLES))
-    saved["dense"]["param_groups"][0].pop("decoupled_weight_decay", None)  # PyTorch 2.6's Adam saved none.
+    # PyTorch 2.6 wrote the files, and later versions ask for more keys of their own.
+    saved["dense"]["param_groups"][0].pop("decoupled_weight_decay", None)
+    saved.pop("schedule").load_state_dict(torch.load(folder / "states.pt")["schedule"])
     dcp.load(saved, checkpoint_id=folder / "distributed")
     with pytest.raises(RowsMismatch, match="restore_tables"):
         job.outputs()

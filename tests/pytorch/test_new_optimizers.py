@@ -218,3 +218,27 @@ def test_so_does_an_optimizer_whose_state_was_cleared(client):
         return outputs
 
     assert_as_in_pytorch(client, script)
+
+
+def folds(new_model, loads_first):
+    pretrained = make().state_dict()
+    for _ in range(2):
+        model = new_model()
+        optimizer = None if loads_first else new_optimizer(model)
+        model.load_state_dict(pretrained)
+        outputs = train(model, optimizer := optimizer or new_optimizer(model))
+        getattr(optimizer, "drain", dict)()
+    return outputs
+
+
+def folds_on_one_table(loads_first, table, _rank):
+    return folds(partial(make, table.client, if_exists="keep"), loads_first)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("loads_first", [False, True])
+def test_a_new_model_that_loads_other_rows_starts_afresh(client, tmp_path, ranks, loads_first):
+    for found in on_ranks(
+        ranks, partial(folds_on_one_table, loads_first), client.table("unused", 1), tmp_path
+    ):
+        torch.testing.assert_close(found, folds(make, loads_first))

@@ -6,7 +6,9 @@ file is replaced last and atomically, so a save that fails leaves the one before
 
 from __future__ import annotations
 
+import io
 import os
+import pickle
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from functools import partial
@@ -89,7 +91,15 @@ def save(
 
     def check(unfinished: Path) -> None:
         # A value that resume() would refuse to unpickle must fail now, not after the crash.
-        torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
+        try:
+            torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
+        except pickle.UnpicklingError as error:
+            keys = [key for key, it in whole.items() if not _is_loadable((it, differences.get(key)))]
+            raise pickle.UnpicklingError(
+                f"resume() could not read {keys} back, since it takes only tensors and Python's own values. "
+                "Convert them, as with float(), tolist() or vars(), or allow their classes with "
+                "torch.serialization.add_safe_globals. The earlier save is still in force."
+            ) from error
         find_checkpoint(reference)  # Another save may have pruned it, if locks do not reach its machine.
         if not tables_url:  # The earlier rows are of no use once their dense state has been replaced.
             _native.verify_added(reference["url"], reference["checkpoint"])
@@ -152,6 +162,15 @@ def models_in(state: Mapping[str, Any]) -> nn.Module:
 
 def banks_in(model: nn.Module) -> list[Bank]:
     return [bank for it in model.modules() if isinstance(it, TableModule) for bank in it._banks]
+
+
+def _is_loadable(value: Any) -> bool:
+    torch.save(value, file := io.BytesIO())
+    try:
+        torch.load(io.BytesIO(file.getvalue()), map_location="cpu", weights_only=True)
+    except pickle.UnpicklingError:
+        return False
+    return True
 
 
 def _copy_if_weight(value: Any) -> Any:

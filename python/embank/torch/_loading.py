@@ -304,6 +304,8 @@ def _write(values: Mapping[Bank, Tensor], job: Job | None) -> None:
                 "before making embank.torch.Optimizer, or use embank.torch.save and resume."
             )
         change_on_ranks(changes, membership, membership.members)
+        is_stale = any(it.saved.has_stale_state for it in values)
+        membership.may_reset |= any(membership.members.gather(is_stale))
     elif job and not membership and has_others(job) and _has_begun(job, values):
         change_in_declared_job(changes, job, "load_state_dict()")
     else:
@@ -322,6 +324,7 @@ def _write_rows(bank: Bank, rows: Tensor) -> None:
     if table._load(partial(_differences, bank, rows), trains=trains):
         record_of(table).named.clear()
         record_of(table).is_own = True
+        bank.saved.has_stale_state |= not (bank.saved.state or is_untrained(table, *moments_of([table])))
 
 
 def _reopen_if_replaced(bank: Bank) -> bool:

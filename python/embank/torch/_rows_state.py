@@ -15,12 +15,12 @@ from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 
-from embank import Sgd, Table
+from embank import Job, Sgd, Table
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._groups import first_table_in
-from embank.torch._moments import describe, is_at, is_trained_on, is_untrained, moments_of, record_of
+from embank.torch._moments import UNKNOWN, describe, is_at, is_trained_on, is_untrained, moments_of, record_of
 from embank.torch._state_dict import current_visit, moments_to_save
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
 
@@ -53,10 +53,8 @@ class RowsState:
         self._holders: WeakSet[object] | None = None
         """The separate dense optimizers that have stepped beside this one."""
         self._has_begun = self._dense_had_state = False
-        self._follows_another = False
-        """Whether it does on any rank. They must all come to the reset, or none."""
         if self._membership:
-            self._follows_another = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
+            self._membership.may_reset = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
             optimizer._ranks.on_all(self._begin_training)
         else:
             self._begin_training()
@@ -141,7 +139,7 @@ class RowsState:
 
     def _labels(self, tables: Sequence[Table]) -> list[str]:
         """With a key of their own, ``torch.distributed.checkpoint`` would refuse earlier files."""
-        to_reset = {it.name for it in self._inherited(filter(self._was_trained_here, self._banks))}
+        to_reset = {it.name for it in self._inherited(filter(_was_trained, self._banks))}
         labels = []
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
             if table.name in to_reset | self._to_reset:
@@ -157,8 +155,8 @@ class RowsState:
     def _await(self, labels: dict[Table, str]) -> None:
         self._states.clear()
         self._awaited, self._found, self._to_reset, self._dense_had_state = {}, {}, set(), False
-        self._goes_on, self._has_begun, self._follows_another, self._holders = True, False, False, None
-        stepped = {name for it in self._banks if self._was_trained_here(it) for name in it.names}
+        self._goes_on, self._has_begun, self._holders = True, False, None
+        stepped = {name for it in self._banks if _was_trained(it) for name in it.names}
         for table, label in () if is_accepting() else labels.items():
             kind, _, moment = (_migration.upgrade_label(label) or label).partition(" ")[2].partition(" ")
             if isinstance(table.optimizer, Sgd):
@@ -199,11 +197,9 @@ class RowsState:
                 return True
             return is_trained_on(table, saved) if visit and visit.may_be_ahead else is_at(table, saved, now)
 
-        if visit:  # `resume` answers for the tables that it knows.
-            resumed = {(it.client, name) for it in visit.banks for name in it.names}
-            pending = {it: "" for it in unsure if (it.client, it.name) in resumed}
-        else:
-            pending = {}
+        # `resume` answers for the tables that it knows.
+        resumed = {(it.client, name) for it in (visit.banks if visit else ()) for name in it.names}
+        pending = {it: UNKNOWN for it in unsure if (it.client, it.name) in resumed}
         asked = [it for it in unsure if it not in pending]
         return pending | {
             it: now for it, now in zip(asked, moments_of(asked), strict=True) if not fits(it, now)
@@ -225,50 +221,65 @@ class RowsState:
     def _begin_steps(self) -> None:
         """Trainers that step together reset all their tables now. One alone waits for each gradient."""
         _warn_of_dense_state(self._dense, self._banks)
-        membership, inherited = self._membership, self._inherited(self._banks)
+        self._goes_on, self._has_begun = self._keeps_state(), True
+        membership = self._membership
         job = membership.open_job() if membership else next((it.job for it in _with_state(self._banks)), None)
-        if job and has_others(job):
-            if self._follows_another or inherited or self._to_reset:
-                trained = (it for it in self._banks if it.saved.has_had_gradient or not membership)
-                stale = self._inherited(filter(self._was_trained_here, trained))
-                stale += [it for it in _with_state(self._banks) if it.name in self._to_reset]
-                resets = {it: it.reset_state for it in stale}
-                if membership:
-                    change_on_ranks(resets, membership, membership.members_by_store)
-                else:
-                    change_in_declared_job(resets, job, "a new optimizer has reset the rows' state")
-                for bank in self._banks:
-                    bank.saved.state = None
-            self._to_reset = set()
+        try:
+            if job and has_others(job):
+                self._take_over_together(job)
             for bank in self._banks:
-                self._states[bank] = bank.saved.state = bank.saved.state or object()
+                bank.saved.state = bank.saved.state or object()
+                if self._to_reset.intersection(bank.names):
+                    self._take_over(bank)
+        except BaseException:
+            self._has_begun = False
+            raise
+
+    def _take_over_together(self, job: Job) -> None:
+        membership, inherited = self._membership, self._inherited(self._banks)
+        if not membership and (
+            loaded := self._inherited(it for it in self._banks if it.saved.has_stale_state)
+        ):
+            raise RowsMismatch(
+                f"load_state_dict() has given the table {loaded[0].name!r} other rows, but they keep the "
+                f"{_rule(loaded[0])} state of earlier training, and this job's other trainers do not know. "
+                "Make the optimizer inside `with embank.torch.accept_current_rows():`. To start afresh, also "
+                "call table.reset_state() before the job is declared."
+            )
+        if inherited or self._to_reset or (membership and membership.may_reset):
+            stale = self._inherited(filter(_is_known_trained if membership else _was_trained, self._banks))
+            stale += [it for it in _with_state(self._banks) if it.name in self._to_reset]
+            resets = {it: it.reset_state for it in stale}
+            if membership:
+                change_on_ranks(resets, membership, membership.members_by_store)
+                membership.may_reset = False
+            else:
+                change_in_declared_job(resets, job, "a new optimizer has reset the rows' state")
+            for bank in self._banks:
+                bank.saved.state = None
+        self._to_reset = set()
         for bank in self._banks:
-            bank.saved.state = bank.saved.state or object()
-        self._goes_on |= _has_state(self._dense) and not self._states
-        self._has_begun = True
-        for bank in (it for it in self._banks if self._to_reset.intersection(it.names)):
-            self._take_over(bank)
+            self._states[bank] = bank.saved.state = bank.saved.state or object()
+            bank.saved.has_stale_state = False
 
     def _take_over(self, bank: Bank) -> None:
         self._refuse_lost_state(bank)
         _enforce_load(bank)
-        stale = self._inherited([bank]) if bank.saved.has_had_gradient else []
+        stale = self._inherited([bank]) if _is_known_trained(bank) else []
         for table in (it for it in bank.tables if it in stale or it.name in self._to_reset):
             table.reset_state()
             self._to_reset.discard(table.name)
             bank.saved.state = object()
-        self._states[bank], bank.saved.has_had_gradient = bank.saved.state, True
+        self._states[bank] = bank.saved.state
+        bank.saved.has_had_gradient, bank.saved.has_stale_state = True, False
 
     def _inherited(self, banks: Iterable[Bank]) -> list[Table]:
         """The tables whose state is that of an earlier optimizer, and is not meant for this one."""
-        if self._goes_on or (not self._has_begun and not self._states and _has_state(self._dense)):
-            return []
-        return _with_state(it for it in banks if it.saved.state and it not in self._states)
+        used = (it for it in banks if it.saved.state or it.saved.has_stale_state)
+        return [] if self._keeps_state() else _with_state(it for it in used if it not in self._states)
 
-    def _was_trained_here(self, bank: Bank) -> bool:
-        """Trainers that step together must agree on that, though only some may have had a gradient."""
-        is_shared = has_others(bank.tables[0].job) and bank.weight().requires_grad
-        return bank.saved.has_had_gradient or bool(is_shared and bank.saved.state)
+    def _keeps_state(self) -> bool:
+        return self._goes_on or (not self._has_begun and not self._states and _has_state(self._dense))
 
     def _refuse_lost_state(self, bank: Bank) -> None:
         if self._states.get(bank) not in (None, bank.saved.state) and (tables := _with_state([bank])):
@@ -277,6 +288,16 @@ class RowsState:
                 "table has only one. Use one optimizer for it. To let two share that state, make the later "
                 "one inside `with embank.torch.accept_current_rows():`."
             )
+
+
+def _is_known_trained(bank: Bank) -> bool:
+    return bank.saved.has_had_gradient or bank.saved.has_stale_state
+
+
+def _was_trained(bank: Bank) -> bool:
+    """Trainers that step together must agree on that, though only some may have had a gradient."""
+    is_shared = has_others(bank.tables[0].job) and bank.weight().requires_grad
+    return _is_known_trained(bank) or bool(is_shared and bank.saved.state)
 
 
 def _enforce_load(bank: Bank) -> None:

@@ -222,6 +222,7 @@ def go_on_from(
             record.resumed, record.restored_at, record.named = moments, None, set()
         for bank in banks:
             bank.first_step = saved.get("step", 0)
+            bank.saved.has_stale_state = False
             bank.drop_gradient()
             bank.rows_changed()
 
