@@ -63,7 +63,25 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - To FSDP2 a table is a parameter in `ignored_params`, and it behaves as those do.
 - One guess stays: whether a dense group's rate was meant for its tables too (`_settings.py`).
 - It leans on private parts of PyTorch: `_init_group`, DDP's `parameters_to_ignore` and `_ddp_init_helper`, FSDP2's registry and state, the list of types that take `_foreach` kernels, and the check behind assigning `.data`. The tests run on 2.6 and 2.16.
-- **We expected 6,000 lines, and have about 9,400.** The prototype's 2,000 left out most of what the guides promise: padding, GPU copies, `Join`, the vote, the checks on settings, and old saves.
+
+## Size
+
+We expected 6,000 lines, and have 9,500. These are the counts at `eefd1fe1`, with those of `ab2880d4` in brackets.
+
+| Subject | Code | Imports | Docstrings and comments | Blank | All |
+|---|--:|--:|--:|--:|--:|
+| The weight and its gradient | 797 (1,168) | 92 | 138 | 270 | 1,297 (1,788) |
+| The step and clipping | 790 (902) | 111 | 173 | 195 | 1,269 (1,380) |
+| Modules, lookups, devices, compiling | 991 (1,031) | 132 | 206 | 322 | 1,651 (1,641) |
+| Ranks, jobs, `Join`, `in_backward` | 739 (745) | 99 | 154 | 231 | 1,223 (1,226) |
+| Prefetching | 375 (368) | 35 | 78 | 100 | 588 (588) |
+| Converting | 545 (543) | 84 | 118 | 151 | 898 (832) |
+| State dicts, loads and saves | 1,619 (1,516) | 216 | 277 | 470 | 2,582 (2,504) |
+| **All** | **5,856 (6,273)** | 769 (696) | 1,144 (1,250) | 1,739 (1,740) | **9,508 (9,959)** |
+
+The estimate took the prototype's brevity for the design's. It allowed 800 lines for the tensors, which with types, messages and GPUs take 1,300. It had thirteen files shrink by a third, but they mostly hold what the guides
+promise and the prototype left out: padding, shared copies to a GPU, several clients, interrupted steps and the checks on settings. Migrating old saves and each rank's own state are new.
+A search for repeated runs of four lines found five pairs, and none in the tensors, the rules or the step.
 
 ## Speed
 
