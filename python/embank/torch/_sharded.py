@@ -24,11 +24,6 @@ _FITTED: WeakSet[Optimizer] = WeakSet()
 _SHARDED_KEYS = "embank_sharded_keys"
 
 
-def is_managed(module: Any) -> bool:
-    """Whether FSDP2 shards this module's parameters."""
-    return "_is_fsdp_managed_module" in vars(module)
-
-
 def is_sharded(value: object) -> bool:
     if type(value) is Tensor or type(value) is nn.Parameter:  # It is asked of every table in every step.
         return False
