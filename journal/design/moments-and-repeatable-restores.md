@@ -24,9 +24,9 @@ that is already sized to etcd's limit. It is on the shards instead.
 An import's moment is the sum of its rows' checksums, which it computes anyway. So converting the same weights twice gives the same moment. A checkpoint from before
 moments gets a hash of its cluster, time and log positions. Its counts would not do: two runs on the same data have equal counts and other rows.
 
-## When a restore does nothing
+## Why every restore loads
 
-"Skip it if the table is at that moment" was the plan, and is wrong in four ways.
+"Skip it if the table is at that moment" was the plan. It was built, with a mend for each of four faults.
 
 1. Expiry and eviction leave the moment alone. Whoever restores to undo a mistaken `max_rows` would have got nothing back. So the counts and settings must match too,
    and a table with a `ttl` or `min_count` is always loaded, since its ages have moved.
@@ -35,10 +35,14 @@ moments gets a hash of its cluster, time and log positions. Its counts would not
 4. A program may go on after a restore by opening its table again. That gives a kept table no new generation, and an existing test lost 30,003 updates that way. Letting any opening
    take a new one would let survivors back in. So `Client.restore` skips only a repeat of a restore. A roll-back, which reopens on all ranks, skips any table that is as saved.
 
+Trying to break that on real processes found two more. A repeated restore served a cache's updates from before it, and refused later ones. And a generation does not fence a
+survivor that has yet to make its first update, so after a skipped roll-back two attempts trained one table with no error. The short cut only saved time, so it was deleted:
+every restore loads, and gives a new table. For the same reason a job that has called `resume` follows nobody's restore.
+
 Ranks that restore at the same instant all find the table changed, and each new restore drops the hidden tables of the one before. Letting all fill one hidden table would
 have made each one's clean-up a danger to the others. So those that were displaced wait for the last, whose hidden name shows its checkpoint, and succeed if it does.
 
-Where the rows are loaded again, a client that has restored the same checkpoint and has not trained since moves to the new table by itself. It holds nothing that could be lost.
+A client that has restored the same checkpoint and has not trained since moves to the new table by itself. It holds nothing that could be lost.
 
 ## Two loaders of the same rows
 

@@ -35,6 +35,10 @@ class AnnouncedLoad:
 def load(table: "Table", differences: Differences, *, trains: bool) -> int:
     """Set the rows that differ, and count them. Unless none does and the caller only evaluates, shut out
     everyone who has trained the table so far."""
+    return table.client._restores.following([(table, None)], lambda: _load(table, differences, trains=trains))
+
+
+def _load(table: "Table", differences: Differences, *, trains: bool) -> int:
     client, opened = table.client, table._open()
     _wait_for_other_jobs(table)
     _deliver_updates(table)
@@ -58,9 +62,17 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
 
 def enforce_load(table: "Table") -> bool:
     """For an evaluator that goes on to train. Return whether the table is still as its load found it."""
+    return table.client._restores.following([(table, None)], lambda: _enforce_load(table))
+
+
+def _enforce_load(table: "Table") -> bool:
     announced, opened = table.client._announced_loads.get(table.name), table._open()
-    if announced is None or announced.identity != opened.identity():
+    if announced is None:
         return True
+    if announced.identity != opened.identity():
+        # Whatever replaced the table has shut out its earlier trainers.
+        del table.client._announced_loads[table.name]
+        return not table.client._restores.may_follow(table) or _moment(table) == announced.moment
     if is_unchanged := _moment(table) == announced.moment:
         _enforce_at_least(table, announced.generation)
         is_unchanged = _moment(table) == announced.moment

@@ -6,12 +6,14 @@ checkpoint itself, and has not trained since, loses nothing by moving to the new
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
-from embank._errors import HistoryChanged, TableDropped, TableNotFound
+from embank._errors import Conflict, HistoryChanged, TableDropped, TableNotFound
 
 if TYPE_CHECKING:
     from embank._table import Table
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True, eq=False)
@@ -30,6 +32,11 @@ class Restores:
     def note(self, names: Iterable[str], checkpoint_identity: int) -> None:
         self._by_table |= dict.fromkeys(names, Restore(checkpoint_identity))
 
+    def forget(self, names: Iterable[str]) -> None:
+        """Have any later restore of these tables shut this client out."""
+        for name in names:
+            self._by_table.pop(name, None)
+
     def latest(self, name: str) -> Restore | None:
         return self._by_table.get(name)
 
@@ -41,19 +48,19 @@ class Restores:
 
     def catch_up(self, tables: Iterable["Table"]) -> None:
         """Before a call that asks no shard, and so would not notice that its tables have been replaced."""
-        if probes := [(table, [0]) for table in tables if self._may_follow(table)]:
+        if probes := [(table, [0]) for table in tables if self.may_follow(table)]:
             probes[0][0].client.read_many(probes)
 
-    def following(self, wanted: Sequence[tuple["Table", object]], call: Callable[[], None]) -> None:
-        """Make a `call` that reads these tables, and make it again whenever they have had to be reopened."""
+    def following(self, wanted: Sequence[tuple["Table", object]], call: Callable[[], T]) -> T:
+        """Make a `call` on these tables, and make it again whenever they have had to be reopened."""
         while True:
             try:
                 return call()
-            except (HistoryChanged, TableDropped):
-                if not self._reopen([table for table, _ in wanted if self._may_follow(table)]):
+            except (HistoryChanged, TableDropped, Conflict):
+                if not self._reopen([table for table, _ in wanted if self.may_follow(table)]):
                     raise
 
-    def _may_follow(self, table: "Table") -> bool:
+    def may_follow(self, table: "Table") -> bool:
         """A handle from before this client's own restore may have updates, whose loss must be reported."""
         restore = self.latest(table.name)
         return restore is not None and table._opened_after is restore and table.job is None

@@ -29,11 +29,6 @@ def moment(table: embank.Table) -> embank.Moment:
     return table.client.moments([table.name])[0]
 
 
-def table_id(client: embank.Client) -> int:
-    (table,) = client.status()["tables"]
-    return table["id"]
-
-
 @pytest.fixture
 def client():
     with embank.local(shards=3, cache=NO_CACHE) as client:
@@ -88,52 +83,33 @@ def test_a_restore_gives_the_moment_back_and_its_branch_has_its_own(
         assert not step(table).follows(saved)
 
 
-def test_rolling_back_a_table_that_is_as_saved_only_shuts_its_trainers_out(
-    client: embank.Client, tmp_path: Path
-) -> None:
-    step(create(client))
-    saved, before = client.checkpoint(tmp_path), table_id(client)
-    with embank.connect(client.address, cache=HOLDING) as survivor, embank.connect(client.address) as reader:
-        held, read = survivor.table("ads"), reader.table("ads")
-        held.update(IDS, held.lookup(IDS))
-        read.lookup(IDS)
-        client._roll_back(str(tmp_path), 1, ["ads"])
-        assert table_id(client) == before
-        with pytest.raises(embank.UpdatesLost) as lost:
-            held.flush()
-        assert isinstance(lost.value.reason, embank.Conflict)
-        assert moment(read) == saved.moments["ads"]
-        step(read)
-        assert (read.read(IDS)[0] == -2).all()
-
-
-def test_reopening_after_such_a_roll_back_discards_held_updates_as_after_any_other(tmp_path: Path) -> None:
+def test_reopening_after_a_roll_back_discards_held_updates(tmp_path: Path) -> None:
     with embank.local(cache=HOLDING) as client:
         step(table := create(client))
         client.checkpoint(tmp_path)
         table.update(IDS, 5 * table.lookup(IDS))
-        before = table_id(client)
         client._roll_back(str(tmp_path), 1, ["ads"])
-        assert table_id(client) == before
         table.reopen()
         assert (table.lookup(IDS) == -1).all()
         step(table)
         assert (table.read(IDS)[0] == -2).all()
 
 
-def test_a_repeated_restore_loads_nothing_until_the_table_is_trained(
-    client: embank.Client, tmp_path: Path
-) -> None:
-    def restored_id() -> int:
+def test_a_repeated_restore_discards_held_updates_and_shuts_out_old_workers(tmp_path: Path) -> None:
+    with embank.local(cache=HOLDING) as client, embank.connect(client.address) as reader:
+        step(create(client))
+        client.checkpoint(tmp_path)
         client.restore(tmp_path, tables=["ads"], overwrite=True)
-        return table_id(client)
-
-    step(create(client))
-    client.checkpoint(tmp_path)
-    assert (first := restored_id()) == restored_id()
-    step(client.table("ads"))
-    assert restored_id() != first
-    assert (client.table("ads").read(IDS)[0] == -1).all()
+        old, read = client.table("ads"), reader.table("ads")
+        old.update(IDS, 5 * old.lookup(IDS))
+        client.restore(tmp_path, tables=["ads"], overwrite=True)
+        with pytest.raises(embank.TableDropped):
+            read.read(IDS)
+        table = client.table("ads")
+        assert (table.lookup(IDS) == -1).all()
+        step(table)
+        assert (table.read(IDS)[0] == -2).all()
+        old.reopen()  # Otherwise closing reports its updates as lost.
 
 
 def test_a_roll_back_undoes_what_leaves_the_moment_alone(client: embank.Client, tmp_path: Path) -> None:
@@ -157,7 +133,7 @@ def test_a_roll_back_undoes_what_leaves_the_moment_alone(client: embank.Client, 
 def test_a_client_follows_a_restore_of_its_checkpoint_until_it_trains(
     client: embank.Client, tmp_path: Path, tables: list[str] | None, first_use: str
 ) -> None:
-    step(create(client, retention=embank.Retention(ttl=3600)))  # Such a table is always loaded again.
+    step(create(client))
     client.checkpoint(tmp_path)
     with embank.connect(client.address) as rank:
         rank.restore(tmp_path, tables=tables, overwrite=True)

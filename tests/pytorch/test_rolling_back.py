@@ -161,3 +161,27 @@ def test_ranks_roll_back_by_themselves_before_they_have_a_process_group(tmp_path
         optimizer.drain()
         for model in models:
             torch.testing.assert_close(rows_of(model), expected)
+
+
+def test_an_attempt_that_has_resumed_and_not_stepped_is_shut_out_by_the_next(tmp_path):
+    def attempt(client):
+        model = embank.torch.Embedding(client.table("t", 2, optimizer=embank.Sgd(1), init=embank.Zeros()))
+        state = {"model": model, "optimizer": (optimizer := embank.torch.Optimizer(model))}
+        if embank.torch.resume(tmp_path, state, tables="roll back") is None:
+            embank.torch.save(tmp_path, state)
+
+        def step():
+            model(torch.tensor([7])).sum().backward()
+            optimizer.step()
+            optimizer.drain()
+
+        return step
+
+    with embank.local() as client:
+        survivors = [embank.connect(client.address) for _ in range(2)]
+        stalled = [attempt(survivor) for survivor in survivors]
+        attempt(client)()
+        for survivor, step in zip(survivors, stalled, strict=True):
+            with pytest.raises(embank.HistoryChanged), survivor:
+                step()
+        assert client.table("t").read([7])[0][0, 0] == -1

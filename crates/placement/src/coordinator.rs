@@ -23,6 +23,7 @@ use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Incarnation, Member, Pair, Placement, ServerState};
 use crate::marks::Mark;
 use crate::monitor::{Dial, Monitor};
+use crate::planted_bugs::create_cluster;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, SomeTables};
 use crate::slow_disks::SlowDisk;
 use crate::spare_copies::SpareCopies;
@@ -224,10 +225,7 @@ impl Coordinator {
         next.leader = Some(self.id);
         next.intents.retain(|noted| !self.intents.is_abandoned(now, noted));
         self.monitor.update_servers(&mut next);
-        planted!(
-            Bug::CreatesClusterUnasked,
-            drop(crate::init::init(&mut next, &self.monitor, self.map.cluster))
-        );
+        planted!(Bug::CreatesClusterUnasked, create_cluster(&mut next, &self.monitor));
         // Workers follow only rising revisions, and may have outlived maps that neither the store nor a server has.
         let mut may_have_lost_maps = lost_epochs::recall(&mut next, &self.monitor);
         if self.confirm(&next) {

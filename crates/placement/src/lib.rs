@@ -23,6 +23,7 @@ mod map;
 mod map_relay;
 mod marks;
 mod monitor;
+mod planted_bugs;
 mod reachability;
 mod repair;
 mod report;

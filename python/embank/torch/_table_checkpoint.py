@@ -121,7 +121,7 @@ def restore_tables(
     """
     banks, ranks = banks_of(model), Ranks(group)
     with ranks.in_step():
-        RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run()
+        RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run(follows_repeats=True)
 
 
 class RollBack:
@@ -163,7 +163,8 @@ class RollBack:
             for name, settings in theirs.items():
                 self._settings.setdefault(name, {}).update(settings)
 
-    def run(self) -> None:
+    def run(self, *, follows_repeats: bool = False) -> None:
+        """Unless it ``follows_repeats``, another's roll-back to the same save shuts this job out."""
         ranks, client = self._ranks, self._tables[0].client
 
         def flush() -> None:
@@ -174,6 +175,8 @@ class RollBack:
         def restore() -> None:
             if self._names:
                 client._roll_back(self._saved["url"], self._saved["checkpoint"], self._names)
+            if not follows_repeats:
+                client._restores.forget(self._names)
             # For all ranks, since a retention may need the operator's token too.
             for name, settings in self._settings.items():
                 client.table(name, **settings)

@@ -4,6 +4,8 @@
 //! by anybody else makes it invalid, so no gradient from before the load lands on the new rows. The host steps under
 //! the lowest of its trainers', since a row's gradients cannot be told apart once they are added up.
 
+mod planted_bugs;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -123,10 +125,7 @@ impl Generations {
     /// Has every trainer take a generation of the `stepped` tables. Returns the host's claims that are new, in order.
     pub fn take_step(&mut self, stepped: &[Handle]) -> Vec<(Handle, Claim)> {
         let mut changed = std::mem::take(&mut self.replaced);
-        planted!(
-            Bug::PushNamesLatestGeneration,
-            stepped.iter().for_each(|&it| self.standing(it).claims.fill((Claim::None, 0)))
-        );
+        planted!(Bug::PushNamesLatestGeneration, planted_bugs::forget_claims(self, stepped));
         changed.extend(stepped.iter().filter(|&&table| !self.is_taken(table)));
         let claims = changed.into_iter().map(|table| {
             let Standing { heard, claims } = self.standing(table);

@@ -1,5 +1,6 @@
 //! What a shard's replies mean for the host's cache of it.
 
+use embank_planted::planted;
 use embank_rows::TableId;
 use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, Rows, TableRows, Time};
 
@@ -96,7 +97,7 @@ impl ShardCache {
     /// The shard cannot tell whether its log is the one that the host saw at this `position`. In another log an equal
     /// version may be another row, so no copy is served again, and no answer that says that one is unchanged is taken.
     fn distrust_copies(&mut self, position: LogIndex) {
-        embank_planted::planted!(Bug::KeepsUnvouchedCopies, return);
+        planted!(Bug::KeepsUnvouchedCopies, return);
         let state = &mut self.state;
         // The requests that were sent along with that one bring the same news.
         if self.unvouched.replace(position) == Some(position) {
