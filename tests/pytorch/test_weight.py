@@ -569,3 +569,9 @@ def test_a_bound_or_an_average_with_another_tables_weight_raises_at_once(make_ta
         with pytest.raises(embank.torch.WeightError, match="cannot be set"):
             write(model.weight.data)
     assert not any(versions_of(model.table))
+
+
+def test_half_rounds_what_is_looked_up_and_not_the_stored_rows(model):
+    exact = weight_of(model[0].table)
+    assert torch.equal(model.half()[0](IDS).cpu(), exact.half())
+    assert torch.equal(model.float()[0](IDS).cpu(), exact)

@@ -187,7 +187,7 @@ class _Lookup(torch.autograd.Function):
                 if largest
                 else torch.stack(largest_of([*values.values()]))
             )
-            signals = dict(zip(values, sizes.mul_(SIGNAL_SCALE).unbind(), strict=True))
+            signals = dict(zip(values, sizes.mul_(SIGNAL_SCALE).view(-1, 1).unbind(), strict=True))
         of_signals = [signals.get(it) if has else None for it, has in zip(wanted, has_signal, strict=True)]
         return None, *map(rows.get, wanted), *of_signals
 

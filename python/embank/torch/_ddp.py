@@ -7,6 +7,7 @@ one rank's rows from the all-reduce that they make anyway, and refuse or skip th
 
 from __future__ import annotations
 
+import copy
 from functools import partial
 from typing import Any
 
@@ -15,12 +16,22 @@ from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
+from embank.torch._errors import WeightError, is_accepting
 from embank.torch._gradient import Rows
 from embank.torch._tracing import after_backward
 from embank.torch._weight import Weight
 
 SIGNAL_SCALE = 2.0**-30
 """So that the largest gradient that a table accepts survives an all-reduce in half precision."""
+
+
+class _Ignored(set[str]):
+    """The names that DDP leaves out. A deep copy has plain weights, and must average them."""
+
+    tables: set[str]
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> set[str]:
+        return copy.copy(self) if is_accepting() else self - self.tables
 
 
 def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
@@ -35,7 +46,9 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
     ]
     if not (weights := {name: it for name, it in named if isinstance(it, Weight)}):
         return
-    parallel.parameters_to_ignore.update(weights, (f".{it}" for it in weights))
+    ignored = parallel.parameters_to_ignore = _Ignored(parallel.parameters_to_ignore)
+    ignored.tables = {*weights, *(f".{it}" for it in weights)} - ignored
+    ignored |= ignored.tables
     has_others = any(it.requires_grad and name not in parallel.parameters_to_ignore for name, it in named)
     banks, signals = list(dict.fromkeys(it.source.bank for it in weights.values())), {}
     for number, bank in enumerate(banks):
@@ -43,7 +56,7 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
         is_voted_on = has_others and bank.trainer and bank.trainer.in_backward
         weight, bank.signal = bank.weight(), None
         if weight.requires_grad and not is_voted_on:
-            signal = nn.Parameter(torch.zeros((), dtype=torch.float32, device=weight.device))
+            signal = nn.Parameter(torch.zeros(1, dtype=torch.float32, device=weight.device))
             bank.signal = signals[f"embank_signal_{number}"] = signal
         for module in bank.modules:
             module._follow_weights()
@@ -62,6 +75,12 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
+    if torch.is_grad_enabled() and any(
+        it.weight() is None and not it.is_copy for it in parallel._embank_banks
+    ):
+        raise WeightError(
+            "DDP has wrapped this model before revert, and leaves its tables out. Wrap it again."
+        )
     when_reduced = partial(_note_reduction, parallel._embank_banks)
     for it in _find_tensors(output) if parallel.require_backward_grad_sync else ():  # type: ignore[no-untyped-call]
         if it.grad_fn:  # Twice queued, it runs after the callback in which DDP waits for its all-reduce.
@@ -76,7 +95,7 @@ def _note_reduction(banks: list[Any]) -> None:
             bank.trainer.drop_used_gradients()  # This rank's pass has used no table.
         if bank.signal is None or bank.signal.grad is None or (weight := bank.weight()) is None:
             continue
-        largest: Tensor = bank.signal.grad.detach() / SIGNAL_SCALE
+        largest: Tensor = bank.signal.grad.detach()[0] / SIGNAL_SCALE
         bank.signal.grad = None
         if weight.grad is None and weight.requires_grad:
             weight.grad = Rows.constant(weight)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Collection
+from functools import wraps
 from typing import Any
 from weakref import ref
 
@@ -10,8 +11,11 @@ import torch
 from torch import nn
 from torch.distributed._composable.contract import REGISTRY_KEY
 from torch.distributed._composable_state import _module_state_mapping
+from torch.distributed.fsdp import FSDPModule
 
 from embank.torch._errors import WeightError
+
+_FACTOR = "_embank_divide_factor"
 
 
 class Unit:
@@ -20,6 +24,7 @@ class Unit:
     def __init__(self, states: list[Any]) -> None:
         """``states`` are those of all such modules, from the innermost on. Some may have no group."""
         self.dtype, self.device = states[0]._mp_policy.param_dtype, states[0]._device
+        self._own_state = ref(states[0])
         self._group = next(map(ref, groups_in(states)), lambda: None)
 
     def ranks(self) -> int | None:
@@ -27,6 +32,8 @@ class Unit:
 
     def divide_factor(self) -> float | None:
         """What ``set_gradient_divide_factor`` has set, which it may do at any time."""
+        if (state := self._own_state()) and not groups_in([state]):
+            return vars(state).get(_FACTOR)  # type: ignore[no-any-return]
         group: Any = self._group()
         if (operation := getattr(group, "reduce_scatter_reduce_op", None)) is not None:
             # 2.6 keeps only an operation that multiplies. It still averages over replicas, and in other
@@ -76,3 +83,19 @@ def divisor_of(units: Collection[Unit], default: float) -> float:
             "all, or give the modules of each factor an embank.torch.Optimizer of their own."
         )
     return factors.pop() if factors else default
+
+
+def _note_divide_factors() -> None:
+    """FSDP2 keeps a unit's factor with its sharded parameters, and so forgets it if there are only tables."""
+    names = "set_gradient_divide_factor", "set_reduce_scatter_divide_factor"
+    name = next(it for it in names if hasattr(FSDPModule, it))
+
+    @wraps(setter := getattr(FSDPModule, name))
+    def set_and_note(self: Any, factor: float) -> None:
+        setter(self, factor)
+        vars(self._get_fsdp_state())[_FACTOR] = factor
+
+    setattr(FSDPModule, name, set_and_note)
+
+
+_note_divide_factors()

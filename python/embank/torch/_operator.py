@@ -65,7 +65,7 @@ class _Port(torch.autograd.Function):
         if not (parts := _ARRIVED.pop((torch._C._current_graph_task_id(), ctx.key), None)):
             return None, None, None
         found = total(parts)
-        signal = largest_of([found.values])[0] * SIGNAL_SCALE if ctx.needs_input_grad[1] else None
+        signal = largest_of([found.values])[0].view(1) * SIGNAL_SCALE if ctx.needs_input_grad[1] else None
         return new_gradient(ctx.weight(), found.batches, found.values), signal, None
 
 

@@ -260,7 +260,7 @@ def _all_reduce(op: Any, args: Any, kwargs: Options) -> Any:
     if not math.isclose(factor, share * size, rel_tol=1e-3):  # It is neither a sum nor a mean.
         raise refusal
     for it in tensors:
-        it.mul_(round(factor))
+        it.mul_(round(factor)).source.is_reduced = True
     return _finished(tensors)
 
 

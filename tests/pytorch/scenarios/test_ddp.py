@@ -1,6 +1,7 @@
 """Several ranks, under DDP or with collectives of their own. `test_wrappers.py` has what FSDP2 shares."""
 
 import copy
+from contextlib import nullcontext
 from functools import partial
 
 import pytest
@@ -8,6 +9,8 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed._composable import replicate
+from torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook import PowerSGDState, powerSGD_hook
+from torch.distributed.algorithms.join import Join
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel as DDP
 
@@ -25,7 +28,7 @@ from scenarios.actions import (
     train_with,
     train_with_an_overflow,
 )
-from scenarios.outcomes import differs, each_of, needs_rows_in_the_state_dict, refused
+from scenarios.outcomes import differs, each_of, needs_rows_in_the_state_dict, needs_small_tables, refused
 from scenarios.run import LR, Model, only_tables
 
 pytestmark = pytest.mark.several_ranks
@@ -164,13 +167,46 @@ def test_a_penalty_over_parameters(run):
     run.step()
 
 
-@differs
-def test_a_communication_hook_that_sums(run):
+@each_of("average", [False, True], {True: differs})
+def test_a_communication_hook_that_sums(run, average):
     def add_up(_state, bucket):
         return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(lambda it: it.value()[0])
 
-    run.start(wrap=DDP).call.register_comm_hook(None, add_up)
+    run.start(wrap=DDP, average=average).call.register_comm_hook(None, add_up)
     run.train()
+
+
+def test_power_sgd(run):
+    """These gradients are too small for it to compress."""
+    state = PowerSGDState(None, matrix_approximation_rank=4, start_powerSGD_iter=2)
+    run.start(wrap=DDP).call.register_comm_hook(state, powerSGD_hook)
+    run.train(steps=4)
+
+
+@needs_small_tables
+def test_a_deep_copy_of_ddp_averages_its_own_tables(run):
+    run.call = copy.deepcopy(run.start(wrap=DDP).call)
+    run.loss().backward()
+    return [it.grad for it in run.call.parameters()]
+
+
+@refused
+def test_ddp_from_before_revert(run):
+    run.start(wrap=partial(DDP, find_unused_parameters=True), order=None).revert()
+    run.loss().backward()
+
+
+@each_of("first_pass", ["under no_sync", "synchronised"], {"synchronised": differs})
+def test_accumulate_under_join(run, first_pass):
+    """DDP averages an earlier pass's gradient again with the zeros of the ranks that have run out."""
+    run.start(wrap=DDP)
+    with Join([run.call, run.sparse] if run.is_converted else [run.call]):
+        for _ in range(1 + (run.rank == 0)):
+            run.dense.zero_grad()
+            with run.call.no_sync() if first_pass == "under no_sync" else nullcontext():
+                run.loss().backward()
+            run.loss().backward()
+            run.step()
 
 
 # Overflows and NaN.

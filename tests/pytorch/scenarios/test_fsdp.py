@@ -49,6 +49,18 @@ def test_keep_a_gathered_state_dict_as_the_best(run):
     set_model_state_dict(run.model, best, options=options)
 
 
+@needs("set_force_sum_reduction_for_comms")
+@pytest.mark.parametrize("units", [["top"], ["users", "items", "top"]])
+def test_a_divide_factor_of_a_unit_that_has_only_tables(run, units):
+    def wrap(model):
+        for module in *map(model.get_submodule, units), model:
+            fsdp(module).set_gradient_divide_factor(1)
+            module.set_force_sum_reduction_for_comms(True)
+        return model
+
+    return run.start(wrap=wrap).train(embanks_clip)
+
+
 def backward(run, syncs=True, reshards=True):
     run.model.set_requires_gradient_sync(syncs)
     run.model.set_reshard_after_backward(reshards)
