@@ -35,6 +35,7 @@ class Model(nn.Module):
         self.bottom = nn.Linear(4, 4)
         self.small, self.tied, self.large, self.outgrown = (nn.Embedding(len(IDS), 4) for _ in range(4))
         self.tied.weight = self.small.weight
+        self.frozen = nn.Embedding.from_pretrained(torch.linspace(-1, 1, 48).view(-1, 4).round(decimals=2))
         options = {"optimizer": RULE, "init": embank.Zeros(), "if_exists": "keep"}
         embank.torch.convert(self, client, include=lambda name, _: name != "large", **options)
         embank.torch.convert(self, client, small_table_bytes=0, **options)
@@ -46,6 +47,7 @@ class Model(nn.Module):
 
     def forward(self):
         rows = self.small(IDS) * self.large(IDS) + self.tied(IDS.flip(0)) + self.outgrown(IDS + 6)
+        rows = rows + self.frozen(IDS)
         pooled = self.bags(dict.fromkeys("abc", IDS * 2**40)).values()
         return self.top(torch.cat([self.bottom(rows + self.hashed(IDS * 2**40)), pooled], 1))
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
-from earlier_saves import NO_TABLES, Job
+from earlier_saves import NO_TABLES, RULE, Job
 from torch.distributed.checkpoint.state_dict import set_state_dict
 from torch.testing import assert_close
 
@@ -149,4 +149,14 @@ def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
         job.outputs()
     restore_tables(job.model, saved["tables"])
     set_state_dict(job.model, job.dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"])
+    assert_goes_on_as_it_did(job, folder)
+
+
+@BOTH_FORMATS
+def test_a_frozen_table_with_other_rows_is_rolled_back_only_if_it_is_named(client, folder):
+    client.import_table("frozen", torch.ones(12, 4), optimizer=RULE, init=embank.Zeros())
+    job = new_job(client, folder)
+    with pytest.raises(RowsMismatch, match="'frozen'"):
+        resume(folder / "save", job.state, tables="roll back")
+    resume(folder / "save", job.state, tables="roll back", trains=[it.name for it in client.tables()])
     assert_goes_on_as_it_did(job, folder)

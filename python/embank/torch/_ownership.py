@@ -82,7 +82,9 @@ def to_roll_back(
     for name, now in zip(others, client.moments(others) if others else (), strict=True):
         if now != saved[name] and not now.updates and (is_elsewhere or not client.table_stats(name)[0]):
             continue
-        if not (now == saved[name] or is_told or is_accepting()):
+        # An old checkpoint cannot name an imported table's moment. The model's fingerprint is checked later.
+        is_same = now == saved[name] or (cluster is None and now.updates == saved[name].updates)
+        if not (is_same or is_told or is_accepting()):
             raise RowsMismatch(
                 f"the table {name!r} has changed since the save, and this job is not known to train it, so "
                 "rolling it back could destroy another job's work. Name the tables that this job trains, as "

@@ -121,6 +121,8 @@ class _Resuming:
         self._ranks.on_all(lambda: self._load(self._targets))
         if any(self._ranks.gather(self._banks() != known)):  # An object may make its model only in its load.
             roll_back = plan()
+        if not self._notes.moments and self._trains is None:
+            self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
         roll_back.run()
         self._finish()
         return 0
@@ -180,6 +182,16 @@ class _Resuming:
                     raise RowsMismatch(
                         f"the save lacks the rows of {name!r}, which was on another cluster. Resume it "
                         "together with the model that was saved, and keep the two on different clusters."
+                    )
+
+    def _check_old_fingerprints(self, restored: Collection[str]) -> None:
+        """Of the tables that a roll-back to an earlier release's save leaves as they are."""
+        for bank in self._banks():
+            for name, saved in (self._visit.loaded.get(bank) or {}).items():
+                if name not in restored and not _migration.has_same_rows(bank.client, name, saved):
+                    raise RowsMismatch(
+                        f"the frozen table {name!r} has other rows than were saved. Name the tables to roll "
+                        f"back, as in trains={sorted([*restored, name])}. The others stay as they are."
                     )
 
     def _check_guest(self, table: embank.Table, saved: str) -> None:

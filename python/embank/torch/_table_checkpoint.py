@@ -142,7 +142,7 @@ class RollBack:
         def check() -> None:
             refuse_declared_jobs(tables)
             now = {it.name: it for it in client.tables()}
-            for table in (it for it in tables if it.name in self._names):
+            for table in (it for it in tables if it.name in self.names):
                 changes[table.name] = _named_changes(
                     table, now.get(table.name, table.info), found[table.name]
                 )
@@ -156,7 +156,7 @@ class RollBack:
             )
         own, is_told = notes.own(banks, trains, ranks), trains is not None
         wanted = self._moments = {it: moments[it] for it in names}
-        self._names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
+        self.names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
         ranks.on_all(check)
         self._settings: dict[str, dict[str, Any]] = {}
         for theirs in ranks.gather({name: it for name, it in changes.items() if it}):
@@ -172,8 +172,8 @@ class RollBack:
                 client.flush(self._tables)
 
         def restore() -> None:
-            if self._names:
-                client._roll_back(self._saved["url"], self._saved["checkpoint"], self._names)
+            if self.names:
+                client._roll_back(self._saved["url"], self._saved["checkpoint"], self.names)
             # For all ranks, since a retention may need the operator's token too.
             for name, settings in self._settings.items():
                 client.table(name, **settings)
