@@ -30,6 +30,8 @@ A model tried every interleaving of two loaders on two shards, with a lone worke
   to the highest, and each settled number is checked by itself.
 - **A host says when it is idle on a table.** At first it just proposed the number that it had heard. If that was the job's, nothing
   told it that the job trained the table, and after a load it took the new number. Tests with PyTorch ranks found that.
+- **Whoever takes part in a load reads one row afterwards.** Otherwise its next update, if the servers stalled for a second, went by
+  the number from before the client's own reset, and was refused. Making that update wait for an answer would let a cut-off worker past a later load.
 - **Generations restart with a history.** An accepted loss can empty shard 0, which would then hand out numbers that the
   other shards refuse for ever. No writer survives a change of history, so nothing is left to fence.
 - **The number is a counter, and not shard 0's log position.** A position would be unique for free, but 800 tables that are

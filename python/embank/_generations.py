@@ -101,10 +101,11 @@ def check(table: "Table") -> None:
         )
 
 
-def discard_refused_updates(table: "Table") -> None:
-    """For a worker that asks to go on from other rows, and so has no use for its old gradients."""
-    if _is_shut_out(table):
+def discard_refused_updates(table: "Table") -> bool:
+    """For a worker that asks to go on from other rows. Return whether it had been shut out."""
+    if is_shut_out := _is_shut_out(table):
         _is_accepted(table.flush)
+    return is_shut_out
 
 
 def _deliver_updates(table: "Table") -> None:

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike
 from embank import _generations, _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
-from embank._errors import TableDropped, TableNotFound
+from embank._errors import HistoryChanged, TableDropped, TableNotFound, Unavailable
 from embank._stats import Stats, parse_shard_stats, parse_stats
 
 if TYPE_CHECKING:
@@ -248,8 +248,8 @@ class Table:
         new = self._open()
         if old is not None:
             self._client._connect().forget_if_superseded(old, new)
-        _generations.discard_refused_updates(self)
-        self._rejoin()
+        was_shut_out = _generations.discard_refused_updates(self)
+        self._rejoin(after_load=was_shut_out)
 
     @contextmanager
     def _as_if_reopened(self) -> Iterator[None]:
@@ -260,11 +260,15 @@ class Table:
         finally:
             self._opened, self._info = old
 
-    def _rejoin(self) -> None:
+    def _rejoin(self, *, after_load: bool = True) -> None:
         """Drop the cached rows, and have the next update take the table's latest generation."""
         self._client._last_write = object()
         self._open().set_generation(None)
         self._open().evict()
+        if after_load:
+            # An update that gets no answer in time goes by the last generation that the cache has heard of.
+            with suppress(HistoryChanged, TableDropped, Unavailable):
+                _native.read([Output(self, [0], None).for_native()])
 
     _load = _generations.load
     _enforce_load = _generations.enforce_load

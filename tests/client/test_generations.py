@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -143,3 +144,15 @@ def test_a_reset_shuts_out_whoever_has_the_old_state(worker: Worker) -> None:
     other.reset_state()
     assert_is_shut_out(survivor)
     assert step(other) == pytest.approx(-2)
+
+
+def test_an_update_after_its_own_reset_counts_though_the_servers_stall_just_then(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        table = client.table("ads", 2, optimizer=embank.Adagrad(1.0), init=embank.Zeros())
+        table.update(IDS, ONES)
+        table.reset_state()
+        cluster.servers[0].pause()
+        table.update(IDS, ONES)
+        cluster.servers[0].resume()
+        table.flush()
+        assert (table.read(IDS)[0] == -2).all()
