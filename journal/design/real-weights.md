@@ -62,7 +62,7 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - If a separate optimizer of the rows steps *first*, whatever then changes the gradient raises after that step. Nothing can know earlier.
 - To FSDP2 a table is a parameter in `ignored_params`, and it behaves as those do.
 - One guess stays: whether a dense group's rate was meant for its tables too (`_settings.py`).
-- It leans on private parts of PyTorch: `_init_group`, DDP's `parameters_to_ignore` and `_ddp_init_helper`, FSDP2's registry and state, the list of types that take `_foreach` kernels, and the check behind assigning `.data`. The tests run on 2.6 and 2.16.
+- It leans on private parts of PyTorch: `_init_group`, DDP's `parameters_to_ignore` and `_ddp_init_helper`, `_broadcast_coalesced` (wrapped, for Lightning's evaluation), FSDP2's registry, state and setter of the divide factor (wrapped), the list of types that take `_foreach` kernels, and the check behind assigning `.data`. The tests run on 2.6 and 2.16.
 
 ## Size
 

@@ -31,6 +31,8 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     process would find on the joint batch. For that each rank sends its rows' gradients to the others once.
     Under ``Optimizer(synchronous=False)`` the ranks never meet, and each clips its own gradient.
     """
+    if not isinstance(sparse, Optimizer):
+        raise TypeError(f"pass the embank.torch.Optimizer itself, not a {type(sparse).__name__}")
     if sparse._early:
         raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
     trainer, device = sparse._trainer, sparse.join_device

@@ -8,10 +8,13 @@ one rank's rows from the all-reduce that they make anyway, and refuse or skip th
 from __future__ import annotations
 
 import copy
+from collections.abc import Iterable
 from functools import partial
 from typing import Any
+from weakref import WeakSet
 
 import torch
+import torch.distributed as dist
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
@@ -68,6 +71,9 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
             del model._parameters[key]
         parallel._ddp_init_helper(*args, **kwargs)  # type: ignore[no-untyped-call]
 
+    follow = partial(_follow_signal, WeakSet(banks))
+    for signal in signals.values():
+        signal.register_post_accumulate_grad_hook(follow)  # type: ignore[no-untyped-call]
     model._parameters.update(signals)
     vars(parallel).update(_ddp_init_helper=make_reducer, _embank_banks=banks)
     parallel.register_forward_hook(_after_forward)
@@ -88,7 +94,21 @@ def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _note_reduction(banks: list[Any]) -> None:
+def _follow_signal(banks: Iterable[Any], signal: Any) -> None:
+    """For a pass that no output leads to, as under Lightning's manual optimization or ``replicate``."""
+    if (own := signal.grad) is None:  # Its table was fetched with the others, and not used.
+        return
+    version = own._version
+
+    def look() -> None:
+        if signal.grad is not None and (signal.grad is not own or own._version != version):
+            _note_reduction(banks)
+
+    after_backward(lambda: after_backward(look))
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _note_reduction(banks: Iterable[Any]) -> None:
     """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
     for bank in banks:
         if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
@@ -106,4 +126,14 @@ def _note_reduction(banks: list[Any]) -> None:
             source.largest = largest if source.largest is None else largest + source.largest.abs()
 
 
+def _broadcast_other_tensors(
+    broadcast: Any, process_group: Any, tensors: Any, *args: Any, **kwargs: Any
+) -> None:
+    """Lightning sends all of a model's parameters in one buffer before an evaluation, and makes no DDP."""
+    if others := [it for it in tensors if not isinstance(it, Weight)]:
+        broadcast(process_group, others, *args, **kwargs)
+
+
+if dist.is_available():
+    vars(dist)["_broadcast_coalesced"] = partial(_broadcast_other_tensors, vars(dist)["_broadcast_coalesced"])
 nn.modules.module.register_module_module_registration_hook(_on_wrapping)

@@ -12,6 +12,7 @@ from torch.distributed._composable import replicate
 from torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook import PowerSGDState, powerSGD_hook
 from torch.distributed.algorithms.join import Join
 from torch.distributed.optim import ZeroRedundancyOptimizer
+from torch.distributed.utils import _sync_module_states
 from torch.nn.parallel import DistributedDataParallel as DDP
 
 from embank.torch import WeightError
@@ -50,8 +51,15 @@ def test_a_static_graph(run):
     return run.start(wrap=partial(DDP, static_graph=True)).train(clip)
 
 
-def test_composable_replicate(run):
-    run.start(wrap=replicate).train(embanks_clip)
+@pytest.mark.parametrize("has_views", [False, True])
+def test_composable_replicate(run, has_views):
+    run.start(wrap=partial(replicate, gradient_as_bucket_view=has_views))
+    return run.train(embanks_clip), run.train(clip)
+
+
+def test_broadcast_a_model_as_lightning_does_before_an_evaluation(run):
+    run.start().model.top.bias.data += run.rank
+    _sync_module_states(run.model, dist.group.WORLD, 1 << 20, 0, set())
 
 
 def test_unfreeze_a_table_after_wrapping(run):
