@@ -12,7 +12,7 @@ import pytest
 ROOT = Path(__file__).parent.parent
 PAGES = [
     page
-    for pattern in ("*.md", "testing/*/*.md", "docs/**/*.md", "journal/**/*.md")
+    for pattern in ("*.md", "testing/*/*.md", "benchmarks/results/*.md", "docs/**/*.md", "journal/**/*.md")
     for page in ROOT.glob(pattern)
 ]
 
@@ -54,8 +54,8 @@ def test_every_link_leads_somewhere() -> None:
     assert not broken
 
 
-def test_the_readme_links_every_page_of_the_docs() -> None:
-    linked = {target for target, _ in links(ROOT / "README.md")}
+def test_the_contents_link_every_page_of_the_docs() -> None:
+    linked = {target for page in ("README.md", "docs/README.md") for target, _ in links(ROOT / page)}
     assert not {page.resolve() for page in (ROOT / "docs").rglob("*.md")} - linked
 
 
@@ -72,9 +72,9 @@ def expected_failures() -> set[str]:
     return titles
 
 
-def test_the_readmes_known_issues_are_the_tests_that_are_expected_to_fail() -> None:
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = re.findall(r"^- \*\*(.*?)[.,:]?\*\*", section, re.MULTILINE)
+def test_the_known_issues_are_the_tests_that_are_expected_to_fail() -> None:
+    page = (ROOT / "docs/reference/known-issues.md").read_text()
+    listed = re.findall(r"^\| \*\*(.*?)\*\*", page, re.MULTILINE)
 
     def plain(titles: Iterable[str]) -> set[str]:
         return {title.lower().replace("`", "") for title in titles}

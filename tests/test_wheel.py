@@ -35,7 +35,7 @@ def run(*command: object, cwd: Path, env: dict[str, str] | None = None) -> str:
     return done.stdout
 
 
-def python_blocks(document: str) -> list[str]:
+def python_blocks(document: str | Path) -> list[str]:
     blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / document).read_text(), re.DOTALL | re.MULTILINE)
     assert blocks
     return blocks
@@ -80,7 +80,7 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     assert "coordinator" in run(python.with_name("embank"), "--help", cwd=tmp_path, env=no_rust)
     run_code("import importlib.util", "assert importlib.util.find_spec('torch') is None")
     run_code(TRAIN)
-    run_code(python_blocks("README.md")[-1])
+    run_code(*python_blocks("docs/guide/concepts.md"))
     run_code(*python_blocks("docs/guide/serving.md"))
     for command in [python.with_name("embank"), "bench"], [python, "-I", "-c", "import embank.workloads"]:
         absent = subprocess.run(command, env={"PATH": str(python.parent)}, capture_output=True, text=True)
@@ -91,13 +91,6 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     assert torch and torch.origin
     [packages] = tmp_path.glob("clean/lib/python*/site-packages")
     (packages / "borrowed.pth").write_text(str(Path(torch.origin).parent.parent))
-    for document in (
-        "README.md",
-        "docs/guide/pytorch.md",
-        "docs/guide/checkpoints.md",
-        "docs/guide/tuning.md",
-        "docs/reference/pytorch-compatibility.md",
-        "docs/guide/jobs.md",
-        "docs/guide/retention.md",
-    ):
-        assert str(packages) in run_code(*python_blocks(document), "print(embank.__file__)")
+    for page in ROOT / "README.md", *ROOT.glob("docs/guide/*.md"), ROOT / "docs/reference/pytorch-compatibility.md":
+        if "```python" in page.read_text():
+            assert str(packages) in run_code(*python_blocks(page), "print(embank.__file__)")

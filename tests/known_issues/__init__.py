@@ -1,7 +1,7 @@
-"""For the test of each open bug in the README's known issues. It asserts the right behaviour, and must fail.
+"""For the test of each bug in docs/reference/known-issues.md. It asserts the right behaviour, and must fail.
 
 Only `expect` counts as that failure, so a set-up that breaks is a real one. When a bug is fixed its test
-passes, which fails the run: take off the mark, and remove the README's entry.
+passes, which fails the run: take off the mark, and remove that page's entry.
 
 No test may pass by luck. So a wait for something that the bug prevents is short, a wait for something
 that it causes is long, and a race is tried until it is lost.
@@ -42,7 +42,7 @@ class Symptom(AssertionError):
 
 
 def known_issue(title: str) -> pytest.MarkDecorator:
-    """`title` is the bug's entry in the README, word for word."""
+    """`title` is the bug's name among the known issues, word for word."""
     return pytest.mark.xfail(strict=True, raises=Symptom, reason=title)
 
 

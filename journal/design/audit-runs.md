@@ -1,0 +1,81 @@
+# The audit's runs up to version 0.2
+
+**After the last fixes,** on one busy machine. [The verdicts](../../testing/audit/verdicts.md) go through every promise, and name those that a known issue breaks. These commits differ only in `embank.torch`, tests and documents.
+
+| What | Commit | Result | Repeat it |
+|---|---|---|---|
+| 128 faults with ten jobs, on eight cores | `994d16d` | No violation | `make chaos CHAOS="--seed 470000"` |
+| 127 more under TLS, and 129 with 4 million rows | `994d16d` | No wrong row. [Slow drains](../bugs/testing/audit-finds-calls-late.md) refuted promise 9 in both, and 6 in the second | Seed 470003, and 470101 with `--large-rows 4194304` |
+| 48 trials of planted bugs | `e861559` | 47 caught. `no-dedup:leased` refuted promises 2, 7 and 8, and not the expected 6 | `make chaos-planted` |
+| A synchronous job of 500 hosts and 150 steps, while servers were killed, paused or restarted 16 times | `e861559` | The digest of a calm run | `embank bench --cluster ADDRESS --workload clicks --workers 500 --barrier --batch 64 --dim 4`, with the faults by hand |
+| 23,100 simulated clusters | `9b5767f` | No violation | `make sim SIM="--first 9100000 --seeds 1100"` |
+| 1,129 of the 3,120 cases of 1,000 twin seeds | `e861559` | No failure | `make twin SEEDS=200000-200999` |
+| 16 fuzz targets for 10 minutes each | `3d356b5` | No finding | `make -j8 fuzz FUZZ_SECONDS=600` |
+
+A seed of `make chaos` plays the same scenarios only at the commit that is named beside it, since later commits have added some.
+
+**Earlier in version 0.2,** on one machine that was busy with other work. `make test` runs a short audit of each commit.
+
+| What | Commit | Result | Repeat it |
+|---|---|---|---|
+| 233 faults in two runs with ten jobs and 4 million rows, on six saturated cores | `84cd502` | No violation | `make chaos CHAOS="--seed 4200 --large-rows 4194304"`, and seed 4203 |
+| 235 faults in two runs with ten jobs | `84cd502` | No violation | `make chaos CHAOS="--seed 4104"`, and seed 4103 |
+| A short run under TLS | `84cd502` | No violation | `make test` |
+| 231 faults in two runs with ten jobs and 4 million rows, on six saturated cores | `f33a013` | No wrong row. [Defects I, J and K](audit.md#full-load-and-what-02-added). One run's restores and calm runs were lost to a mistake of the audit's | `make chaos CHAOS="--seed 4200 --large-rows 4194304"`, and seed 4203 |
+| 118 faults with ten jobs | `f33a013` | No wrong row. Defects I and L | `make chaos CHAOS="--seed 4104"` |
+| 110 faults with ten jobs, on overloaded cores | `f33a013` | No wrong row. Some calls and updates were late | `make chaos CHAOS="--seed 4103"` |
+| A short run under TLS | `f33a013` | Defect H: an old worker was served 13 ms after a restore | `make test` |
+| 46 trials of 27 planted bugs | `f33a013` | 43 caught. `no-dedup` in a synchronous job refuted other promises than the expected one, and two were missed | `make chaos-planted` |
+| 169 faults | `f33a013` | No violation | `make chaos CHAOS="--seed 4100 --runs 2 --jobs 2"` |
+| 87 faults, every scenario once | `960c67b` | No violation | `make chaos CHAOS="--seed 400 --runs 3 --jobs 3 --deal"` |
+| 82 faults, every scenario once, in two runs with 35 more workers each, on ten cores that were 96% busy | `2dfc214` | No violation | `make chaos CHAOS="--seed 700 --runs 2 --jobs 2 --deal --background-workers 35 --load-factor 30"` |
+| 87 faults, every scenario once, at each of two commits | `2dfc214`, `ffdb2e5` | No violation | As for `960c67b` |
+| 83 faults, the same | `aa2fedb` | No violation | `make chaos CHAOS="--seed 100 --runs 3 --jobs 3 --deal"` |
+| 163 faults | `12073b8` | No violation | `make chaos CHAOS="--seed 200 --runs 2 --jobs 2"` |
+| 25 faults in 16 scenarios, with 70 more workers, on eight cores that were 93% busy | `0af7ed6` | No violation | `make chaos CHAOS="--seed 300 --background-workers 70 --load-factor 30"` plays all scenarios so |
+| 79 faults | `fca232e` | One timeout did not name the missing host. Fixed | As for `aa2fedb` |
+| 75 faults | `dc878a8` | Own updates were missing from lookups for more than S steps. Fixed | As for `aa2fedb` |
+| 24 trials of 19 planted bugs | `ffdb2e5` | Each caught | `make chaos-planted` |
+
+Defects H to L were fixed before `84cd502`, and its runs [repeat the seeds that found them](audit.md#after-the-fixes), once each.
+The last part of I, an `export --follow` that exited if it was started in an outage, [has since been fixed](../bugs/checkpoints/follower-exits-in-an-outage.md).
+The campaign that [a release needs](../../testing/audit/README.md#before-a-release) has not been run.
+
+The rows below the 46 trials had six jobs and small tables. Before `960c67b`, three rules [excused more than this page does](audit.md#declared-jobs).
+The breach of promise 9, in which an error blamed the servers for a paused host, [has since been fixed](three-small-defects.md#a-timeout-that-blamed-the-shards).
+No job has been audited on separate machines.
+HTTP requests, etcd's replies and the identity file were each fuzzed for ten minutes, with no finding: `make -j3 fuzz-http fuzz-etcd fuzz-identity FUZZ_SECONDS=600`.
+
+**Version 0.1** was audited at `d401fd0`, without jobs, which a bare `--declare` now leaves out. The last three rows are not part of the audit, and name their own commits.
+
+| What | Result | Repeat it |
+|---|---|---|
+| 1,124 faults on one machine | No violation | `make chaos CHAOS="--seed 500 --runs 21 --jobs 7 --declare"` |
+| 160 more, with 78 workers and a heavier load | No violation | `make chaos CHAOS="--seed 600 --runs 3 --background-workers 70 --load-factor 4 --declare"` |
+| 100 faults on 10 virtual machines, with 78 workers | No violation; promise 9 was not tested there | [testing/audit/README.md](../../testing/audit/README.md#on-separate-machines) |
+| 12 planted bugs | Each caught, under the promise that it breaks | `make chaos-planted` |
+| 100,000 simulated clusters, at `a745ba7` | No violation | `make sim SIM="--mode undeclared --seeds 100000"` |
+| 57.6 million states of the failover model, at `8e81c70` | No violation | `make model` |
+| 9 fuzz targets for 10 minutes each, at `3ffee58` | No finding | `make -j9 fuzz FUZZ_SECONDS=600` |
+
+On the way to 0.2, at `8383388`, the same checks found no violation in 213 faults (`make chaos CHAOS="--seed 1900 --runs 4 --jobs 4"`).
+Nor did the simulator, in 5,000 clusters, 4,000 more with shared caches, 1,000 with `compact` and 500 with rows being removed.
+
+**On one machine** the 1,284 faults were 388 kills, 333 partitions and 48 one-way ones, 204 pauses, 95 wiped disks,
+48 rolled back, 24 corrupted and 24 filled, 72 spells of lost replies, 24 of lost packets, and 24 orderly stops. They
+hit servers, coordinators, etcd and workers; 18 fell inside a checkpoint, 13 inside a restore, 19 inside a rebuild and 49 inside
+a move. Every shard had two copies again 0.3 s after the healing at the median, and 3.0 s at worst. The only help given
+was the runbook's: `rewrite-map` after etcd was emptied, and `accept-loss` after the two cases that head the list above.
+
+**On separate machines** they were 36 power cuts of one machine and 31 of all servers at once, each dropping unsynced writes;
+3 machines destroyed; and 10 each of slow disks, packet loss and clocks set wrong by up to a year. Faults came every few
+seconds, whether or not the last was mended. Two copies were back after 0.8 s at the median, and 5.9 s at worst.
+
+![Faults, throughput and waits in seed 500](../../docs/plots/chaos.png)
+
+The tables are small (13 MB) and the load is light: about 5,000 audited rows a second are looked up, beside up to 10,000
+bulk updates. So these runs say nothing of how long a large rebuild takes, and only eight workers' calls are recorded.
+[performance.md](../../docs/reference/performance.md) has a failure at full load.
+
+Earlier runs found four violations, all failures to recover and all fixed, and the exception that heads the list of what is
+not promised. [The journal](audit.md) tells them, and where the audit itself was wrong.
