@@ -15,7 +15,7 @@ A second, smaller room for the next drop was not built: the third drop would hav
 left the next removal stuck in 2 of 300 seeds. One that filled the disk once did so in none of 600.
 On a real disk it can also take the room for a block between its release and the server's write. With a reserve of 4 MiB and a program that retried without pause during the flush, 7 of 12 runs were stuck,
 with too little left for the blocks that were queued. A first version of the test below met that once, so it now waits for each flush. No call hands blocks from one file to another,
-so only writing extents into the held file itself would close this. The runbook says to stop such a program first, and it stays in the [known issues](../../../README.md#known-issues).
+so only writing extents into the held file itself would close this. The runbook says to stop such a program first, and it stays in the [known issues](../../../docs/reference/known-issues.md).
 
 **What it cost.** On a disk with no byte free, each write of a removal fails once before it succeeds. No format changed.
 

@@ -9,7 +9,7 @@ After a clean stop the server did not even start, since it could not note that i
 without which not even reads are answered. So the room is [lent](disk-filled-during-a-removal.md) while the server starts, and a start counts as a removal, which also lets an earlier run's removal finish.
 The room does not shrink until the replicas have loaded, since only then is it known how much their unsaved rows need.
 
-**What stays open.** A server that holds no room: on a file system that cannot, or because the file was deleted. It is still in the [known issues](../../../README.md#known-issues).
+**What stays open.** A server that holds no room: on a file system that cannot, or because the file was deleted. It is still in the [known issues](../../../docs/reference/known-issues.md).
 
 **What it cost.** A stopped server's folder is larger by that room: 17 to 65 MiB at the default reserve, and the size of its unsaved rows. Copies carry it unless they leave it out, which they may.
 The file has no contents and so no format. Older builds ignore it, and it is then the operator's to delete.
