@@ -91,6 +91,10 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     assert torch and torch.origin
     [packages] = tmp_path.glob("clean/lib/python*/site-packages")
     (packages / "borrowed.pth").write_text(str(Path(torch.origin).parent.parent))
-    for page in ROOT / "README.md", *ROOT.glob("docs/guide/*.md"), ROOT / "docs/reference/pytorch-compatibility.md":
+    for page in (
+        ROOT / "README.md",
+        *ROOT.glob("docs/guide/*.md"),
+        ROOT / "docs/reference/pytorch-compatibility.md",
+    ):
         if "```python" in page.read_text():
             assert str(packages) in run_code(*python_blocks(page), "print(embank.__file__)")
