@@ -53,6 +53,7 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - **That "unscaled" is a fact about a gradient.** After `unscale_(dense)`, adding noise made a new gradient, which the rows' optimizer unscaled again: a step 65,536 times too small. It is a fact about the step.
 - **That a plain tensor in `.grad` could be converted at the step.** A program whose gradients are views of one buffer then lost the table from its second step on. Assigning converts at once, and a later use of the buffer raises.
 - **That a rank's empty part needs a life of its own.** Ranks then dropped their gradients at different times, and asked for different norms.
+- **That assigning `weight.data` is a load.** In PyTorch it rebinds, so the usual `backup = p.data; p.data = average; ...; p.data = backup` lost the trained rows. It raises now.
 - **That the dispatcher sees only basic operators.** In inference mode it gets `to` and `reshape` whole, and their schemas call them views.
 - **That overriding `data_ptr` in Python is enough.** `to_dlpack` asks in C++, and got a null pointer.
 
@@ -62,7 +63,25 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - To FSDP2 a table is a parameter in `ignored_params`, and it behaves as those do.
 - One guess stays: whether a dense group's rate was meant for its tables too (`_settings.py`).
 - It leans on private parts of PyTorch: `_init_group`, DDP's `parameters_to_ignore` and `_ddp_init_helper`, FSDP2's registry and state, the list of types that take `_foreach` kernels, and the check behind assigning `.data`. The tests run on 2.6 and 2.16.
-- **We expected 6,000 lines, and have about 9,400.** The prototype's 2,000 left out most of what the guides promise: padding, GPU copies, `Join`, the vote, the checks on settings, and old saves.
+
+## Size
+
+We expected 6,000 lines, and have 9,500. These are the counts at `eefd1fe1`, with those of `ab2880d4` in brackets.
+
+| Subject | Code | Imports | Docstrings and comments | Blank | All |
+|---|--:|--:|--:|--:|--:|
+| The weight and its gradient | 797 (1,168) | 92 | 138 | 270 | 1,297 (1,788) |
+| The step and clipping | 790 (902) | 111 | 173 | 195 | 1,269 (1,380) |
+| Modules, lookups, devices, compiling | 991 (1,031) | 132 | 206 | 322 | 1,651 (1,641) |
+| Ranks, jobs, `Join`, `in_backward` | 739 (745) | 99 | 154 | 231 | 1,223 (1,226) |
+| Prefetching | 375 (368) | 35 | 78 | 100 | 588 (588) |
+| Converting | 545 (543) | 84 | 118 | 151 | 898 (832) |
+| State dicts, loads and saves | 1,619 (1,516) | 216 | 277 | 470 | 2,582 (2,504) |
+| **All** | **5,856 (6,273)** | 769 (696) | 1,144 (1,250) | 1,739 (1,740) | **9,508 (9,959)** |
+
+The estimate took the prototype's brevity for the design's. It allowed 800 lines for the tensors, which with types, messages and GPUs take 1,300. It had thirteen files shrink by a third, but they mostly hold what the guides
+promise and the prototype left out: padding, shared copies to a GPU, several clients, interrupted steps and the checks on settings. Migrating old saves and each rank's own state are new.
+A search for repeated runs of four lines found five pairs, and none in the tensors, the rules or the step.
 
 ## Speed
 
@@ -79,4 +98,5 @@ Milliseconds of the training thread's CPU time in a step, on a machine that was 
 A collection gains because its tables of one width are one parameter, with one kernel. Separate modules cost about what they did.
 
 `python benchmarks scoreboard equal-1000 --rivals none --hosts 2 --servers 2 --seeds 11 --steps 140 --heldout 4096` on four cores gave the same log loss to seven digits.
-In turn, a step took 131 (before), 122, 99 (before), 117, 86 (before) and 100 ms. Those medians are 99 and 117, but the load moved the same code by a half, so it needs a quiet machine.
+Run in turn, a step took 131, 99 and 86 ms before, and 122, 117 and 100 now. With only the PyTorch layer exchanged, on one native module, it took 122, 116, 116 and 84 before,
+and 124, 108, 107 and 107 now. The same code varies by a half there, so a quiet machine has to settle it.

@@ -140,7 +140,11 @@ def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, 
 @BOTH_FORMATS
 def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
     job = new_job(client, folder)
-    dcp.load(saved := job.distributed_state(dict(NO_TABLES)), checkpoint_id=folder / "distributed")
+    saved = job.distributed_state(dict(NO_TABLES))
+    # PyTorch 2.6 wrote the files, and later versions ask for more keys of their own.
+    saved["dense"]["param_groups"][0].pop("decoupled_weight_decay", None)
+    saved.pop("schedule").load_state_dict(torch.load(folder / "states.pt")["schedule"])
+    dcp.load(saved, checkpoint_id=folder / "distributed")
     with pytest.raises(RowsMismatch, match="restore_tables"):
         job.outputs()
     restore_tables(job.model, saved["tables"])

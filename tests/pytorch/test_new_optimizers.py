@@ -202,3 +202,43 @@ def test_a_second_stage_starts_with_no_state(client):
         train(model, new_optimizer(model))
         results.append(train(model, new_optimizer(model)))
     assert torch.allclose(*results, atol=1e-5), results
+
+
+def test_so_does_an_optimizer_whose_state_was_cleared(client):
+    def script(model):
+        dense = torch.optim.Adam(model[1].parameters())
+        is_plain, optimizer = type(model[0]) is nn.Embedding, None
+        for _ in range(2):
+            if is_plain:
+                optimizer = torch.optim.Adagrad(model[0].parameters(), 0.1)
+                optimizer.register_step_post_hook(lambda *_: (dense.step(), dense.zero_grad()))
+            optimizer = optimizer or Optimizer(model, dense=dense)
+            outputs = train(model, optimizer)
+            dense.state.clear()
+        return outputs
+
+    assert_as_in_pytorch(client, script)
+
+
+def folds(new_model, loads_first):
+    pretrained = make().state_dict()
+    for _ in range(2):
+        model = new_model()
+        optimizer = None if loads_first else new_optimizer(model)
+        model.load_state_dict(pretrained)
+        outputs = train(model, optimizer := optimizer or new_optimizer(model))
+        getattr(optimizer, "drain", dict)()
+    return outputs
+
+
+def folds_on_one_table(loads_first, table, _rank):
+    return folds(partial(make, table.client, if_exists="keep"), loads_first)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("loads_first", [False, True])
+def test_a_new_model_that_loads_other_rows_starts_afresh(client, tmp_path, ranks, loads_first):
+    for found in on_ranks(
+        ranks, partial(folds_on_one_table, loads_first), client.table("unused", 1), tmp_path
+    ):
+        torch.testing.assert_close(found, folds(make, loads_first))
