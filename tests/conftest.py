@@ -1,6 +1,4 @@
-import os
 import uuid
-import warnings
 from collections.abc import Iterator
 
 import pytest
@@ -8,21 +6,12 @@ import pytest
 from embank._closing import _open_connections
 from harness import Cluster
 
-# Where a test has two clients write one table, timing decides whether a close warns of that. So only tests
-# that ask for this warning see it, and the programs that tests start do not print it.
-_AT_CLOSE = "staleness may have hurt"
-os.environ["PYTHONWARNINGS"] = ",".join(
-    filter(None, [os.environ.get("PYTHONWARNINGS"), f"ignore:{_AT_CLOSE}"])
-)
-
 
 @pytest.fixture(autouse=True)
-def no_warning_at_close() -> Iterator[None]:
-    warnings.filterwarnings("ignore", _AT_CLOSE)
+def no_warning_from_an_earlier_test() -> Iterator[None]:
+    """A client that is left over may be collected in any later test, and would warn there as it closes."""
     yield
-    for connection in list(
-        _open_connections
-    ):  # A client that is left over may be collected in any later test.
+    for connection in list(_open_connections):
         connection.harms._trained.clear()
         connection.harms._updates.clear()
 
