@@ -305,13 +305,14 @@ fn the_disk_does_not_grow_with_the_length_of_training() {
     let writer = pair.open();
     let mut most = [0; 2];
     // No time passes, so only the growth of the log can drive the flushes.
-    for sequence in 1..=40_000 {
+    for sequence in 1..=106_000 {
         pair.push(writer, sequence, 1.0);
         let used = pair.replicas.iter_mut().map(|(_, disk)| disk.fs_mut().used_bytes()).max().unwrap();
-        let half = &mut most[usize::from(sequence > 4_000)];
+        // The manifest grows until it has its 65,536 checksums.
+        let half = &mut most[usize::from(sequence > 70_000)];
         *half = used.max(*half);
     }
-    assert!(most[1] <= most[0] * 5 / 4, "{most:?}");
+    assert!(most[0] < 450_000 && most[1] <= most[0] + 8_000, "{most:?}");
 }
 
 /// As many blocks as in a real server, so that an extent has sixteen.
@@ -935,15 +936,13 @@ fn a_wall_clock_that_keeps_pace_or_is_set_back_takes_no_new_mark() {
 }
 
 #[test]
-fn a_worker_that_has_passed_no_milestone_is_told_that_a_resumed_and_restarted_pair_cannot_vouch_for_it() {
+fn a_worker_that_has_passed_no_milestone_notices_a_resumed_pair_even_after_a_restart() {
     let (seen, mut resumed, writer) = fork(10);
     (1..=500).for_each(|sequence| drop(resumed.push(writer, sequence, 2.0)));
     let own = resumed.replicas[0].0.shard().unwrap().landmark();
     resumed.restart();
-    for (seen, unvouched) in [(seen, Some(seen.position)), (own, None)] {
-        assert!(!resumed.notices(seen));
-        assert_eq!(resumed.news.unvouched, unvouched);
-    }
+    assert_eq!([seen, own].map(|it| resumed.notices(it)), [true, false]);
+    assert_eq!(resumed.news.unvouched, None);
 }
 
 #[test]

@@ -121,7 +121,7 @@ def restore_tables(
     """
     banks, ranks = banks_of(model), Ranks(group)
     with ranks.in_step():
-        RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run()
+        RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run(follows_repeats=True)
 
 
 class RollBack:
@@ -142,7 +142,7 @@ class RollBack:
         def check() -> None:
             refuse_declared_jobs(tables)
             now = {it.name: it for it in client.tables()}
-            for table in (it for it in tables if it.name in self._names):
+            for table in (it for it in tables if it.name in self.names):
                 changes[table.name] = _named_changes(
                     table, now.get(table.name, table.info), found[table.name]
                 )
@@ -156,14 +156,15 @@ class RollBack:
             )
         own, is_told = notes.own(banks, trains, ranks), trains is not None
         wanted = self._moments = {it: moments[it] for it in names}
-        self._names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
+        self.names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
         ranks.on_all(check)
         self._settings: dict[str, dict[str, Any]] = {}
         for theirs in ranks.gather({name: it for name, it in changes.items() if it}):
             for name, settings in theirs.items():
                 self._settings.setdefault(name, {}).update(settings)
 
-    def run(self) -> None:
+    def run(self, *, follows_repeats: bool = False) -> None:
+        """Unless it ``follows_repeats``, another's roll-back to the same save shuts this job out."""
         ranks, client = self._ranks, self._tables[0].client
 
         def flush() -> None:
@@ -172,8 +173,10 @@ class RollBack:
                 client.flush(self._tables)
 
         def restore() -> None:
-            if self._names:
-                client._roll_back(self._saved["url"], self._saved["checkpoint"], self._names)
+            if self.names:
+                client._roll_back(self._saved["url"], self._saved["checkpoint"], self.names)
+            if not follows_repeats:
+                client._restores.forget(self.names)
             # For all ranks, since a retention may need the operator's token too.
             for name, settings in self._settings.items():
                 client.table(name, **settings)
