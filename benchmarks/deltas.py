@@ -1,6 +1,5 @@
 """What deltas for serving cost, and whether a reader of them ends with the cluster's rows."""
 
-import bisect
 import contextlib
 import itertools
 import json
@@ -176,7 +175,9 @@ def training(args, address):
     wait_until(lambda: steps.value, "training has begun")
 
     def speed_in(span):
-        first, last = (bisect.bisect(step_times, it, hi=steps.value) for it in span)
+        # Parts of steps count, since a span may be shorter than one.
+        times = step_times[: steps.value]
+        first, last = np.interp(span, times, np.arange(len(times))).tolist()
         return (last - first) * args.hosts * BATCH / (span[1] - span[0])
 
     yield speed_in
