@@ -8,6 +8,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import zipfile
 from importlib.util import find_spec
 from pathlib import Path
@@ -74,8 +75,9 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     run(python, "-I", "-m", "pip", "install", "--only-binary", ":all:", wheel, cwd=tmp_path, env=no_rust)
 
     def run_code(*blocks: str) -> str:
-        (tmp_path / "script.py").write_text("\n".join(blocks))
-        return run(python, "-I", "script.py", cwd=tmp_path, env=no_rust)
+        folder = Path(tempfile.mkdtemp(dir=tmp_path))
+        (folder / "script.py").write_text("\n".join(blocks))
+        return run(python, "-I", "script.py", cwd=folder, env=no_rust)
 
     assert "coordinator" in run(python.with_name("embank"), "--help", cwd=tmp_path, env=no_rust)
     run_code("import importlib.util", "assert importlib.util.find_spec('torch') is None")
