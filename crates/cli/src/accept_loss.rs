@@ -21,6 +21,8 @@ use crate::print_line;
 /// This begins a new history: every running worker gets an error and has to be started again. If you have
 /// a checkpoint, restore it afterwards, so that all shards are from the same moment.
 #[derive(clap::Args)]
+// A coordinator that has just started puts it off for a whole failure timeout.
+#[command(mut_arg("timeout", |flag| flag.default_value("60")))]
 #[command(after_help = "\
 Examples:
   embank status 127.0.0.1:7400              says which shards are lost

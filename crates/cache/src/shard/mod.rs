@@ -51,6 +51,17 @@ const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
 /// A host that holds a table's updates asks for news of it after so long without any, whatever its `max_read_delay` is.
 /// A new `max_rows` comes into force after twice this at the soonest.
 const NEWS_INTERVAL: Duration = Duration::from_secs(1);
+/// A solo flush sends the rows of a full cache in so many waves, two at a time, so that its pushes take little memory.
+const FLUSH_WAVES: u64 = 16;
+/// A smaller wave would not be worth its round trip.
+const LEAST_WAVE_ROWS: usize = 1024;
+
+struct UnsentFlush {
+    ticket: Ticket,
+    tables: Vec<Handle>,
+    slots: Vec<index::Slot>,
+    wave_rows: usize,
+}
 
 pub(crate) struct ShardCache {
     state: State,
@@ -74,6 +85,8 @@ pub(crate) struct ShardCache {
     has_reported_wait: bool,
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
     flushes: Vec<(Ticket, Option<u64>)>,
+    /// The flush that has rows left to send.
+    unsent: Option<UnsentFlush>,
     /// When the host leaves its job, even if its round is still open.
     leaves_at: Option<Time>,
     /// The tables whose copies may be wrong. They are dropped once no step is under way.
@@ -102,6 +115,7 @@ impl ShardCache {
             has_peeked: false,
             has_reported_wait: false,
             flushes: Vec::new(),
+            unsent: None,
             leaves_at: None,
             spoiled: Vec::new(),
             unvouched: None,
@@ -166,8 +180,10 @@ impl ShardCache {
         }
         while self.orders.front().is_some_and(|order| self.may_carry_out(order)) {
             let order = self.orders.pop_front().expect("it was just looked at");
+            self.continue_flush(true);
             self.carry_out(&order);
         }
+        self.continue_flush(false);
         self.heed_retentions();
         if self.spoiled.is_empty() {
             self.reader.serve(self.plan.is_none(), &mut self.state);
@@ -458,14 +474,14 @@ impl ShardCache {
         let state = &mut self.state;
         let mut tables = Vec::from_iter(tables.iter().copied().filter(|it| state.tables.contains_key(it)));
         tables.sort();
-        let is_meant = |table: &Handle| tables.binary_search(table).is_ok();
         let dirty = Vec::from_iter(tables.iter().copied().filter(|table| state.tables[table].dirty_rows > 0));
+        let (mut slots, mut wave_rows) = (Vec::new(), LEAST_WAVE_ROWS);
         if state.mode == Mode::Solo {
-            if !dirty.is_empty() {
-                writing::push_held(
-                    &state.copies.select(|entry| entry.held.exists() && is_meant(&entry.table)),
-                    state,
-                );
+            if let Some(row_bytes) = dirty.iter().map(|table| state.tables[table].table.row_bytes).max() {
+                slots = state.copies.select(|it| it.held.exists() && dirty.binary_search(&it.table).is_ok());
+                slots.sort_by_key(|&slot| state.copies[slot].table);
+                let most_rows = state.config.cache.bytes / state.config.shards as u64 / u64::from(row_bytes);
+                wave_rows = wave_rows.max((most_rows / FLUSH_WAVES) as usize);
             }
         } else {
             // A host that leaves takes no step in which dropping its copies could matter.
@@ -473,6 +489,22 @@ impl ShardCache {
             changed.iter().for_each(|&table| state.count_unrepeatable(table));
             writing::drop_copies(&tables, state);
         }
+        self.unsent = Some(UnsentFlush { ticket, tables, slots, wave_rows });
+        self.continue_flush(false);
+    }
+
+    /// Sends the next waves of a flush, or all of them `at_once`, so that no later order overtakes it.
+    fn continue_flush(&mut self, at_once: bool) {
+        let (Some(flush), state) = (&mut self.unsent, &mut self.state) else { return };
+        while !flush.slots.is_empty() && (at_once || state.stream.pushes.pending().len() < 2) {
+            let count = flush.wave_rows.min(flush.slots.len());
+            writing::push_held(&flush.slots[..count], state);
+            flush.slots.drain(..count);
+        }
+        let Some(UnsentFlush { ticket, tables, .. }) = self.unsent.take_if(|it| it.slots.is_empty()) else {
+            return;
+        };
+        let is_meant = |table: &Handle| tables.binary_search(table).is_ok();
         let pushes = &state.stream.pushes;
         let is_awaited = |push: &crate::stream::Outgoing| {
             push.tag.is_some() || push.blocks.iter().any(|it| is_meant(&it.handle))
