@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use embank_cache::{Handle, JobSpec, Rank};
 use embank_rows::copy_gradients;
-use embank_wire::{Cause, Lost};
+use embank_wire::{Cause, Claim, Lost};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
@@ -123,6 +123,9 @@ impl Session for AgentSession {
                 let answer = self.exchange(operation, operands, timeout);
                 self.state.lock().has_failed_write |= answer.is_err();
                 answer
+            }
+            Operation::Step => {
+                self.exchange(operation, operands, timeout).inspect(|_| self.learn_generations(timeout))
             }
             _ => self.exchange(operation, operands, timeout),
         }
@@ -301,6 +304,24 @@ impl AgentSession {
         state.counts.get(&table).cloned().unwrap_or_default()
     }
 
+    fn refresh_counts(&self, tables: Vec<Option<Handle>>, timeout: Duration) {
+        let is_answering = |_: &Option<Handle>| !self.state.lock().idle.iter().any(Connection::is_overdue);
+        tables.into_iter().take_while(is_answering).for_each(|table| drop(self.last_counts(table, timeout)));
+    }
+
+    /// The generations that a trainer has taken must outlive the agent, or a later load would not shut it out. It asks
+    /// ever more rarely, since a table may never be trained.
+    fn learn_generations(&self, timeout: Duration) {
+        let state = self.state.lock();
+        if state.steps.is_power_of_two() {
+            let is_known =
+                |table| state.counts.get(&table).is_some_and(|it| matches!(it.claim, Claim::Settled(_)));
+            let unknown = Vec::from_iter(state.dims.keys().copied().map(Some).filter(|&it| !is_known(it)));
+            drop(state);
+            self.refresh_counts(unknown, timeout);
+        }
+    }
+
     fn close(&self, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         if !state.is_confirmed {
@@ -319,8 +340,7 @@ impl AgentSession {
             Err(error) => Some(error),
         };
         let tables = Vec::from_iter(self.state.lock().dims.keys().copied().map(Some).chain([None]));
-        let is_answering = |_: &Option<Handle>| !self.state.lock().idle.iter().any(Connection::is_overdue);
-        tables.into_iter().take_while(is_answering).for_each(|table| drop(self.last_counts(table, timeout)));
+        self.refresh_counts(tables, timeout);
         let mut state = self.state.lock();
         state.ended.get_or_insert(Error::Closed);
         state.idle.clear();
