@@ -4,6 +4,7 @@ A generation is first announced on all shards, and only then enforced on all. So
 passes on every shard, even if this process dies half-way.
 """
 
+import json
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -29,7 +30,7 @@ class AnnouncedLoad:
 
     identity: tuple[int, int]
     generation: int
-    moment: Moment
+    trained_updates: int
 
 
 def load(table: "Table", differences: Differences, *, trains: bool) -> int:
@@ -38,7 +39,7 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
     client, opened = table.client, table._open()
     _wait_for_other_jobs(table)
     _deliver_updates(table)
-    before = _moment(table)
+    before = _trained_updates(table)
     differing = len(differences()[0])
     client._announced_loads.pop(table.name, None)
     try:
@@ -57,13 +58,13 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
 
 
 def enforce_load(table: "Table") -> bool:
-    """For an evaluator that goes on to train. Return whether the table is still as its load found it."""
+    """For an evaluator that goes on to train. Return whether nobody has trained the table since its load."""
     announced, opened = table.client._announced_loads.get(table.name), table._open()
     if announced is None or announced.identity != opened.identity():
         return True
-    if is_unchanged := _moment(table) == announced.moment:
+    if is_unchanged := _trained_updates(table) == announced.trained_updates:
         _enforce_at_least(table, announced.generation)
-        is_unchanged = _moment(table) == announced.moment
+        is_unchanged = _trained_updates(table) == announced.trained_updates
     del table.client._announced_loads[table.name]
     return is_unchanged
 
@@ -176,6 +177,12 @@ def _wait_for_other_jobs(table: "Table") -> None:
 
 def _moment(table: "Table") -> Moment:
     return table.client.moments([table.name])[0]
+
+
+def _trained_updates(table: "Table") -> int:
+    """Overwrites do not count, since other ranks may be loading the same rows."""
+    stats = json.loads(table.client._connect().table_stats(table.name))
+    return int(stats["updates"] - stats["overwrites"])
 
 
 def _deadline(table: "Table") -> float:

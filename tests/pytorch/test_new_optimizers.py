@@ -27,8 +27,8 @@ def new_optimizer(model):
     return dense if type(model[0]) is nn.Embedding else Optimizer(model, dense=dense)
 
 
-def train(model, optimizer):
-    for _ in range(3):
+def train(model, optimizer, steps=3):
+    for _ in range(steps):
         optimizer.zero_grad()
         model(IDS).square().mean().backward()
         optimizer.step()
@@ -204,7 +204,8 @@ def test_a_second_stage_starts_with_no_state(client):
     assert torch.allclose(*results, atol=1e-5), results
 
 
-def test_so_does_an_optimizer_whose_state_was_cleared(client):
+@pytest.mark.parametrize("steps", [1, 3])
+def test_so_does_an_optimizer_whose_state_was_cleared(client, steps):
     def script(model):
         dense = torch.optim.Adam(model[1].parameters())
         is_plain, optimizer = type(model[0]) is nn.Embedding, None
@@ -213,11 +214,31 @@ def test_so_does_an_optimizer_whose_state_was_cleared(client):
                 optimizer = torch.optim.Adagrad(model[0].parameters(), 0.1)
                 optimizer.register_step_post_hook(lambda *_: (dense.step(), dense.zero_grad()))
             optimizer = optimizer or Optimizer(model, dense=dense)
-            outputs = train(model, optimizer)
+            outputs = train(model, optimizer, steps)
             dense.state.clear()
         return outputs
 
     assert_as_in_pytorch(client, script)
+
+
+def test_a_separate_dense_optimizer_whose_state_was_cleared_moves_no_weight(client):
+    dense, sparse = torch.optim.Adam((model := make(client)).parameters()), Optimizer(model)
+    dense.register_step_post_hook(lambda *_: sparse.step())
+    before = train(model, dense, steps=1)
+    dense.state.clear()
+    with pytest.raises(RowsMismatch, match="cleared Adam"):
+        train(model, dense)
+    assert torch.equal(model(IDS), before)
+
+
+def test_a_job_that_resumes_between_two_stages_goes_on_as_the_one_that_did_not_crash(client, tmp_path):
+    train(model := make(client), first := new_optimizer(model))
+    save(tmp_path, {"model": model, "optimizer": first})
+    expected = train(model, new_optimizer(model))
+    with embank.connect(client.address) as restarted:
+        model = make(restarted, if_exists="keep")
+        resume(tmp_path, {"model": model, "optimizer": new_optimizer(model)}, tables="roll back")
+        torch.testing.assert_close(train(model, new_optimizer(model)), expected)
 
 
 def folds(new_model, loads_first):

@@ -146,3 +146,20 @@ def test_nor_does_a_load_of_the_experiments_state_dict_overwrite_it(client, tmp_
         assert [it(IDS)[0].item() for it in model.values()] == [2, 0]
     train_production(client)
     assert counts(client) == [3, 0]
+
+
+def test_before_the_first_step_every_table_that_is_not_frozen_counts_as_the_jobs_own(client, tmp_path):
+    train_production(client)
+    with embank.connect(client.address) as attempt:
+        save(tmp_path, state := {"model": Experiment(attempt, reads="detached")})
+        train_production(client)
+        resume(tmp_path, state, tables="roll back")
+        assert counts(attempt) == [1, 0]
+
+
+def test_an_evaluator_loads_earlier_rows_into_its_frozen_model(client):
+    train_production(client)
+    with embank.connect(client.address) as evaluator:
+        model = nn.ModuleDict({"ads": nn.Embedding(len(IDS), 1)}).requires_grad_(False)
+        convert(model, evaluator, if_exists="keep").load_state_dict({"ads.weight": torch.full((10, 1), 7.0)})
+    assert client.table("ads").read(IDS)[0].tolist() == [[7]] * 10

@@ -930,3 +930,38 @@ def test_a_state_that_was_not_copied_does_not_bring_back_only_the_weights_that_a
     with pytest.raises(RowsMismatch, match="not copied"):
         model.load_state_dict(earlier)
     assert torch.equal(model(IDS), plain(seed=1)(IDS))
+
+
+@pytest.mark.filterwarnings("ignore:.*single process")
+@pytest.mark.parametrize("size", [{}, {"small_table_bytes": 0}], ids=["small", "large"])
+def test_a_save_in_the_background_has_the_rows_or_their_moment(client, tmp_path, size):
+    model, optimizer = start(client, **size)
+    expected, dense = train(model, optimizer), torch.optim.Adagrad(model.parameters())
+    with pytest.warns(RuntimeWarning, match="too large") if size else nullcontext():
+        dcp.async_save({"model": model, "dense": dense}, checkpoint_id=tmp_path).result()
+    if not size:
+        train(model, optimizer)
+    dcp.load({"model": model, "dense": dense}, checkpoint_id=tmp_path)
+    assert torch.equal(model(IDS), expected)
+
+
+def test_another_ranks_load_does_not_pass_for_training(client):
+    model, state = convert(plain(), client), plain().state_dict()
+    model.load_state_dict(state)
+    with embank.connect(client.address) as other:  # As one that had found them different does.
+        other.table("0").overwrite(IDS, state["0.weight"])
+    assert not torch.equal(train(model, Optimizer(model)), plain()(IDS))
+
+
+def test_a_roll_back_leaves_a_tables_gradient_as_it_does_the_dense_ones(client, tmp_path):
+    model, optimizer = start(client)
+    embank.torch.save(tmp_path, state := {"model": model, "optimizer": optimizer})
+    outputs = []
+    for rolls_back_first in True, False:
+        calls = [partial(embank.torch.resume, tmp_path, state, tables="roll back")] * 2
+        calls.insert(2 if rolls_back_first else 1, lambda: model(IDS).sum().backward())
+        optimizer.zero_grad()
+        for call in *calls, optimizer.step:
+            call()
+        outputs.append(model(IDS))
+    assert torch.equal(*outputs)

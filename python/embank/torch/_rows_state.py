@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 from weakref import WeakKeyDictionary, WeakSet
 
 import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from embank import Job, Sgd, Table
 from embank.torch import _migration
@@ -29,6 +30,9 @@ if TYPE_CHECKING:
 
 # A table's label in a state dict is its name, one of these words and its moment.
 _TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
+
+# An attribute of the dense optimizers that step beside tables: whether their last step left any state.
+_HAD_STATE = "_embank_had_state"
 
 _STATES_OF_DENSE: WeakKeyDictionary[object, dict[Bank, object]] = WeakKeyDictionary()
 """In PyTorch the dense optimizer would hold the rows' state, so all that wrap the same one share it."""
@@ -52,7 +56,7 @@ class RowsState:
         """The tables for which a state from before the first step was loaded."""
         self._holders: WeakSet[object] | None = None
         """The separate dense optimizers that have stepped beside this one."""
-        self._has_begun = self._dense_had_state = False
+        self._has_begun = False
         if self._membership:
             self._membership.may_reset = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
             optimizer._ranks.on_all(self._begin_training)
@@ -63,11 +67,10 @@ class RowsState:
         """Makes the state of these banks, which have gradients, this optimizer's own, or raises."""
         if self._awaited:
             self._require_awaited()
-        entries = getattr(self._dense, "state", {})
-        if self._dense_had_state and not entries:  # `state.clear()` is another way to start afresh.
+        if self._dense is not None and _was_cleared(self._dense):
+            vars(self._dense)[_HAD_STATE] = False
             self._states.clear()
             self._goes_on = self._has_begun = False
-        self._dense_had_state = any(isinstance(it, dict) and it for it in entries.values())
         if not self._has_begun:
             self._begin_steps()
         for bank in banks:
@@ -85,14 +88,15 @@ class RowsState:
         for bank in banks:
             if self._states.get(bank) is not bank.saved.state:
                 self._refuse_lost_state(bank)
+        is_cleared = _was_cleared(dense)
         if self._holders is None:
             _warn_of_dense_state(dense, banks)
             self._holders = WeakSet([dense])
-        elif dense not in self._holders:
+        elif is_cleared or dense not in self._holders:
             tables = _with_state(banks)
             if tables and not (self._was_accepting or _has_state(dense)):
                 raise RowsMismatch(
-                    f"a new {type(dense).__name__} holds the table {tables[0].name!r}, whose "
+                    f"a new or cleared {type(dense).__name__} holds the table {tables[0].name!r}, whose "
                     f"{_rule(tables[0])} state belongs to the earlier embank.torch.Optimizer. To start "
                     "afresh, make a new one of those too. To keep that state, make the dense optimizer from "
                     "embank.torch.dense_parameters(model)."
@@ -129,6 +133,7 @@ class RowsState:
             place = first_table_in(state.pop("param_groups"))
             optimizer.dense.load_state_dict(state | {"param_groups": others} if others else state)
             optimizer._adopt(optimizer.dense)
+            vars(optimizer.dense)[_HAD_STATE] = False
             if others:  # A scheduler's saved state goes by places.
                 optimizer._groups.first_table = place
         for ours, theirs in zip(optimizer._groups.tables, saved, strict=True):
@@ -154,7 +159,7 @@ class RowsState:
 
     def _await(self, labels: dict[Table, str]) -> None:
         self._states.clear()
-        self._awaited, self._found, self._to_reset, self._dense_had_state = {}, {}, set(), False
+        self._awaited, self._found, self._to_reset = {}, {}, set()
         self._goes_on, self._has_begun, self._holders = True, False, None
         stepped = {name for it in self._banks if _was_trained(it) for name in it.names}
         for table, label in () if is_accepting() else labels.items():
@@ -166,6 +171,11 @@ class RowsState:
                 self._to_reset.add(table.name)
             else:
                 self._awaited[table] = kind, moment
+        # It owns a trained state as if it had stepped, so a later optimizer resets that.
+        for bank in (it for it in self._banks if it.weight().requires_grad):
+            if any(self._awaited[it][0] == _TRAINED for it in bank.tables if it in self._awaited):
+                self._states[bank] = bank.saved.state = bank.saved.state or object()
+                bank.saved.has_had_gradient = True
         # Other workers may step before this one does, so what fits now is not asked about again.
         self._found = {
             it: record_of(it).resumed for it in self._awaited.keys() - self._misfits(self._awaited)
@@ -291,7 +301,8 @@ class RowsState:
 
 
 def _is_known_trained(bank: Bank) -> bool:
-    return bank.saved.has_had_gradient or bank.saved.has_stale_state
+    is_anothers = all(record_of(it).is_own is False for it in bank.tables)
+    return not is_anothers and (bank.saved.has_had_gradient or bank.saved.has_stale_state)
 
 
 def _was_trained(bank: Bank) -> bool:
@@ -334,3 +345,17 @@ def _has_state(dense: torch.optim.Optimizer | None) -> bool:
     """Whether it has stepped, or loaded the state of one that had. Adagrad has entries from the start."""
     entries = (it for it in getattr(dense, "state", {}).values() if isinstance(it, dict) and it)
     return any(float(it.get("step", 1)) for it in entries)
+
+
+def _was_cleared(dense: torch.optim.Optimizer) -> bool:
+    """``state.clear()`` is another way to start afresh."""
+    return bool(vars(dense).setdefault(_HAD_STATE, False)) and not dense.state
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _after_any_step(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
+    if _HAD_STATE in vars(optimizer):
+        vars(optimizer)[_HAD_STATE] = any(isinstance(it, dict) and it for it in optimizer.state.values())
+
+
+register_optimizer_step_post_hook(_after_any_step)

@@ -326,6 +326,11 @@ def _new(op: Any, args: Any, kwargs: Options) -> Any:
     like, size = args[:2]
     if type(like) is Rows and tuple(size) == like.shape and _name(op).startswith("new_empty"):
         return _constant(0, op, args, kwargs)
+    # `async_save` copies a tensor without memory by this call, and by a deep copy of its `source`.
+    if _name(op) == "new_empty" and tuple(size) == like.shape and not isinstance(like.source, Sparse):
+        return like.detach().to(
+            kwargs.get("device") or like.device, kwargs.get("dtype") or like.dtype, copy=True
+        )
     return op(torch.empty(0, dtype=like.dtype, device=like.device), *args[1:], **kwargs)
 
 

@@ -223,7 +223,9 @@ def go_on_from(
         for bank in banks:
             bank.first_step = saved.get("step", 0)
             bank.saved.has_stale_state = False
-            bank.drop_gradient()
+            # One that a dense optimizer holds stays until it is cleared, as the dense gradients do.
+            if not (bank.holder() or (bank.trainer and getattr(bank.trainer.optimizer(), "dense", None))):
+                bank.drop_gradient()
             bank.rows_changed()
 
     ranks.on_all(reopen)

@@ -46,6 +46,11 @@ class Live:
     def before_write(self) -> None:
         raise cannot_write(self.bank)
 
+    def __deepcopy__(self, _memo: dict[int, Any]) -> Any:
+        from embank.torch._state_dict import Named, moments_to_save  # That module builds on this one.
+
+        return Named(dict(zip(self.names, moments_to_save(self.bank.tables), strict=True)))
+
 
 class Weight(Hollow):
     """A table's parameter, or an alias of it such as a state dict's entry. A copy of it is a snapshot."""
