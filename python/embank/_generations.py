@@ -30,22 +30,27 @@ class AnnouncedLoad:
 
     identity: tuple[int, int]
     generation: int
+    moment: Moment
     trained_updates: int
 
 
 def load(table: "Table", differences: Differences, *, trains: bool) -> int:
     """Set the rows that differ, and count them. Unless none does and the caller only evaluates, shut out
     everyone who has trained the table so far."""
+    return table.client._restores.following([(table, None)], lambda: _load(table, differences, trains=trains))
+
+
+def _load(table: "Table", differences: Differences, *, trains: bool) -> int:
     client, opened = table.client, table._open()
     _wait_for_other_jobs(table)
     _deliver_updates(table)
-    before = _trained_updates(table)
+    before = _moment(table), _trained_updates(table)
     differing = len(differences()[0])
     client._announced_loads.pop(table.name, None)
     try:
         generation = client._connect().announce_generation(opened)
         if not (differing or trains):
-            client._announced_loads[table.name] = AnnouncedLoad(opened.identity(), generation, before)
+            client._announced_loads[table.name] = AnnouncedLoad(opened.identity(), generation, *before)
             return 0
         is_enforced = _try_to_enforce(table, generation)
         steps = _moment(table).steps
@@ -59,9 +64,17 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
 
 def enforce_load(table: "Table") -> bool:
     """For an evaluator that goes on to train. Return whether nobody has trained the table since its load."""
+    return table.client._restores.following([(table, None)], lambda: _enforce_load(table))
+
+
+def _enforce_load(table: "Table") -> bool:
     announced, opened = table.client._announced_loads.get(table.name), table._open()
-    if announced is None or announced.identity != opened.identity():
+    if announced is None:
         return True
+    if announced.identity != opened.identity():
+        # Whatever replaced the table has shut out its earlier trainers.
+        del table.client._announced_loads[table.name]
+        return not table.client._restores.may_follow(table) or _moment(table) == announced.moment
     if is_unchanged := _trained_updates(table) == announced.trained_updates:
         _enforce_at_least(table, announced.generation)
         is_unchanged = _trained_updates(table) == announced.trained_updates

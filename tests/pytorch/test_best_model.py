@@ -2,6 +2,7 @@
 
 import copy
 import io
+import warnings
 from functools import partial
 
 import pytest
@@ -13,6 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 import embank
 import embank.torch
 from embank.torch import Optimizer, convert
+from harness import wait_until
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -313,3 +315,22 @@ def with_a_first_rank_that_shares_and_loads_nothing(table, rank):
 
 def test_they_do_not_need_that_rank_and_share_their_errors(client, tmp_path):
     on_ranks(3, with_a_first_rank_that_shares_and_loads_nothing, client.table("unused", 1), tmp_path)
+
+
+def with_a_rank_that_loads_only_once_the_other_has_warned(folder, table, rank):
+    model = convert(nn.Embedding(ROWS, 4), table.client)
+    optimizer = Optimizer(model)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(table.client._options, "timeout", 0.5)
+        patch.setattr(warnings, "showwarning", lambda message, *_: (folder / "told").write_text(str(message)))
+        if rank:
+            wait_until((folder / "told").exists, "the first rank has warned")
+        model.load_state_dict({"weight": torch.ones(ROWS, 4)})
+    optimizer.drain()
+    return bool(model(IDS).eq(1).all())
+
+
+def test_a_rank_that_loads_alone_says_what_it_waits_for(client, tmp_path):
+    script = partial(with_a_rank_that_loads_only_once_the_other_has_warned, tmp_path)
+    assert on_ranks(2, script, client.table("unused", 1), tmp_path) == [True, True]
+    assert "every rank must call it" in (tmp_path / "told").read_text()

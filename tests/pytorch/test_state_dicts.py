@@ -2,6 +2,7 @@
 
 import copy
 import ctypes
+import gc
 import io
 import pickle
 import signal
@@ -965,3 +966,25 @@ def test_a_roll_back_leaves_a_tables_gradient_as_it_does_the_dense_ones(client, 
             call()
         outputs.append(model(IDS))
     assert torch.equal(*outputs)
+
+
+@pytest.mark.parametrize("end", ["replace", "keep", "forget and replace", "revert", "close"])
+def test_aliases_keep_the_rows_of_a_model_that_has_lost_its_table(client, end):
+    with embank.connect(client.address) as own:
+        last = train(*(trial := start(own)))
+        best, rows, expected = trial[0].state_dict(), trial[0][0].weight.detach(), trial[0][0](IDS).tolist()
+        if end == "forget and replace":
+            del trial
+            gc.collect()
+        if end == "revert":
+            embank.torch.revert(trial[0])
+        elif end != "close":
+            train(*start(own, plain(seed=1), if_exists=end.split()[-1]))
+    (model := start(client)[0]).load_state_dict(best)
+    assert torch.equal(model(IDS), last) and rows.tolist() == expected
+
+
+def test_a_state_follows_a_model_that_trains_on_after_revert(client):
+    state = (model := start(client)[0]).state_dict()
+    train(embank.torch.revert(model), torch.optim.SGD(model.parameters(), 0.1))
+    torch.testing.assert_close(copy.deepcopy(state), model.state_dict(), rtol=0, atol=0)

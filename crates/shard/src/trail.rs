@@ -1,7 +1,7 @@
 //! A running checksum of the log, which tells it from one that the same primary wrote before its memory was put back.
 //!
 //! Such a primary has the same [mark](embank_wire::Mark) in both. So a worker is also given the checksum up to the entry
-//! that it has seen, and shows it again. The trail has a bound, and only its milestones and its very end are saved.
+//! that it has seen, and shows it again. The trail has a bound, and is saved and copied with its shard.
 //! Where it knows nothing, any checksum passes, and the worker is told that the shard cannot vouch for it.
 
 use std::collections::VecDeque;
@@ -12,50 +12,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::LogEntry;
 
-/// The checksum is kept for so many of the latest entries, and for as many milestones. That takes 512 kB in all.
-const KEPT: usize = 1 << 16;
-/// So many of the latest are saved, so that a restarted or copied shard can vouch for the workers that were active.
-const SAVED: usize = 256;
 const UNKNOWN: u32 = 0;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Trail {
     /// Of all entries since the last mark, that included. The files of an earlier release have none.
     running: Option<u64>,
-    #[serde(skip)]
-    entries: Window,
     milestones: Window,
-    /// The end of `entries`, in a header only.
-    saved_entries: Window,
+    entries: Window,
 }
 
 impl Trail {
-    /// Adds the entry after the last.
-    pub fn add(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8]) {
+    /// Adds the entry after the last. So many entries are `kept`, and as many milestones.
+    pub fn add(&mut self, index: LogIndex, entry: &LogEntry, payload: &[u8], kept: usize) {
         let before = if let LogEntry::Mark(_) = entry { Some(index.0) } else { self.running };
         self.running = before.map(|it| mix(it ^ u64::from(frame::checksum(payload))));
         let checksum = self.running.map_or(UNKNOWN, |it| (it as u32).max(1));
-        self.entries.add(index.0, checksum);
+        self.entries.add(index.0, checksum, kept);
         if index.0.is_multiple_of(Landmark::MILESTONE_ENTRIES) {
-            self.milestones.add(index.0 / Landmark::MILESTONE_ENTRIES, checksum);
+            self.milestones.add(index.0 / Landmark::MILESTONE_ENTRIES, checksum, kept);
         }
-    }
-
-    /// The part of it that goes into a shard's header.
-    pub fn to_save(&self) -> Self {
-        let Window { checksums, last } = &self.entries;
-        let checksums = checksums.range(checksums.len().saturating_sub(SAVED)..).copied().collect();
-        Self {
-            running: self.running,
-            entries: Window::default(),
-            milestones: self.milestones.clone(),
-            saved_entries: Window { checksums, last: *last },
-        }
-    }
-
-    /// The trail of which this is the saved part.
-    pub fn loaded(self) -> Self {
-        Self { entries: self.saved_entries, saved_entries: Window::default(), ..self }
     }
 
     /// Whether a log that had these `checksums` at a position is known to be this one.
@@ -86,10 +62,10 @@ struct Window {
 }
 
 impl Window {
-    fn add(&mut self, place: u64, checksum: u32) {
+    fn add(&mut self, place: u64, checksum: u32, kept: usize) {
         if self.last.checked_add(1) != Some(place) {
             self.checksums.clear();
-        } else if self.checksums.len() >= KEPT {
+        } else if self.checksums.len() >= kept {
             self.checksums.pop_front();
         }
         self.checksums.push_back(checksum);
@@ -106,13 +82,15 @@ impl Window {
 mod tests {
     use super::*;
 
+    const KEPT: usize = 1 << 16;
+
     /// A log with a mark every 100,000 entries, in which only the entry `fork` is not the usual one.
     fn trail(entries: std::ops::RangeInclusive<u64>, fork: u64) -> Trail {
         let mut trail = Trail::default();
         for index in entries {
             let entry =
                 if index % 100_000 == 1 { LogEntry::Mark(Default::default()) } else { LogEntry::Epoch };
-            trail.add(LogIndex(index), &entry, &[u8::from(index == fork)]);
+            trail.add(LogIndex(index), &entry, &[u8::from(index == fork)], KEPT);
         }
         trail
     }

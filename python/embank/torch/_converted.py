@@ -23,6 +23,7 @@ from embank.torch._hollow import Hollow
 from embank.torch._loading import remove_load_hooks
 from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
+from embank.torch._state_dict import follow_reverted
 from embank.torch._table_module import MODULES, TableModule, table_modules
 from embank.torch._weight import Weight, cannot_write, new_weight
 
@@ -223,6 +224,7 @@ def revert(model: M) -> M:
         weight = bank.weight()
         rows = torch.from_numpy(values).to(weight.device, weight.dtype)
         _swap(weight, nn.Parameter(rows, weight.requires_grad))
+        follow_reverted(bank, rows)
         bank.weight = lambda: None
         bank.modules.clear()
         bank.era += 1

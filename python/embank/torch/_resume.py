@@ -106,12 +106,17 @@ class _Resuming:
         self._notes = Notes.read(self._reference, self._banks(), ranks)
         if "id" in saved:  # An earlier release's optimizers name their save by that.
             self._notes = replace(self._notes, aliases=[*self._notes.aliases, saved["id"]])
+        self._copies = {
+            key: its
+            for key in targets
+            if (its := _migration.make_room_for_copies(saved["stateful"][key], present.get(key)))
+        }
         _sharded.shard_states_at_next_steps(saved["stateful"], saved.get("sharded", []))
         self._states = {
             key: _sharded.shard_for(it, saved["stateful"][key], present.get(key))
             for key, it in targets.items()
         }
-        self._wanting_rows: list[str] = []
+        self._wanting_rows = list(self._copies)
 
     def roll_back(self) -> int:
         def plan() -> RollBack:
@@ -159,7 +164,15 @@ class _Resuming:
         for bank in self._visit.banks:
             bank.saved.awaited = bank.saved.check = None
         self._visit.moment_of = None
-        self._ranks.on_all(lambda: self._load(self._wanting_rows))
+
+        def load_again() -> None:
+            for weight, name in (it for its in self._copies.values() for it in its):
+                weight.copy_(
+                    torch.from_numpy(self._banks()[0].client.table(name).read(range(len(weight)))[0])
+                )
+            self._load(self._wanting_rows)
+
+        self._ranks.on_all(load_again)
 
     def _check_loaded(self) -> None:
         """Raises if a model was given the state of other tables than it is about to get."""
