@@ -212,7 +212,7 @@ def _warn_of_size(bank: Bank) -> None:
 
 
 def keep_last_rows(client: embank.Client, ends: Callable[[Bank], bool] = lambda _: True) -> None:
-    """Gives aliases a copy of their own, before their bank ``ends``. In PyTorch they would keep the memory."""
+    """Gives aliases a copy of their own, before their bank ``ends``. In PyTorch they keep the memory."""
     copies: dict[object, Tensor] = {}
     for source, form in list(ALIASES.items()):
         bank = source.bank
