@@ -16,7 +16,7 @@ Loading rows takes a new generation, which the shards enforce.
 |---|---|---|
 | A write to an entry, such as `mul_` for a moving average | Raise, as for the parameter; or load | It loads. The earlier guide allowed such writes, and PyTorch gives them this meaning |
 | `torch.distributed.checkpoint.load` copies a moment in before the script knows what to restore | Raise; or wait | The entry keeps the value, and the next lookup or save raises unless the table has it by then. A copy into the parameter itself raises at once |
-| A state dict outlives its client | Raise; or read at the close | Entries that are still alive get their rows at a clean close. A temporary local cluster would otherwise take the trained model with it |
+| An alias outlives its table | Raise; or read at the end | Aliases that are still alive get their rows at a clean close, a `revert` or a later `convert`. A sweep that kept its best trial uncopied had loaded the last trial's rows. A temporary local cluster would otherwise take the trained model with it |
 | `numpy()` of an entry | Follow training by a read in every step, as before; or warn | The array is read-only, and the next step warns if it is still alive |
 
 ## How ranks meet in a load
@@ -44,6 +44,7 @@ Ranks meet for it through the process group's store, since DDP or `Join` may be 
 - A restore that finds its tables unchanged only takes a new generation. The caller's own buffered updates were then refused, and reported at its next step. A roll-back now flushes first.
 - "The first optimizer goes on" was too wide. A new model for each fold, on one table, got the pretrained rows with the last fold's sums. A load that changes trained rows
   before the weight's first step now makes their state an earlier optimizer's. Trainers without a process group cannot agree on that, so there the step raises.
+- `async_save` copies a tensor that has no memory by `new_empty`, and so wrote uninitialised values. At its own size that call now gives a snapshot.
 - `resume` restores last, so that dense state which does not fit leaves the cluster alone. An object that copied the model in its own load therefore got no rows.
   Restoring first would lose that safety, and comparing keys beforehand would refuse modules that migrate their state. Such an object is now loaded a second time, after the restore.
 

@@ -2,6 +2,7 @@
 
 import copy
 import ctypes
+import gc
 import io
 import pickle
 import signal
@@ -930,3 +931,60 @@ def test_a_state_that_was_not_copied_does_not_bring_back_only_the_weights_that_a
     with pytest.raises(RowsMismatch, match="not copied"):
         model.load_state_dict(earlier)
     assert torch.equal(model(IDS), plain(seed=1)(IDS))
+
+
+@pytest.mark.filterwarnings("ignore:.*single process")
+@pytest.mark.parametrize("size", [{}, {"small_table_bytes": 0}], ids=["small", "large"])
+def test_a_save_in_the_background_has_the_rows_or_their_moment(client, tmp_path, size):
+    model, optimizer = start(client, **size)
+    expected, dense = train(model, optimizer), torch.optim.Adagrad(model.parameters())
+    with pytest.warns(RuntimeWarning, match="too large") if size else nullcontext():
+        dcp.async_save({"model": model, "dense": dense}, checkpoint_id=tmp_path).result()
+    if not size:
+        train(model, optimizer)
+    dcp.load({"model": model, "dense": dense}, checkpoint_id=tmp_path)
+    assert torch.equal(model(IDS), expected)
+
+
+def test_another_ranks_load_does_not_pass_for_training(client):
+    model, state = convert(plain(), client), plain().state_dict()
+    model.load_state_dict(state)
+    with embank.connect(client.address) as other:  # As one that had found them different does.
+        other.table("0").overwrite(IDS, state["0.weight"])
+    assert not torch.equal(train(model, Optimizer(model)), plain()(IDS))
+
+
+def test_a_roll_back_leaves_a_tables_gradient_as_it_does_the_dense_ones(client, tmp_path):
+    model, optimizer = start(client)
+    embank.torch.save(tmp_path, state := {"model": model, "optimizer": optimizer})
+    outputs = []
+    for rolls_back_first in True, False:
+        calls = [partial(embank.torch.resume, tmp_path, state, tables="roll back")] * 2
+        calls.insert(2 if rolls_back_first else 1, lambda: model(IDS).sum().backward())
+        optimizer.zero_grad()
+        for call in *calls, optimizer.step:
+            call()
+        outputs.append(model(IDS))
+    assert torch.equal(*outputs)
+
+
+@pytest.mark.parametrize("end", ["replace", "keep", "forget and replace", "revert", "close"])
+def test_aliases_keep_the_rows_of_a_model_that_has_lost_its_table(client, end):
+    with embank.connect(client.address) as own:
+        last = train(*(trial := start(own)))
+        best, rows, expected = trial[0].state_dict(), trial[0][0].weight.detach(), trial[0][0](IDS).tolist()
+        if end == "forget and replace":
+            del trial
+            gc.collect()
+        if end == "revert":
+            embank.torch.revert(trial[0])
+        elif end != "close":
+            train(*start(own, plain(seed=1), if_exists=end.split()[-1]))
+    (model := start(client)[0]).load_state_dict(best)
+    assert torch.equal(model(IDS), last) and rows.tolist() == expected
+
+
+def test_a_state_follows_a_model_that_trains_on_after_revert(client):
+    state = (model := start(client)[0]).state_dict()
+    train(embank.torch.revert(model), torch.optim.SGD(model.parameters(), 0.1))
+    torch.testing.assert_close(copy.deepcopy(state), model.state_dict(), rtol=0, atol=0)

@@ -7,7 +7,9 @@ together at its end. So the ranks of a job meet once, whichever tables each has.
 from __future__ import annotations
 
 import threading
-from collections.abc import Mapping
+import warnings
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any
 from weakref import ref
@@ -72,9 +74,9 @@ def load_module(module: TableModule, state: dict[str, Any], prefix: str, metadat
         nn.Module._load_from_state_dict(module, state, prefix, options, *rest)
     finally:
         _gathered.of_module = None
+        torch.__future__.set_swap_module_params_on_conversion(swaps)
     for bank, given in loads.items() if metadata.get("assign_to_params_buffers") else ():
         bank.era += not _is_own(bank, given)  # Earlier state dicts keep the old dense weights.
-        torch.__future__.set_swap_module_params_on_conversion(swaps)
     if _gathered.of_model and _gathered.of_model[0] is rest[1]:
         _gathered.of_model[2].update(loads)
     else:
@@ -86,6 +88,9 @@ def load_weight(weight: Weight, given: Tensor) -> None:
     bank = weight.source.bank
     if _gathered.of_module is not None:
         _gathered.of_module[bank] = given
+        return
+    if weight.source.last is not None:
+        weight.source.last.copy_(given)
         return
     values = _values_to_load({bank: given})
     try:
@@ -181,9 +186,13 @@ def _values_to_load(loads: Loads) -> Loads:
 
 def _is_own(bank: Bank, given: Tensor) -> bool:
     """Whether ``given`` is these very rows, also through another model or client."""
-    if not isinstance(given, Weight) or given.source.bank.client.closed:
+    if not isinstance(given, Weight) or given.source.last is not None:
         return False
-    return (given.source.bank.client.address, given.source.names) == (bank.client.address, bank.names)
+    if (other := given.source.bank) is bank:
+        return True
+    if other.client.closed or other.is_superseded or other.client.address != bank.client.address:
+        return False
+    return [it._open().identity() for it in other.tables] == [it._open().identity() for it in bank.tables]
 
 
 def _plain_or_moment(bank: Bank, given: Tensor) -> Tensor:
@@ -303,6 +312,8 @@ def _write(values: Mapping[Bank, Tensor], job: Job | None) -> None:
                 "came within the client's timeout. Each must load all of its tables in one call. Or load "
                 "before making embank.torch.Optimizer, or use embank.torch.save and resume."
             )
+        with _warning_after(timeout):
+            membership.members.gather(None)
         change_on_ranks(changes, membership, membership.members)
         is_stale = any(it.saved.has_stale_state for it in values)
         membership.may_reset |= any(membership.members.gather(is_stale))
@@ -311,6 +322,21 @@ def _write(values: Mapping[Bank, Tensor], job: Job | None) -> None:
     else:
         for change in changes.values():
             change()
+
+
+@contextmanager
+def _warning_after(timeout: float) -> Iterator[None]:
+    """Only a warning, since another rank may as well be busy with a long evaluation."""
+    message = (
+        f"load_state_dict() has waited {timeout:g} s for the other ranks. Once there is an "
+        "embank.torch.Optimizer every rank must call it, even if only one goes on to evaluate."
+    )
+    timer = threading.Timer(min(timeout, threading.TIMEOUT_MAX), warnings.warn, (message, RuntimeWarning))
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def _has_begun(job: Job, banks: Mapping[Bank, Tensor]) -> bool:

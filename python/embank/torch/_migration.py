@@ -110,6 +110,25 @@ def continues_save(client: Client, name: str, saved: Mapping[str, Any], folder: 
     return name in saved["rows"] and is_trained_on(client, name, json.dumps(saved["rows"][name]), restored_as)
 
 
+def make_room_for_copies(saved: Any, present: Any) -> list[tuple[torch.Tensor, str]]:
+    """A deep copy of a model shared the original's rows, and now has plain modules for small tables.
+
+    This gives those their keys in ``saved``. It returns their weights, each with the table to fill it from.
+    """
+    if not (isinstance(saved, dict) and isinstance(present, dict)):
+        return []
+    weights = []
+    for key, it in present.items():
+        prefix = str(key).removesuffix("weight")
+        if type(it) is torch.Tensor and key not in saved and prefix + _ANCHOR in saved:
+            [fingerprint] = json.loads(saved.pop(f"{prefix}_extra_state").numpy().tobytes())
+            del saved[prefix + _ANCHOR]
+            saved[key] = it.clone()
+            weights.append((saved[key], fingerprint["name"]))
+        weights += make_room_for_copies(saved.get(key), it)
+    return weights
+
+
 @cache
 def expect_old_optimizers() -> None:
     """A collection had one parameter, and now has one for each width. PyTorch's optimizers go by places.

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
-from weakref import ref
+from weakref import WeakKeyDictionary, ref
 
 import torch
 from torch import Tensor, nn
@@ -24,11 +24,14 @@ class Live:
     That of a state dict's entry holds only for the ``era`` in which the state dict was taken.
     """
 
+    last: Tensor | None = None
+    """An alias's own value, once its model has lost the table to a close, a revert or a later convert."""
+
     def __init__(self, bank: Bank, era: int | None = None) -> None:
         self.bank, self.names, self.era = bank, bank.names, era
 
     def check_era(self) -> None:
-        if self.era not in (None, self.bank.era):
+        if self.last is None and self.era not in (None, self.bank.era):
             raise RowsMismatch(
                 f"this state dict was not copied. It follows the rows of {self.names}, but may no longer "
                 "follow the dense weights, as after to() or under FSDP2. To keep a model, take "
@@ -37,6 +40,8 @@ class Live:
 
     def whole(self, like: Hollow, what: str) -> Tensor:
         self.check_era()
+        if self.last is not None:
+            return self.last.plain() if isinstance(self.last, Hollow) else self.last.clone()
         if not self.bank.is_small:
             raise too_large(what, self.bank)
         if (weight := self.bank.weight()) is not None:
@@ -46,12 +51,30 @@ class Live:
     def before_write(self) -> None:
         raise cannot_write(self.bank)
 
+    def __deepcopy__(self, _memo: dict[int, Any]) -> Any:
+        from embank.torch._state_dict import Named, moments_to_save  # That module builds on this one.
+
+        if self.last is not None:
+            return getattr(self.last, "source", None)
+        return Named(dict(zip(self.names, moments_to_save(self.bank.tables), strict=True)))
+
+
+ALIASES: WeakKeyDictionary[Live, tuple[torch.dtype, torch.device]] = WeakKeyDictionary()
+"""The values of those that a script may be keeping."""
+
 
 class Weight(Hollow):
     """A table's parameter, or an alias of it such as a state dict's entry. A copy of it is a snapshot."""
 
     source: Live
     _converts_gradients = False
+
+    def alias(self, shape: Sequence[int]) -> Hollow:
+        alias = super().alias(shape)
+        if alias.source is self.source and self is self.source.bank.weight():
+            alias.source = Live(self.source.bank)
+            ALIASES[alias.source] = self.dtype, self.device
+        return alias
 
     def expect_dense_gradient(self) -> None:
         """Once the weight has been read as a matrix, a gradient may come back as one."""
@@ -66,7 +89,8 @@ class Weight(Hollow):
         return array
 
     def data_ptr(self) -> int:
-        return int(self._memory().data_ptr())
+        is_named = not (isinstance(self, nn.Parameter) or self.source.bank.is_small)
+        return int((self._snapshot() if is_named else self._memory()).data_ptr())
 
     def untyped_storage(self) -> Any:
         return self._memory().untyped_storage()
