@@ -496,14 +496,16 @@ impl ShardCache {
     /// Sends the next waves of a flush, or all of them `at_once`, so that no later order overtakes it.
     fn continue_flush(&mut self, at_once: bool) {
         let (Some(flush), state) = (&mut self.unsent, &mut self.state) else { return };
-        while !flush.slots.is_empty() && (at_once || state.stream.pushes.pending().len() < 2) {
-            let count = flush.wave_rows.min(flush.slots.len());
-            writing::push_held(&flush.slots[..count], state);
-            flush.slots.drain(..count);
+        while flush.slots.len() > flush.wave_rows && !at_once {
+            if state.stream.pushes.pending().len() >= 2 {
+                return;
+            }
+            writing::push_held(flush.slots.drain(..flush.wave_rows).as_slice(), state);
         }
-        let Some(UnsentFlush { ticket, tables, .. }) = self.unsent.take_if(|it| it.slots.is_empty()) else {
-            return;
-        };
+        let Some(UnsentFlush { ticket, tables, slots, .. }) = self.unsent.take() else { return };
+        if !slots.is_empty() {
+            writing::push_held(&slots, state);
+        }
         let is_meant = |table: &Handle| tables.binary_search(table).is_ok();
         let pushes = &state.stream.pushes;
         let is_awaited = |push: &crate::stream::Outgoing| {
