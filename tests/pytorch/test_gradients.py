@@ -292,3 +292,13 @@ def test_prefetching_refuses_a_loader_whose_last_batch_ends_an_accumulation(mode
     loader = SimpleNamespace(gradient_state=SimpleNamespace(num_steps=4, sync_with_dataloader=True))
     with pytest.raises(ValueError, match="sync_with_dataloader=False"):
         embank.torch.prefetch(loader, model)
+
+
+def test_modules_share_a_compiled_graph_and_each_trains_its_own_table(make_table, device):
+    torch.compiler.reset()
+    tables = [make_table(dim=1, optimizer=embank.Sgd(1.0), init=embank.Zeros()) for _ in range(10)]
+    modules = nn.ModuleList(Embedding(it, device=device) for it in tables)
+    compiled = [torch.compile(it, backend="aot_eager", fullgraph=True) for it in modules]
+    sum(number * it(ONE) for number, it in enumerate(compiled)).sum().backward()
+    Optimizer(modules).step()
+    assert [-it(ONE).item() for it in compiled] == [*map(pushed, tables)] == [*range(10)]

@@ -47,7 +47,9 @@ def find_tables(
             weight = NewTable(table_name, module.weight, init or _own_init(name, module, configs.get(module)))
             weights.setdefault(id(module.weight), weight).modules.append(module)
     if not weights:
-        raise ValueError(f"{type(model).__name__} has no nn.Embedding or nn.EmbeddingBag to convert")
+        raise ValueError(
+            f"{type(model).__name__} has no nn.Embedding or nn.EmbeddingBag that is not converted yet"
+        )
     if len({weight.name for weight in weights.values()}) < len(weights):
         raise ValueError("two modules' names differ only in characters that a table's name cannot have")
     for weight in weights.values():

@@ -16,6 +16,7 @@ from weakref import ref
 
 import torch
 from torch import Tensor, nn
+from torch._guards import CompileContext
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
@@ -60,12 +61,17 @@ class Gate:
     def __init__(self, rule: Optimizer) -> None:
         self._rule: Any = ref(rule)
         self.step: Step | None = None
+        self.is_compiled = False
+        """Whether the compiler has called this. It may do so twice, and its code not at all."""
         self.hidden: dict[Tensor, Tensor | None] = {}
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, group: Group, *lists: Any, **more: Any) -> Any:
         rule, others = self._rule(), [it for it in group["params"] if type(it) is not Weight]
-        self.pass_tables([group])
+        if CompileContext.try_get() is None:
+            self.pass_tables([group])
+        else:
+            self.is_compiled = True
         return type(rule)._init_group(rule, group | {"params": others}, *lists, **more)
 
     def pass_tables(self, groups: Sequence[Group]) -> None:
@@ -85,16 +91,16 @@ class Step:
 
     def __init__(self, owner: Optimizer, dense: Optimizer, action: Callable[[Optimizer], None]) -> None:
         self.owner, self._action, self.gates = ref(owner), action, _gates_of(dense)
-        self._groups_seen: set[int] = set()
+        self.groups_seen: set[int] = set()
         for gate in self.gates:
             gate.step = self
 
     def reach_rule(self, rule: Optimizer, group: Group) -> None:
-        if id(group) in self._groups_seen:  # A subclass applies the rule again, so the rows step again too.
-            self._groups_seen.clear()
-        if not self._groups_seen:
+        if id(group) in self.groups_seen:  # A subclass applies the rule again, so the rows step again too.
+            self.groups_seen.clear()
+        if not self.groups_seen:
             self._action(rule)
-        self._groups_seen.add(id(group))
+        self.groups_seen.add(id(group))
 
     def end(self) -> None:
         for gate in self.gates:
@@ -216,6 +222,8 @@ def _close_and_hide(optimizer: Any, closure: Callable[[], Any] | None) -> Any:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _after_any_step(optimizer: Optimizer, *_args: Any) -> None:
     if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
+        if gate.is_compiled and gate.step and not gate.step.groups_seen:
+            gate.pass_tables(optimizer.param_groups)
         if gate.step and not _is_ours(gate.step.owner() or optimizer):
             gate.step = None
         while gate.hidden:

@@ -64,6 +64,11 @@ class UnitFinder:
         return self._unit
 
 
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def is_fsdp_in_use() -> bool:
+    return bool(_module_state_mapping)
+
+
 def groups_in(states: list[Any]) -> list[Any]:
     """The parameter groups of these FSDP2 modules' states."""
     found = (getattr(it, "_fsdp_param_groups", None) or [it._fsdp_param_group] for it in states)

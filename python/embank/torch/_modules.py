@@ -58,7 +58,7 @@ class _OneTable(TableModule):
 
     @property
     def embedding_dim(self) -> int:
-        return self.table.dim
+        return int(self._banks[0].shape[1])
 
     def extra_repr(self) -> str:
         padding = "" if self.padding_idx is None else f", padding_idx={self.padding_idx}"
@@ -70,6 +70,8 @@ class _OneTable(TableModule):
     def _follow_weights(self) -> None:
         super()._follow_weights()
         self._port = new_port(self._banks[0], self._key)
+        with torch.inference_mode(False):  # For a number, each module would need a compiled graph of its own.
+            self._key_tensor = torch.tensor([self._key], device="cpu")
 
 
 class Embedding(_OneTable):

@@ -76,11 +76,11 @@ def traceable_lookup(
 
     ``bags`` are the offsets and ``include_last_offset``, if they are to be checked.
     """
-    refuse_export(*module._table_names)
+    refuse_export()
     offsets, include_last_offset = bags or (None, None)
-    training, dim, with_grad = module._is_training_call(), module.tables[0].dim, torch.is_grad_enabled()
+    training, dim, with_grad = module._is_training_call(), module.embedding_dim, torch.is_grad_enabled()
     rows, is_padding, _ = _lookup(
-        module._port, ids, offsets, include_last_offset, module._key, dim, training, with_grad
+        module._port, ids, offsets, include_last_offset, module._key_tensor, dim, training, with_grad
     )
     return rows, is_padding
 
@@ -91,14 +91,14 @@ def _lookup(
     ids: Tensor,
     offsets: Tensor | None,
     include_last_offset: bool | None,
-    key: int,
+    key: Tensor,
     dim: int,
     training: bool,
     with_grad: bool,
 ) -> tuple[Tensor, Tensor, Tensor]:
     if include_last_offset is not None:
         bag_lengths(ids, offsets, include_last_offset)
-    flat, module = host_ids(ids), MODULES[key]
+    flat, module = host_ids(ids), MODULES[int(key)]
     module._weights()
     call = module._call_for(key_of([flat]), training, with_grad, has_graph=False)
     [lookup] = call.lookups
@@ -111,7 +111,7 @@ def _lookup(
 
 
 @_lookup.register_fake
-def _(port: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, *_modes: bool) -> Any:
+def _(port: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: Tensor, dim: int, *_modes: bool) -> Any:
     size = ids.numel()
     rows, is_padding = (
         port.new_empty(size, dim, dtype=torch.float32),
@@ -121,35 +121,34 @@ def _(port: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int,
 
 
 @torch.library.custom_op("embank::lookup_gradient", mutates_args=(), **_OPTIONS)
-def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, number: int) -> Tensor:
+def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) -> Tensor:
     """Returns a gradient for the port, which only keeps the compiler from dropping the call.
 
     The compiler takes the operator for a pure function, and would merge two calls with equal arguments,
     though each adds to the rows' gradient. So every call has a ``number`` of its own.
     """
     refuse_compiled_autograd()
-    module, flat = MODULES[key], key_of([host_ids(ids)])
+    module, flat = MODULES[int(key)], key_of([host_ids(ids)])
     [lookup] = (module._calls.find_earlier(flat) or new_calls([(module, flat)])[0]).lookups
     indices = _device.to_device(torch.from_numpy(lookup.indices), gradient.device)
     sums = gradient.new_zeros(lookup.size + 1, gradient.shape[1]).index_add_(0, indices, gradient)
-    parts = _ARRIVED.setdefault((torch._C._current_graph_task_id(), key), _Parts())
+    parts = _ARRIVED.setdefault((torch._C._current_graph_task_id(), module._key), _Parts())
     parts.append(Sparse(lookup.bank, lookup.batches, sums[:-1]))
     after_backward(parts.clear)
     return gradient.new_zeros(1)
 
 
 @_lookup_backward.register_fake
-def _(gradient: Tensor, _ids: Tensor, _key: int, _number: int) -> Tensor:
+def _(gradient: Tensor, _ids: Tensor, _key: Tensor, _number: int) -> Tensor:
     return gradient.new_empty(1)
 
 
 def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
-    ctx.key = inputs[4]
-    ctx.save_for_backward(output[2])
+    ctx.save_for_backward(output[2], inputs[4])
 
 
 def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:
-    return _lookup_backward(gradient, ctx.saved_tensors[0], ctx.key, next(_BACKWARD_CALLS)), *[None] * 7
+    return _lookup_backward(gradient, *ctx.saved_tensors, next(_BACKWARD_CALLS)), *[None] * 7
 
 
 _lookup.register_autograd(_backward, setup_context=_save_for_backward)

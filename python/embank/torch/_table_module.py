@@ -19,14 +19,14 @@ from embank.torch._autograd import Fetched, Wanted, attach
 from embank.torch._bank import Bank
 from embank.torch._calls import WATCHERS, Calls, Shapes, announce, begin_calls, expect_calls
 from embank.torch._errors import LEAVE_IT_OUT, WeightError, is_accepting
-from embank.torch._fsdp import Unit, UnitFinder, keep_from_fsdp
+from embank.torch._fsdp import Unit, UnitFinder, is_fsdp_in_use, keep_from_fsdp
 from embank.torch._loading import load_module
 from embank.torch._lookup import Call, Ids, Key, Lookup, fetch, key_of
 from embank.torch._state_dict import entry_for
 from embank.torch._tracing import is_in_backward, refuse_export
 from embank.torch._weight import Weight, cannot_write, new_weight
 
-_NOT_COPIED = "_calls", "_fsdp", "_port"
+_NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor"
 _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
@@ -143,7 +143,7 @@ class TableModule(nn.Module):
         return unit
 
     def _cast(self, output: Tensor) -> Tensor:
-        dtype = _dtype_under_fsdp(self._key) or self._dtype
+        dtype = (_dtype_under_fsdp(self._key) if is_fsdp_in_use() else None) or self._dtype
         return output if output.dtype == dtype else output.to(dtype)
 
     def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> TableModule:
@@ -184,7 +184,7 @@ class TableModule(nn.Module):
 
     def _pull(self, ids: list[Ids], shapes: Shapes) -> list[tuple[Fetched, Lookup]]:
         """The rows of these ids, for each bank."""
-        refuse_export(*self._table_names)
+        refuse_export()
         weights, with_grad = list(self._weights().values()), torch.is_grad_enabled()
         has_graph = with_grad and any(it.requires_grad for it in weights)
         call = self._call_for(key_of(ids), self.training and with_grad, with_grad, has_graph)

@@ -38,7 +38,7 @@ def refuse_compiled_autograd() -> None:
 
 
 @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
-def refuse_export(*tables: str) -> None:
+def refuse_export() -> None:
     """A program that is written to a file would hold no rows, or only those of its example's ids.
 
     The compiler calls this, and does not trace it. In 2.11 it would take ``is_exporting()`` for always true,
@@ -46,7 +46,7 @@ def refuse_export(*tables: str) -> None:
     """
     if _is_exporting() or _is_tracing():
         raise WeightError(
-            f"an exported or traced program would not hold the rows of {list(tables)}. Give the model "
+            "an exported or traced program would not hold the rows of embank's tables. Give the model "
             "PyTorch's own modules back with embank.torch.revert first, or serve the rows from Client.export."
         )
 
