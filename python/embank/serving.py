@@ -1,6 +1,6 @@
 """Serves an exported table, and keeps it fresh with deltas. It needs no cluster and no PyTorch.
 
-[The guide](serving.md) has a worked example.
+[The guide](../guide/serving.md) has a worked example.
 """
 
 import os
