@@ -1,6 +1,7 @@
 """Saves and state dicts that earlier releases wrote load whole, and train on as they did there."""
 
 import zipfile
+from copy import deepcopy
 from pathlib import Path
 
 import pytest
@@ -159,4 +160,15 @@ def test_a_frozen_table_with_other_rows_is_rolled_back_only_if_it_is_named(clien
     with pytest.raises(RowsMismatch, match="'frozen'"):
         resume(folder / "save", job.state, tables="roll back")
     resume(folder / "save", job.state, tables="roll back", trains=[it.name for it in client.tables()])
+    assert_goes_on_as_it_did(job, folder)
+
+
+def test_a_deep_copy_in_a_save_gets_the_rows_that_it_shared(client, folder):
+    saved = torch.load(folder / "save/dense.pt")
+    keys = "anchor_weight", "_extra_state"
+    saved["stateful"]["twin"] = {it: saved["stateful"]["model"][f"small.{it}"] for it in keys}
+    torch.save(saved, folder / "save/dense.pt")
+    job = new_job(client, folder)
+    resume(folder / "save", job.state | {"twin": (twin := deepcopy(job.model.small))}, tables="roll back")
+    assert torch.equal(twin.weight, job.model.small.weight)
     assert_goes_on_as_it_did(job, folder)

@@ -16,7 +16,7 @@ from torch import nn
 import embank
 from embank import Client, Staleness
 from embank._config import Init, Optimizer
-from embank.torch._bank import Bank
+from embank.torch._bank import UNBOUNDED, Bank
 from embank.torch._converted import Converted, convert_in_place
 from embank.torch._convertible import find_tables
 from embank.torch._creating import NewTable, create_tables
@@ -25,6 +25,7 @@ from embank.torch._guess import FetchTogether
 from embank.torch._loading import add_load_hooks
 from embank.torch._ranks import Ranks
 from embank.torch._replaced import note_collections
+from embank.torch._state_dict import keep_last_rows
 from embank.torch._table_module import TableModule, identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
@@ -114,6 +115,9 @@ def convert(
     if isinstance(optimizer, embank.Adam) and not step_all_rows:
         _warn_of_lazy_adam(weights)
     earlier = [] if is_accepting() else _earlier_users(client, weights, if_exists)
+    taken = set() if is_accepting() and if_exists != "replace" else {it.name for it in weights}
+    ranks.on_all(lambda: keep_last_rows(client, lambda it: it.height != UNBOUNDED and it.names[0] in taken))
+    client._before_close.add(keep_last_rows)
     if if_exists == "replace":
         ranks.on_all(lambda: _flush_existing(client, weights))
 

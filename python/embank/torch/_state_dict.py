@@ -21,8 +21,8 @@ from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._errors import WeightError, is_accepting
 from embank.torch._hollow import Hollow
-from embank.torch._moments import UNKNOWN, moments_of, record_of
-from embank.torch._weight import Live, Weight
+from embank.torch._moments import REPLACED, UNKNOWN, moments_of, record_of
+from embank.torch._weight import ALIASES, Live, Weight
 
 
 class Named:
@@ -63,6 +63,12 @@ class MomentTensor(Hollow):
         self.source.moments = given.source.moments
         return self
 
+    def data_ptr(self) -> int:
+        raise WeightError(
+            f"a state dict only names the rows of {self.source.names}, which safetensors cannot store. Write "
+            "it with torch.save, as Accelerate and Transformers do if given safe_serialization=False."
+        )
+
     def __deepcopy__(self, _memo: dict[int, Any]) -> MomentTensor:
         return self.copy(self.dtype, self.device)
 
@@ -83,21 +89,16 @@ class Entry(Live):
 
     load: Callable[[Bank, Tensor], None]
     """``_loading`` sets it."""
-    last: Tensor | None = None
-    """The copy that it got when its client was closed."""
-
-    def whole(self, like: Hollow, what: str) -> Tensor:
-        if self.last is None:
-            return super().whole(like, what)
-        self.check_era()
-        return self.last.plain() if isinstance(self.last, Hollow) else self.last.clone()
 
     def before_write(self) -> None:
         if not self.bank.is_small:
             super().before_write()
 
     def store(self, whole: Tensor) -> None:
-        Entry.load(self.bank, whole)
+        if self.last is None:
+            Entry.load(self.bank, whole)
+        else:
+            self.last.copy_(whole)
 
 
 @dataclass
@@ -120,7 +121,6 @@ class Visit:
 
 _VISIT: ContextVar[Visit | None] = ContextVar("visit", default=None)
 current_visit = _VISIT.get
-_ENTRIES: WeakSet[Entry] = WeakSet()
 _WARNED_OF: WeakSet[Bank] = WeakSet()
 
 
@@ -144,8 +144,8 @@ def entry_for(weight: Weight) -> Tensor:
             return snapshot(weight)
     entry = weight.alias(weight.shape)
     entry.source = Entry(bank, bank.era)
-    _ENTRIES.add(entry.source)
-    bank.client._before_close.add(_keep_last_rows)
+    ALIASES[entry.source] = weight.dtype, weight.device
+    bank.client._before_close.add(keep_last_rows)
     return entry
 
 
@@ -153,7 +153,7 @@ def snapshot(weight: Weight) -> Tensor:
     """The rows if the weight covers them all, and otherwise their moment."""
     source, bank, visit = weight.source, weight.source.bank, current_visit()
     source.check_era()
-    if isinstance(source, Entry) and source.last is not None:
+    if source.last is not None:
         return source.last.clone()
     if visit and visit.moment_of:
         visit.banks[bank], visit.wants_rows = None, True
@@ -211,20 +211,32 @@ def _warn_of_size(bank: Bank) -> None:
         )
 
 
-def _keep_last_rows(client: embank.Client) -> None:
-    """A script may take a state dict inside its client's ``with`` block, and save it afterwards."""
-    entries = [it for it in _ENTRIES if it.bank.client is client and it.era == it.bank.era]
-    for bank in {it.bank for it in entries if not (it.bank.is_superseded or it.bank.saved.check)}:
-        if (weight := bank.weight()) is None:
+def keep_last_rows(client: embank.Client, ends: Callable[[Bank], bool] = lambda _: True) -> None:
+    """Gives aliases a copy of their own, before their bank ``ends``. In PyTorch they keep the memory."""
+    copies: dict[object, Tensor] = {}
+    for source, form in list(ALIASES.items()):
+        bank = source.bank
+        is_live = source.last is None and source.era in (None, bank.era)
+        if not (is_live and bank.client is client and ends(bank)) or bank.is_superseded or bank.saved.check:
             continue
-        try:
-            last = name_rows(weight) if (rows := _rows_if_all(weight)) is None else rows
-        except embank.UpdatesLost:  # It is reported only once.
-            raise
-        except embank.Error:  # Using the entries that are left then raises.
-            return
-        for entry in (it for it in entries if it.bank is bank):
-            entry.last = last
+        if (bank, form) not in copies:
+            weight = Weight.of(source, bank.shape, *form)
+            try:
+                copies[bank, form] = name_rows(weight) if (rows := _rows_if_all(weight)) is None else rows
+            except embank.UpdatesLost:  # It is reported only once.
+                raise
+            except REPLACED:
+                continue
+            except embank.Error:  # Using the aliases that are left then raises.
+                return
+        source.last = copies[bank, form]
+
+
+def follow_reverted(bank: Bank, rows: Tensor) -> None:
+    """Has aliases follow the plain parameter that their weight has become."""
+    for source, form in list(ALIASES.items()):
+        if source.bank is bank and source.era in (None, bank.era) and form == (rows.dtype, rows.device):
+            source.last = rows
 
 
 def _await_old_save(entry: Tensor) -> None:
