@@ -109,6 +109,8 @@ impl Authors {
                     .extend(late.filter(|(_, first)| *first <= applied).map(|(&table, _)| (cache, table)));
             }
             (ReplyBody::Rows(answer), Some(read)) => {
+                // A primary that is deposed as it answers names no entry in its reply.
+                let at = at.max(answer.position);
                 let last = self.last_answers.entry((cache, shard)).or_default();
                 *last = at.max(*last);
                 let found = read.tables.iter().zip(&answer.tables);
