@@ -45,9 +45,10 @@ impl Caller {
     }
 
     fn reply(self, body: ReplyBody, recipient: Recipient, out: &mut Outbox) {
-        if let Self::Worker { connection, seen, author, .. } = self {
+        if let Self::Worker { connection, seen, author, subject, .. } = self {
             let output = Output::Reply(connection, Reply::new(out.shard, body));
-            out.outputs.push_back((output, Some(Recipient { seen, author, ..recipient })));
+            let recipient = Recipient { seen, author, subject: Some(subject), ..recipient };
+            out.outputs.push_back((output, Some(recipient)));
         }
     }
 

@@ -53,7 +53,7 @@ use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
 use embank_wire::status::ExpiryLag;
-use embank_wire::{Epoch, JobId, Refusal, Request, RoundTimes, ServerId, Time};
+use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
 use crate::follower::Follower;
@@ -392,13 +392,19 @@ impl Replica {
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
         let (mut output, recipient) = self.core.out.outputs.pop_front()?;
-        if let (Output::Reply(_, reply), Some(recipient), Some(shard)) =
-            (&mut output, recipient, self.shard())
-        {
+        let (Output::Reply(_, reply), Some(recipient)) = (&mut output, recipient) else {
+            return Some(output);
+        };
+        if let Some(shard) = self.shard() {
             reply.news = recipient.news(shard, self.service().map(WorkerService::watermarks));
             if self.service().is_some() && self.core.state.held() == RowsHeld::Ready {
                 reply.at = shard.landmark();
             }
+        } else if let Some(subject) = recipient.subject
+            && !matches!(reply.body, ReplyBody::Refused { .. })
+        {
+            // The rows have gone since it was answered, and an answer without its news could hide a cut.
+            reply.body = ReplyBody::Refused { subject, refusal: Refusal::NotPrimary };
         }
         Some(output)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_shard::Shard;
-use embank_wire::{Author, Landmark, LogIndex, News, PerTable, WriterId};
+use embank_wire::{Author, Landmark, LogIndex, News, PerTable, Subject, WriterId};
 
 use crate::watermarks::Watermarks;
 
@@ -13,6 +13,8 @@ use crate::watermarks::Watermarks;
 pub(crate) struct Recipient {
     pub seen: Landmark,
     pub author: Author,
+    /// What a refusal of the request would name.
+    pub subject: Option<Subject>,
     /// The writer that the reply is about.
     pub writer: Option<WriterId>,
     pub tables_read: Vec<TableId>,
