@@ -133,7 +133,6 @@ def test_a_roll_back_spares_a_job_that_starts_while_it_loads(s3: FaultyS3, tmp_p
         put(other, "theirs", 500)
         theirs, started = embank.torch.Embedding(other.table("theirs")), []
         saved = embank.torch.save_tables(theirs, URL)
-        put(other, "theirs", 500)  # Or the roll-back would have nothing to load.
 
         def start(method: str, key: str, stage: str) -> None:
             if method == "GET" and key.endswith(".rows") and not started:

@@ -662,7 +662,7 @@ def test_a_late_change_does_not_outlive_a_call_that_takes_it_back(tmp_path: Path
             assert client.tables()[0].retention == FOREVER
 
 
-@pytest.mark.parametrize("call", ["read", "update"])
+@pytest.mark.parametrize("call", ["read", "first update", "later update"])
 def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
     tmp_path: Path, call: str
 ) -> None:
@@ -678,8 +678,14 @@ def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
         add_one(cluster.address)
         with embank.connect(cluster.address, cache=NO_CACHE) as client:
             table = client.table("ads")
+            ones = np.ones((len(IDS), 1), np.float32)
+            if call == "later update":
+                table.update(IDS + 2000, ones)
+                table.flush()
             assert (table.read(IDS)[0] == 2).all()
             cluster.kill_all()
+            if call == "later update":  # Now, since a trainer's heartbeats would soon tell it of the loss.
+                table.update(IDS, ones)
             for number, node in enumerate(nodes):
                 shutil.rmtree(node.data)
                 (tmp_path / f"snapshot-{number}").rename(node.data)
@@ -687,10 +693,14 @@ def test_a_trainer_that_is_newer_than_the_disks_notices_that_they_were_put_back(
             # The log grows past all that the trainer has seen.
             for _ in range(10):
                 add_one(cluster.address, IDS + 1000)
-            # A first update asks the shard for its generation, so it is refused before it is accepted.
-            with pytest.raises(embank.Refused, match="lost updates that it had acknowledged"):
-                table.update(IDS, np.ones((len(IDS), 1), np.float32)) if call == "update" else table.read(IDS)
-            client.close()
+            if call == "later update":
+                with pytest.raises(embank.Error, match="lost updates that it had acknowledged"):
+                    table.flush()
+            else:  # A first update asks the shard for its generation, so it is refused before it is accepted.
+                with pytest.raises(embank.Refused, match="lost updates that it had acknowledged"):
+                    table.read(IDS) if call == "read" else table.update(IDS, ones)
+            with pytest.raises(embank.UpdatesLost) if call == "later update" else contextlib.nullcontext():
+                client.close()
             assert counts(cluster) == {1}
 
 

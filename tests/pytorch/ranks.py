@@ -15,12 +15,20 @@ import torch.distributed as dist
 import torch.multiprocessing
 from fsdp_on_cpu import allow_fsdp_on_cpu
 
-_PYTHONPATH = os.environ.get("PYTHONPATH")
+
+def _interpreter_settings():
+    return {name: value for name, value in os.environ.items() if name.startswith("PYTHON")}
+
+
+_FIRST_SETTINGS = _interpreter_settings()
 
 
 def spawn(function, args, nprocs):
-    """Like `torch.multiprocessing.spawn`, but quicker: it forks a process that has imported PyTorch."""
-    if os.environ.get("PYTHONPATH") != _PYTHONPATH:  # The test wants another build imported.
+    """Like `torch.multiprocessing.spawn`, but quicker: it forks a process that has imported PyTorch.
+
+    Forks share its path, warning filters and hash seed, so a test that sets any `PYTHON*` gets no fork.
+    """
+    if _interpreter_settings() != _FIRST_SETTINGS:
         return torch.multiprocessing.spawn(function, args, nprocs)
     multiprocessing.set_forkserver_preload(
         ["embank.torch", "torch._dynamo", "torch.distributed.fsdp", "pytest"]

@@ -153,6 +153,14 @@ def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
     assert_goes_on_as_it_did(job, folder)
 
 
+def test_other_tensors_of_a_distributed_checkpoint_must_still_fit(client, folder):
+    new_job(client, folder).distributed_state(dict(NO_TABLES))
+    dcp.save({"weight": torch.ones(1, 1)}, checkpoint_id=folder / "other")
+    for key, message in ("weight", "Size mismatch"), ("absent.weight", "Missing key"):
+        with pytest.raises(dcp.CheckpointException, match=message):
+            dcp.load({key: torch.ones(2, 5)}, checkpoint_id=folder / "other")
+
+
 @BOTH_FORMATS
 def test_a_frozen_table_with_other_rows_is_rolled_back_only_if_it_is_named(client, folder):
     client.import_table("frozen", torch.ones(12, 4), optimizer=RULE, init=embank.Zeros())

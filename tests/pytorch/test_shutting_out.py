@@ -339,8 +339,8 @@ def test_a_trainer_that_is_paused_in_its_first_step_is_shut_out(client, hosts):
         if hosts:
             own.job("run", model[0].tables, host=0, hosts=hosts, synchronous=False)
         step_with_a_pause(model, optimizer := Optimizer(model), lambda: load(counter(client), 10))
-        with shut_out():
-            add_one(model, optimizer)
+        with shut_out():  # Only a free-running host may have delivered that step before the load.
+            add_one(model, optimizer) if hosts == 2 else optimizer.drain()
     assert values(client) == {10}
 
 
@@ -466,6 +466,32 @@ def test_so_is_any_job_whose_trainers_had_met_before_that_step(client, tmp_path,
 def test_so_are_synchronous_hosts_that_are_paused_in_their_first_steps(client, tmp_path, empty_steps):
     assert is_paused_job_shut_out(client, tmp_path, shares_cache=False, empty_steps=empty_steps)
     assert resume(tmp_path, {}, tables="keep going") is None
+
+
+@pytest.mark.parametrize("shares_cache", [False, True], ids=["hosts", "one host"])
+@pytest.mark.parametrize("racer", [0, 1], ids=["the first", "the last"])
+def test_a_load_amid_a_trainers_arrival_counts_on_all_shards_or_none(client, shares_cache, racer):
+    def start(number):
+        model = counter(own := stack.enter_context(embank.connect(client.address, cache=EXACT)))
+        own.job(f"run-{loaded}", model[0].tables, **place_of(number, shares_cache))
+        return model, Optimizer(model)
+
+    def end(trainer):
+        with suppress(embank.UpdatesLost) if racer else ExitStack(), trainer[0][0].table.job:
+            trainer[1].drain()
+
+    loader = counter(client)
+    for loaded, delay_ms in zip(range(10, 70, 10), (0, 1, 2, 4, 8, 16), strict=True):
+        with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+            # As if their connections were down.
+            stack.enter_context(patch.object(_generations, "_wait_for_other_jobs"))
+            for number, trainer in enumerate(trainers := [start(0), start(1)]):
+                loads = pool.map(partial(load, loader), [loaded] if number == racer else [])
+                time.sleep(delay_ms / 1000)
+                step_on(*trainer, IDS)
+                list(loads)
+            list(pool.map(end, trainers))
+        assert values(client) in ([{loaded}, {loaded + 2}] if racer else [{loaded + 2}])
 
 
 def two_counters(client):

@@ -101,7 +101,7 @@ def test_clipping_that_comes_before_the_push_reaches_the_rows(twins, kind, order
     assert_same_weights(model, plain)
 
 
-@pytest.mark.parametrize("action", [clip, clip_values])
+@pytest.mark.parametrize("action", [clip, clip_values, partial(clip, max_norm=1e9)])
 @pytest.mark.parametrize(("kind", "order"), TOO_LATE)
 def test_clipping_that_comes_after_the_push_raises_before_the_dense_weights_move(twins, kind, order, action):
     model, plain = twins
@@ -290,6 +290,14 @@ def test_a_hook_that_drops_or_adds_gradients_reaches_the_rows_or_raises(twins, o
     train(plain, [in_second_step(plain)])
     train(model, optimizers)
     assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("action", [clip, clip_values])
+def test_clipping_in_a_hook_between_the_two_steps_raises_before_the_rows_move(twins, action):
+    model, plain = twins
+    with pytest.raises(WeightError, match="already taken"):
+        train(model, in_order("dense first", model, hooked_after(model, action)))
+    assert torch.equal(model[0].weight, plain[0].weight)
 
 
 @pytest.mark.parametrize("order", ["wrapped", "rows first"])

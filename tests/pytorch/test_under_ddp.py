@@ -684,7 +684,7 @@ SCRIPTS = [
 def run_scripts(table, _rank):
     """A difference is returned, so that the other scripts run too. An error may leave ranks waiting."""
     warnings.simplefilter("error", RuntimeWarning)
-    warnings.filterwarnings("ignore", "staleness may have hurt")  # See tests/conftest.py.
+    warnings.filterwarnings("ignore", "staleness may have hurt")
     differences = {}
     for script in SCRIPTS:
         print(script.__name__, flush=True)
@@ -698,5 +698,6 @@ def run_scripts(table, _rank):
     return differences
 
 
-def test_ranks_compute_what_they_do_with_a_plain_model(client, tmp_path):
+def test_ranks_compute_what_they_do_with_a_plain_model(client, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "random")  # Real ranks each have their own order of sets.
     assert on_ranks(RANKS, run_scripts, client.table("unused", 1), tmp_path) == [{}] * RANKS

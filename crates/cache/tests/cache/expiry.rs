@@ -300,6 +300,37 @@ fn a_new_connection_before_or_after_the_expiry_does_not_hide_it() {
 }
 
 #[test]
+fn a_synchronous_host_that_leaves_is_told_though_it_never_heard_that_its_first_round_had_closed() {
+    let mut rig = Rig::in_job(fixed(1000, 64));
+    rig.set_ttl(Some(200.0));
+    rig.lookup(0, &batch([ROW.0]));
+    rig.holds_pushes = true;
+    rig.update(0, &batch([ROW.0]));
+    rig.wait(MOMENT);
+    assert_eq!(rig.workers[0].stats().dirty_rows, 1);
+    rig.stalled.insert(shard_of(ROW));
+    rig.holds_pushes = false;
+    rig.settle();
+    std::mem::take(&mut rig.network).into_iter().for_each(|packet| rig.deliver(packet));
+    rig.network.clear();
+    rig.link(false);
+    let mut rig = Delayed::new(rig).overtaken_after(130).rig;
+
+    let mut leaving = PendingCall::new(rig.now, Rank(0), Call::Leave);
+    assert!(rig.workers[0].group.poll(rig.now, &mut leaving).is_pending());
+    rig.pass(2);
+    rig.stalled.clear();
+    rig.link(true);
+    rig.pass(2);
+    let told = rig.finish(leaving);
+    assert!(
+        matches!(&told, Err(Error::UpdatesLost(lost)) if lost.reason.to_string().contains("expired")),
+        "{told:?}"
+    );
+    assert_eq!(rig.truth(ROW).0[0].round(), 1.0);
+}
+
+#[test]
 fn an_update_is_dated_by_its_own_step_and_not_by_the_last_before_its_push() {
     for phase in 0..6 {
         let mut rig = lone_worker(200.0);

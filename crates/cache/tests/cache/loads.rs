@@ -116,6 +116,17 @@ fn a_reader_that_is_cut_off_at_its_first_update_is_refused_until_it_reopens_the_
 }
 
 #[test]
+fn a_first_update_waits_for_no_shard_but_those_of_its_rows_and_later_ones_for_none() {
+    for shard in (0..SHARDS).map(ShardId) {
+        let (mut rig, rows) = (reader(), batch((0..100).filter(|&id| shard_of(RowId(id)) == shard)));
+        rig.stalled.extend((0..SHARDS).map(ShardId).filter(|&other| other != shard));
+        rig.update(0, &rows);
+        rig.stalled.insert(shard);
+        rig.update(0, &batch(0..100));
+    }
+}
+
+#[test]
 fn a_worker_that_has_never_heard_a_generation_waits_for_one() {
     assert!(!updates_while_cut_off(&mut Rig::new(SGD, fixed(1000, 64), &[uncached()]), 600));
 }
