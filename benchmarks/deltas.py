@@ -53,7 +53,7 @@ def serving():
     parser.add("--exports", None, "where the exporter writes, such as /dev/shm in place of another machine")
     args = parser.parse()
     cores, apart = sorted(os.sched_getaffinity(0)), args.cores_apart
-    args.training_cores, args.exporter_cores = cores[: -2 * apart], cores[-2 * apart : -apart]
+    args.training_cores, args.exporter_cores = cores[: -2 * apart] or cores, cores[-2 * apart : -apart]
     args.reader_cores = cores[-apart:]
     os.sched_setaffinity(0, args.training_cores)
     with (

@@ -38,6 +38,21 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
 - [rounds-on-the-server](rounds-on-the-server.md): where parts wait, when hosts may be blamed, what a checkpoint needs for the same bits, and what a round costs.
 
+## Rules in place of guesses
+
+- [watermarks](watermarks.md): rows age against a watermark.
+- [generations](generations.md): one generation fences a table's writers.
+- [hosts-dates-and-generations](hosts-dates-and-generations.md): how a host dates its updates, and takes a generation.
+- [moments-and-repeatable-restores](moments-and-repeatable-restores.md): moments, and a restore that every rank may call.
+- [whole-rows](whole-rows.md): a lone writer pushes its rows as they are.
+- [vouching](vouching.md): a shard says when it cannot vouch for a position.
+- [only-init-creates-a-cluster](only-init-creates-a-cluster.md): only `embank init` creates a cluster.
+- [dialling-servers](dialling-servers.md): a server is ready only once it has been dialled.
+- [real-weights](real-weights.md): a table's parameter is its weight, and its `.grad` is its gradient.
+- [state-dicts-and-moments](state-dicts-and-moments.md): a state dict holds the weight, and a copy names a moment.
+- [what-a-resume-may-change](what-a-resume-may-change.md): what a resume may change, and what it must tell.
+- [what-a-model-says-about-its-tables](what-a-model-says-about-its-tables.md): following or refusing what a model says about its tables.
+
 ## Using it and running it
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
@@ -72,6 +87,12 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
 - [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
+- [simulating-the-rules](simulating-the-rules.md): checking expiry, loads and outside writes in the simulator.
+- [scenarios-and-the-sweep](scenarios-and-the-sweep.md): checking the PyTorch layer against PyTorch itself.
+- [old-data-fixtures](old-data-fixtures.md): pinning what earlier releases stored.
+- [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
+- [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
+- [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
 
 ## The first design of a training step, which rounds and leases replaced
 

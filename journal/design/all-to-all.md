@@ -10,7 +10,7 @@ are its figures for `9f143e4`, from one to three runs each, with DeepFM on 16 ra
 | The same with 8 ranks, and the servers on their hosts | 1.4 | 0.9 | |
 | embank over free rows (with a cap, the servers have 250 Mbit/s) | | 0.66 to 0.74 | 0.68 |
 
-So `make bench` is now that comparison. [Performance](../../docs/reference/performance.md#the-scoreboard) describes it.
+So `make bench` is now that comparison. [Performance](performance-of-0.2.md#the-scoreboard) describes it.
 
 ## Which rival
 

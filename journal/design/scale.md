@@ -118,7 +118,7 @@ A job whose model takes as long as a round should see only the peek, and a table
 
 [Shorter rounds](shorter-rounds.md) (`0b39f17`) ran in the same layout, on other machines. These were slower: the benchmark's model, which has not changed, took 4.5 CPU-us a sample against 3.0.
 Over five minutes it did **4.61 million samples/s, and `9f143e4` 3.03**. That is 1.5 times, where we had 0.65 and wanted 2. Each is one run, and the old commit wandered between 2.0 and 4.1 million
-in its own. It also lost more to the slower machines (5.34 before) than their speed explains, so some of the gain may belong to the machines. [Performance](../../docs/reference/performance.md#a-thousand-processes) has all the aims.
+in its own. It also lost more to the slower machines (5.34 before) than their speed explains, so some of the gain may belong to the machines. [Performance](performance-of-0.2.md#a-thousand-processes) has all the aims.
 
 ### Timing a round
 

@@ -4,7 +4,7 @@ The number that matters is samples a second on a limited network, at unchanged m
 measured it. Its speed came from workers with no barrier, against a peer that sent 32-bit floats, and its quality
 figure came from other runs at another learning rate. Three of its workloads had no labels at all.
 
-`make bench` now takes speed and loss from the same runs. [Performance](../../docs/reference/performance.md#native-workers-on-capped-links) has the
+`make bench` now takes speed and loss from the same runs. [Performance](performance-of-0.2.md#native-workers-on-capped-links) has the
 table for version 0.1's rules, and [the last section](#version-02-on-a-quiet-machine) that for 0.2's. This entry tells how it was made fair, and where it is not yet.
 
 ## Labels that can catch a cheat
@@ -158,7 +158,7 @@ Three changes followed: [late reads go first](full-links.md), [a new codec](pred
 - **The peer is credited with full links.** It still uses only 60% to 79% of them, in bursts: its median wait was 140 ms in one run, and its p99 840.
   We had refused to print a lead in that case. Dividing by the most that it could do is simpler, and cannot flatter us.
 
-[Performance](../../docs/reference/performance.md#native-workers-on-capped-links) has the table for `c4be48c`, from which no run is left out. The figures at 500 Mbit/s are in
+[Performance](performance-of-0.2.md#native-workers-on-capped-links) has the table for `c4be48c`, from which no run is left out. The figures at 500 Mbit/s are in
 `benchmarks/results/scoreboard.csv` of `b2497cf`.
 
 | `compact` over the peer on full links | `clicks` | `shop` | `standin` | `longtail` |

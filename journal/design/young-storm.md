@@ -12,4 +12,4 @@ hosts times steps and its pace is the number of hosts. So its period grows with 
 | Hot rows moved, against no cache | 0.66 | 0.38 | 0.25 | 0.15 |
 
 Nothing is lost or stale, and the frames do not grow. Longer leases for young rows would cost model quality, which is what the rule protects, and a resumed job keeps the leases that its rows have earned.
-The rule and the script's mark both stay as they are, so that line of the script fails. [performance.md](../../docs/reference/performance.md#three-failures-that-show-only-at-scale) now says so.
+The rule and the script's mark both stay as they are, so that line of the script fails. [performance.md](performance-of-0.2.md#three-failures-that-show-only-at-scale) now says so.
