@@ -575,3 +575,17 @@ def test_half_rounds_what_is_looked_up_and_not_the_stored_rows(model):
     exact = weight_of(model[0].table)
     assert torch.equal(model.half()[0](IDS).cpu(), exact.half())
     assert torch.equal(model.float()[0](IDS).cpu(), exact)
+
+
+@pytest.mark.parametrize("index", [3, 2, slice(1, 4), (slice(1, 4), 1), torch.tensor([[2, 7]])])
+def test_some_rows_of_a_weight_are_read_without_the_others(client, device, index):
+    plain = new_model(padding_idx=2).to(device)
+    weight = convert(copy.deepcopy(plain), client)[0].weight.detach()
+    with mock.patch.object(client, "read_many", wraps=client.read_many) as read:
+        assert_close(weight[index], plain[0].weight[index])
+    assert max(len(call.args[0][0][1]) for call in read.call_args_list) <= 3
+
+
+def test_some_rows_of_a_state_dict_are_read_after_revert(model):
+    entry = model.state_dict()["0.weight"]
+    assert_close(entry[3:5], embank.torch.revert(model)[0].weight[3:5])

@@ -93,15 +93,17 @@ class Bank:
         """A model that is not trained here may well be watching another process's training."""
         return self.is_small and self.trainer is not None
 
-    def matrix(self) -> Values:
-        """A copy of a small table's rows, as evaluation would see them."""
+    def matrix(self, ids: NDArray[np.int64] | None = None) -> Values:
+        """A copy of a small table's rows, or of some, as evaluation would see them."""
         self.before_use()
         self.saved.before_lookup(self)
         for module in self.modules:
             module._follow_padding(only_if_unsure=True)
-        return self._with_padding(
-            self.snapshot.take().copy() if self.may_keep_rows() else self.snapshot.read()[0]
-        )
+        if self.may_keep_rows():
+            values = self.snapshot.take().copy() if ids is None else self.snapshot.take()[ids]
+        else:
+            values = self.snapshot.read(ids)[0]
+        return self._with_padding(values, ids)
 
     def read(self) -> tuple[Values, bool]:
         """A small table's rows, read afresh, and whether it also has rows from ``height`` on."""
@@ -139,10 +141,10 @@ class Bank:
     def _settings(self) -> tuple[Sequence[Table], int, bool, bool]:
         return self.tables, self.height, self.is_small, self.steps_all_rows
 
-    def _with_padding(self, values: Values) -> Values:
+    def _with_padding(self, values: Values, ids: NDArray[np.int64] | None = None) -> Values:
         for module in self.modules:
             if module.padding_idx is not None and module._takes_padding_for_zeros():
-                values[module.padding_idx] = 0
+                values[module.padding_idx if ids is None else ids == module.padding_idx] = 0
         return values
 
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from typing import Any, ClassVar, TypeVar
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -123,6 +124,20 @@ class View(Hollow):
 
     def source_dtype(self) -> torch.dtype:
         return self._source_dtype
+
+    def plain(self) -> Tensor:
+        """A loop over a weight's rows must not read the whole table for each."""
+        if not (
+            hasattr(self.source, "reads_single_rows") and self.numel() and self.dtype == self._source_dtype
+        ):
+            return super().plain()
+        width, layout = self.source.bank.shape[1], (self.shape, self.stride())
+        first, offset = divmod(self.storage_offset(), width)
+        reach = offset + sum((size - 1) * stride for size, stride in zip(*layout, strict=True))
+        if (end := first + reach // width + 1) > self.source.bank.height:
+            return super().plain()
+        rows: Tensor = self.source.whole(self, "reading", np.arange(first, end))
+        return rows.as_strided(*layout, offset)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
         return self.plain().clone()

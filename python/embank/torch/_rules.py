@@ -27,7 +27,7 @@ from embank.torch._hollow import Hollow, View
 from embank.torch._loading import load_weight
 from embank.torch._state_dict import blank_state, snapshot
 from embank.torch._tracing import is_in_backward
-from embank.torch._weight import Weight
+from embank.torch._weight import Live, Weight
 
 Options = dict[str, Any]
 Rule = Callable[[Any, Any, Options], Any]
@@ -80,6 +80,8 @@ def _on_whole_matrices(op: Any, args: Any, kwargs: Options) -> Any:
         source.before_write()
 
     def unwrap(it: Hollow) -> Tensor:
+        if type(it) is View and isinstance(it.source, Live) and it.source not in written:
+            return it.plain()
         if it.source not in wholes:
             wholes[it.source] = it.source.whole(it, _name(op))
         return it.part_of(wholes[it.source])
@@ -321,6 +323,15 @@ def _constant(fill: Any, _op: Any, args: Any, kwargs: Options) -> Any:
     return Rows.constant(args[0], fill, kwargs.get("dtype"), kwargs.get("device"))
 
 
+def _index(_op: Any, args: Any, _kwargs: Options) -> Any:
+    """``weight[ids]`` reads only those rows."""
+    weight, (ids, *rest) = args
+    is_simple = type(weight) is Weight and type(ids) is Tensor and ids.dtype == torch.int64 and not rest
+    if not is_simple or weight.shape != weight.source.bank.shape or ((ids < 0) | (ids >= len(weight))).any():
+        return NotImplemented
+    return weight.source.whole(weight, "index", ids.cpu().numpy().ravel()).view(*ids.shape, weight.shape[1])
+
+
 def _new(op: Any, args: Any, kwargs: Options) -> Any:
     """These take only a dtype and a device. Autograd makes its copy of a gradient in this way too."""
     like, size = args[:2]
@@ -352,6 +363,7 @@ _RULES: dict[str, Rule] = {
     "copy_": _copy_into,
     "zero_": lambda _op, args, _kwargs: args[0].clear() if type(args[0]) is Rows else NotImplemented,
     "equal": _equal,
+    "index": _index,
     "_amp_foreach_non_finite_check_and_unscale_": _unscale,
     "allreduce_": _all_reduce,
     "broadcast_": _broadcast,

@@ -10,7 +10,7 @@ import numpy as np
 from embank import Table
 from embank._batch import Values, Versions
 from embank.torch._job import flush_before_read
-from embank.torch._lookup import Lookup
+from embank.torch._lookup import Ids, Lookup
 
 # A request costs about as much as so many more rows in it would.
 _ROWS_A_REQUEST = 1000
@@ -27,10 +27,10 @@ class Snapshot:
         self._table, self._size = table, size
         self._period = _Period(None, 0.0)
 
-    def read(self) -> tuple[Values, Versions]:
-        """Reads the rows afresh."""
+    def read(self, ids: Ids | None = None) -> tuple[Values, Versions]:
+        """Reads the rows, or some of them, afresh."""
         flush_before_read([self._table])
-        return self._table.read(np.arange(self._size))
+        return self._table.read(np.arange(self._size) if ids is None else ids)
 
     def take(self) -> Values:
         """The rows that are kept, or else new ones. They must not be changed."""

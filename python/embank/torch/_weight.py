@@ -27,6 +27,8 @@ class Live:
     last: Tensor | None = None
     """An alias's own value, once its model has lost the table to a close, a revert or a later convert."""
 
+    reads_single_rows = True
+
     def __init__(self, bank: Bank, era: int | None = None) -> None:
         self.bank, self.names, self.era = bank, bank.names, era
 
@@ -38,15 +40,17 @@ class Live:
                 "copy.deepcopy(model.state_dict())."
             )
 
-    def whole(self, like: Hollow, what: str) -> Tensor:
+    def whole(self, like: Hollow, what: str, ids: Any = None) -> Tensor:
+        """With ``ids``, only those rows."""
         self.check_era()
         if self.last is not None:
-            return self.last.plain() if isinstance(self.last, Hollow) else self.last.clone()
+            last = self.last.plain() if isinstance(self.last, Hollow) else self.last
+            return last.clone() if ids is None else last[ids]
         if not self.bank.is_small:
             raise too_large(what, self.bank)
         if (weight := self.bank.weight()) is not None:
             weight.expect_dense_gradient()
-        return torch.from_numpy(self.bank.matrix()).to(like.device, like.source_dtype())
+        return torch.from_numpy(self.bank.matrix(ids)).to(like.device, like.source_dtype())
 
     def before_write(self) -> None:
         raise cannot_write(self.bank)
