@@ -263,3 +263,20 @@ def test_a_new_model_that_loads_other_rows_starts_afresh(client, tmp_path, ranks
         ranks, partial(folds_on_one_table, loads_first), client.table("unused", 1), tmp_path
     ):
         torch.testing.assert_close(found, folds(make, loads_first))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_separate_dense_optimizers_state_does_not_pass_for_the_rows(client, restarts):
+    def start(**options):
+        dense, sparse = torch.optim.Adam((model := make(client, **options)).parameters()), Optimizer(model)
+        dense.register_step_post_hook(lambda *_: sparse.step())
+        return model, dense
+
+    expected = train(*(both := start()))
+    states = deepcopy([it.state_dict() for it in both])
+    train(*both)
+    for it, state in zip(both := start(prefix="new.") if restarts else both, states, strict=True):
+        it.load_state_dict(state)
+    with pytest.raises(RowsMismatch, match="lacks the rows' Adagrad state"):
+        train(*both)
+    assert torch.equal(both[0](IDS), expected)

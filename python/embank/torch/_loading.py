@@ -349,7 +349,7 @@ def _write_rows(bank: Bank, rows: Tensor) -> None:
     trains = bank.trainer is not None and bank.weight().requires_grad
     if table._load(partial(_differences, bank, rows), trains=trains):
         record_of(table).named.clear()
-        record_of(table).is_own = True
+        record_of(table).is_own = bank.saved.was_loaded = True
         bank.saved.has_stale_state |= not (bank.saved.state or is_untrained(table, *moments_of([table])))
 
 

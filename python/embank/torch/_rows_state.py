@@ -56,7 +56,9 @@ class RowsState:
         """The tables for which a state from before the first step was loaded."""
         self._holders: WeakSet[object] | None = None
         """The separate dense optimizers that have stepped beside this one."""
-        self._has_begun = False
+        self._holders_state: object = None
+        """The latest one's ``state``, which a load replaces."""
+        self._has_begun = self._was_loaded = False
         if self._membership:
             self._membership.may_reset = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
             optimizer._ranks.on_all(self._begin_training)
@@ -88,6 +90,7 @@ class RowsState:
         for bank in banks:
             if self._states.get(bank) is not bank.saved.state:
                 self._refuse_lost_state(bank)
+        self._refuse_dense_state_alone(dense, banks)
         is_cleared = _was_cleared(dense)
         if self._holders is None:
             _warn_of_dense_state(dense, banks)
@@ -159,6 +162,7 @@ class RowsState:
 
     def _await(self, labels: dict[Table, str]) -> None:
         self._states.clear()
+        self._was_loaded = True
         self._awaited, self._found, self._to_reset = {}, {}, set()
         self._goes_on, self._has_begun, self._holders = True, False, None
         stepped = {name for it in self._banks if _was_trained(it) for name in it.names}
@@ -290,6 +294,21 @@ class RowsState:
 
     def _keeps_state(self) -> bool:
         return self._goes_on or (not self._has_begun and not self._states and _has_state(self._dense))
+
+    def _refuse_dense_state_alone(self, dense: torch.optim.Optimizer, banks: Sequence[Bank]) -> None:
+        """In PyTorch, loading the model and the optimizer that holds it would bring back the rows' state."""
+        tables = _with_state(it for it in banks if it.saved.was_loaded)
+        is_alone = dense.state is not self._holders_state and not (self._was_loaded or self._was_accepting)
+        if tables and is_alone and _has_state(dense):
+            raise RowsMismatch(
+                f"the table {tables[0].name!r} was loaded, but the state of the {type(dense).__name__} that "
+                f"holds it lacks the rows' {_rule(tables[0])} state. Resume with embank.torch.save and "
+                "resume. To go on with the state that the rows have now, make embank.torch.Optimizer inside "
+                "`with embank.torch.accept_current_rows():`."
+            )
+        self._holders_state, self._was_loaded = dense.state, False
+        for bank in banks:
+            bank.saved.was_loaded = False
 
     def _refuse_lost_state(self, bank: Bank) -> None:
         if self._states.get(bank) not in (None, bank.saved.state) and (tables := _with_state([bank])):

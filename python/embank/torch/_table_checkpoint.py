@@ -225,7 +225,7 @@ def go_on_from(
             record.resumed, record.restored_at, record.named = moments, None, set()
         for bank in banks:
             bank.first_step = saved.get("step", 0)
-            bank.saved.has_stale_state = False
+            bank.saved.has_stale_state = bank.saved.was_loaded = False
             # One that a dense optimizer holds stays until it is cleared, as the dense gradients do.
             if not (bank.holder() or (bank.trainer and getattr(bank.trainer.optimizer(), "dense", None))):
                 bank.drop_gradient()
