@@ -227,7 +227,10 @@ class RowsState:
         """A new optimizer trains on from whatever rows the tables have, even after another's load."""
         for bank in (it for it in self._banks if not it.client.closed):
             for table in bank.tables:
-                table._open().set_generation(None)
+                if bank.is_small:  # What a load has read must not make another rank's pass for a stranger's.
+                    table._rejoin()
+                else:
+                    table._open().set_generation(None)
             if bank.weight().requires_grad:
                 bank.saved.was_trainable = True
                 _enforce_load(bank)
