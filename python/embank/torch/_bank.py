@@ -125,6 +125,11 @@ class Bank:
             module._calls.ready.clear()
             module._follow_padding()
 
+    def drop_signal(self) -> None:
+        """What an unsynchronised pass has left for DDP goes with the gradient that it was about."""
+        if self.signal is not None:
+            self.signal.grad = None
+
     def drop_gradient(self) -> None:
         self.due = self.pushed = self.unscaled_with = None
         if (weight := self.weight()) is not None:

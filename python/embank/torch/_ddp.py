@@ -64,12 +64,14 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
         for module in bank.modules:
             module._follow_weights()
 
-    def make_reducer(*args: Any, **kwargs: Any) -> None:
+    def make_reducer(parameters: list[Tensor], are_sparse: list[bool], *args: Any, **kwargs: Any) -> None:
         """The constructor has listed the parameters by now, so the model gives the signals up again."""
         del vars(parallel)["_ddp_init_helper"]
         for key in signals:
             del model._parameters[key]
-        parallel._ddp_init_helper(*args, **kwargs)  # type: ignore[no-untyped-call]
+        ours = set(signals.values())  # DDP takes all parameters of a module with `sparse=True` for sparse.
+        are_sparse = [sparse and it not in ours for it, sparse in zip(parameters, are_sparse, strict=True)]
+        parallel._ddp_init_helper(parameters, are_sparse, *args, **kwargs)  # type: ignore[no-untyped-call]
 
     follow = partial(_follow_signal, WeakSet(banks))
     for signal in signals.values():

@@ -187,6 +187,8 @@ class Rows(Hollow):
         source.values = source.values.new_empty(0, source.values.shape[1])
         source.largest, source.found_inf, source.is_unscaled = None, None, False
         source.stage = Stage.FRESH
+        if getattr(getattr(source.bank.weight(), "grad", None), "source", None) is source:
+            source.bank.drop_signal()
         return self
 
     def _set_data(self, value: Tensor) -> None:

@@ -149,6 +149,8 @@ class Weight(Hollow):
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
+        if value is None and self.source.bank.weight() is self:
+            self.source.bank.drop_signal()
         Tensor.grad.__set__(self, value)  # type: ignore[union-attr]
 
     grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]

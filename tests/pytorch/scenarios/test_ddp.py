@@ -243,6 +243,21 @@ def test_skip_a_step_with_nan_on_one_rank(run, place, in_backward):
     run.train()
 
 
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_drop_an_unsynchronised_pass_that_has_a_nan(run, set_to_none):
+    with run.start(wrap=DDP).call.no_sync():
+        (run.loss() * torch.nan).backward()
+    run.model.zero_grad(set_to_none)
+    run.loss().backward()
+    run.step()
+
+
+def test_ddp_around_one_sparse_embedding(run):
+    table = DDP(run.start(model=Model(sparse=True)).model.users)
+    table(torch.tensor([1, 2 + run.rank])).sum().backward()
+    run.step()
+
+
 # Ranks without DDP.
 
 
