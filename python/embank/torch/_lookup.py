@@ -76,7 +76,9 @@ class Call:
 
 
 def key_of(ids_by_table: Sequence[Ids]) -> Key:
-    return tuple(map(np.ndarray.tobytes, ids_by_table))
+    # A tuple that is made from an iterator counts towards Python's next garbage collection even once it has
+    # been freed, and all ranks wait for one that collects (see `journal/design/speed-of-the-new-rules.md`).
+    return tuple([it.tobytes() for it in ids_by_table])
 
 
 def ids_of(key: Key) -> list[Ids]:
