@@ -53,7 +53,7 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - **That "unscaled" is a fact about a gradient.** After `unscale_(dense)`, adding noise made a new gradient, which the rows' optimizer unscaled again: a step 65,536 times too small. It is a fact about the step.
 - **That a plain tensor in `.grad` could be converted at the step.** A program whose gradients are views of one buffer then lost the table from its second step on. Assigning converts at once, and a later use of the buffer raises.
 - **That a rank's empty part needs a life of its own.** Ranks then dropped their gradients at different times, and asked for different norms.
-- **That assigning `weight.data` is a load.** In PyTorch it rebinds, so the usual `backup = p.data; p.data = average; ...; p.data = backup` lost the trained rows. It raises now.
+- **That assigning `weight.data` is a load.** In PyTorch it rebinds, so the usual `backup = p.data; p.data = average; ...; p.data = backup` lost the trained rows. It raises now, unless the value is a copy of the present rows, which Lightning's `ddp_spawn` assigns.
 - **That each call of `_init_group` is a step.** The compiler of PyTorch 2.6 calls it twice while it traces, and rows that had stepped first took the gradient again.
 - **That the dispatcher sees only basic operators.** In inference mode it gets `to` and `reshape` whole, and their schemas call them views.
 - **That overriding `data_ptr` in Python is enough.** `to_dlpack` asks in C++, and got a null pointer.

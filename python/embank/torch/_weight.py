@@ -132,10 +132,28 @@ class Weight(Hollow):
         return vars(self).setdefault("_copy", rows).copy_(rows)
 
     def _set_data(self, value: Tensor) -> None:
-        """In PyTorch this gives the parameter other memory, and aliases keep the old. Rows cannot do that."""
+        """In PyTorch this gives the parameter other memory, and aliases keep the old.
+
+        Rows cannot do that. So they take only a copy of themselves, as from Lightning's ``ddp_spawn``, and
+        earlier aliases then raise.
+        """
         bank = self.source.bank
-        if not (bank.is_copy or (type(value) is Weight and value.source.bank is bank)):
-            raise cannot_write(bank)
+        if type(value) is Weight and value.source.bank is bank:
+            value.source.check_era()
+        elif not bank.is_copy:
+            if not self._is_snapshot(value):
+                raise cannot_write(bank)
+            for alias in [it for it in ALIASES if it.bank is bank and it.era is None]:
+                alias.era = bank.era
+            bank.era += 1
+
+    def _is_snapshot(self, value: Any) -> bool:
+        now = self.detach().clone()
+        if (type(value), value.dtype, value.device) != (type(now), now.dtype, now.device):
+            return False
+        return (
+            value.source.moments == now.source.moments if isinstance(now, Hollow) else torch.equal(now, value)
+        )
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:

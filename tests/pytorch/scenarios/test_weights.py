@@ -5,6 +5,7 @@ from contextlib import suppress
 import torch
 from torch import nn
 
+from embank.torch import RowsMismatch
 from scenarios.actions import clip, each_gradient, embanks_clip
 from scenarios.outcomes import (
     differs,
@@ -193,6 +194,21 @@ def test_decay_after_a_dense_step_that_raised(run):
         run.dense.step()
     for parameter in run.model.parameters():
         parameter.data.mul_(0.99)
+
+
+def test_give_each_parameter_a_copy_of_its_data(run):
+    for parameter in run.start().model.parameters():
+        parameter.data = parameter.data.clone()
+    run.train()
+
+
+@raises(RowsMismatch)
+def test_put_back_the_data_from_before_such_a_copy(run):
+    weight = run.start().model.users.weight
+    first, weight.data = weight.data, weight.data.clone()
+    run.train()
+    run.all_is_well()
+    weight.data = first
 
 
 def test_revert(run):
