@@ -27,6 +27,8 @@ class Live:
     last: Tensor | None = None
     """An alias's own value, once its model has lost the table to a close, a revert or a later convert."""
 
+    reads_single_rows = True
+
     def __init__(self, bank: Bank, era: int | None = None) -> None:
         self.bank, self.names, self.era = bank, bank.names, era
 
@@ -38,15 +40,17 @@ class Live:
                 "copy.deepcopy(model.state_dict())."
             )
 
-    def whole(self, like: Hollow, what: str) -> Tensor:
+    def whole(self, like: Hollow, what: str, ids: Any = None) -> Tensor:
+        """With ``ids``, only those rows."""
         self.check_era()
         if self.last is not None:
-            return self.last.plain() if isinstance(self.last, Hollow) else self.last.clone()
+            last = self.last.plain() if isinstance(self.last, Hollow) else self.last
+            return last.clone() if ids is None else last[ids]
         if not self.bank.is_small:
             raise too_large(what, self.bank)
         if (weight := self.bank.weight()) is not None:
             weight.expect_dense_gradient()
-        return torch.from_numpy(self.bank.matrix()).to(like.device, like.source_dtype())
+        return torch.from_numpy(self.bank.matrix(ids)).to(like.device, like.source_dtype())
 
     def before_write(self) -> None:
         raise cannot_write(self.bank)
@@ -128,10 +132,28 @@ class Weight(Hollow):
         return vars(self).setdefault("_copy", rows).copy_(rows)
 
     def _set_data(self, value: Tensor) -> None:
-        """In PyTorch this gives the parameter other memory, and aliases keep the old. Rows cannot do that."""
+        """In PyTorch this gives the parameter other memory, and aliases keep the old.
+
+        Rows cannot do that. So they take only a copy of themselves, as from Lightning's ``ddp_spawn``, and
+        earlier aliases then raise.
+        """
         bank = self.source.bank
-        if not (bank.is_copy or (type(value) is Weight and value.source.bank is bank)):
-            raise cannot_write(bank)
+        if type(value) is Weight and value.source.bank is bank:
+            value.source.check_era()
+        elif not bank.is_copy:
+            if not self._is_snapshot(value):
+                raise cannot_write(bank)
+            for alias in [it for it in ALIASES if it.bank is bank and it.era is None]:
+                alias.era = bank.era
+            bank.era += 1
+
+    def _is_snapshot(self, value: Any) -> bool:
+        now = self.detach().clone()
+        if (type(value), value.dtype, value.device) != (type(now), now.dtype, now.device):
+            return False
+        return (
+            value.source.moments == now.source.moments if isinstance(now, Hollow) else torch.equal(now, value)
+        )
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:
@@ -145,6 +167,8 @@ class Weight(Hollow):
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
+        if value is None and self.source.bank.weight() is self:
+            self.source.bank.drop_signal()
         Tensor.grad.__set__(self, value)  # type: ignore[union-attr]
 
     grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]
