@@ -89,6 +89,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
 - [simulating-the-rules](simulating-the-rules.md): checking expiry, loads and outside writes in the simulator.
+- [tests-changed-with-the-new-rules](tests-changed-with-the-new-rules.md): a second reading of the tests that were rewritten or deleted.
 - [scenarios-and-the-sweep](scenarios-and-the-sweep.md): checking the PyTorch layer against PyTorch itself.
 - [old-data-fixtures](old-data-fixtures.md): pinning what earlier releases stored.
 - [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
