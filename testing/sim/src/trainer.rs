@@ -20,6 +20,8 @@ use crate::workload::{Action, Batches, Workload};
 
 /// How long a trainer waits before it opens its tables again, and for its shards to hear that it has gone.
 const PAUSE: Duration = Duration::from_millis(100);
+/// A first update waits a second for its generation, which is this long on the fastest clock.
+const GENERATION_WAIT: Duration = Duration::from_millis(900);
 /// Two threads' calls overlap, so the checks take a reader for a trainer of its own.
 const READER: Rank = Rank(u32::MAX);
 
@@ -109,8 +111,9 @@ impl Trainer {
 
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
     pub fn take_turn(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) {
-        let is_expected =
-            std::mem::take(&mut self.has_news) || self.call.as_ref().is_none_or(|it| it.is_first_update);
+        let has_waited = self.waits_since.is_some_and(|since| env.now - since >= GENERATION_WAIT);
+        let is_expected = std::mem::take(&mut self.has_news)
+            || self.call.as_ref().is_none_or(|it| it.is_first_update && has_waited);
         let Some(mut call) = self.call.take().or_else(|| self.begin(now, attempt, env)) else { return };
         let is_stopping = matches!(self.actions[0], Action::Stop);
         let deadline = call.began + if is_stopping { PAUSE } else { env.plan.call_timeout };
