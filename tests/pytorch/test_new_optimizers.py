@@ -1,5 +1,6 @@
 """A new optimizer starts with no state in PyTorch, and so do the rows under it."""
 
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from copy import deepcopy
@@ -204,8 +205,8 @@ def test_a_second_stage_starts_with_no_state(client):
     assert torch.allclose(*results, atol=1e-5), results
 
 
-@pytest.mark.parametrize("steps", [1, 3])
-def test_so_does_an_optimizer_whose_state_was_cleared(client, steps):
+@pytest.mark.parametrize(("steps", "is_replaced"), [(1, False), (3, False), (3, True)])
+def test_so_does_an_optimizer_whose_state_was_cleared(client, steps, is_replaced):
     def script(model):
         dense = torch.optim.Adam(model[1].parameters())
         is_plain, optimizer = type(model[0]) is nn.Embedding, None
@@ -215,7 +216,10 @@ def test_so_does_an_optimizer_whose_state_was_cleared(client, steps):
                 optimizer.register_step_post_hook(lambda *_: (dense.step(), dense.zero_grad()))
             optimizer = optimizer or Optimizer(model, dense=dense)
             outputs = train(model, optimizer, steps)
-            dense.state.clear()
+            if is_replaced:
+                (dense if is_plain else optimizer).state = defaultdict(dict)
+            else:
+                dense.state.clear()
         return outputs
 
     assert_as_in_pytorch(client, script)

@@ -153,6 +153,17 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._groups.set(groups)
 
     @property
+    def state(self) -> Any:
+        """That of ``dense``. Emptying it resets the rows' state too."""
+        return vars(self)["state"]
+
+    @state.setter
+    def state(self, state: Any) -> None:
+        vars(self)["state"] = state
+        if (dense := getattr(self, "dense", None)) is not None and dense.state is not state:
+            dense.state = state
+
+    @property
     def job(self) -> Job | None:
         """The job that the ranks are in, if there are several. A save or a restore begins a new one."""
         return self._membership.job if self._membership else None
@@ -276,7 +287,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             vars(module).pop("_followed_through", None)  # Until now any one rank may have loaded its padding.
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
-        self.state = dense.state
+        vars(self)["state"] = dense.state
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _step_eagerly(self, closure: Callable[[], Any] | None) -> Any:
