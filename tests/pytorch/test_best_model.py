@@ -334,3 +334,18 @@ def test_a_rank_that_loads_alone_says_what_it_waits_for(client, tmp_path):
     script = partial(with_a_rank_that_loads_only_once_the_other_has_warned, tmp_path)
     assert on_ranks(2, script, client.table("unused", 1), tmp_path) == [True, True]
     assert "every rank must call it" in (tmp_path / "told").read_text()
+
+
+def with_the_first_ranks_state_dict_sent_to_all(table, rank):
+    model = convert(Model(), table.client, optimizer=ADAGRAD)
+    train(model, optimizer := optimizer_of(model), range(3), rank, 2)
+    torch.distributed.broadcast_object_list(states := [model.state_dict()])
+    model.load_state_dict(states[0])
+    optimizer.drain()
+    return model(batch(9)).detach()
+
+
+def test_a_rank_that_loads_its_own_state_dict_meets_those_that_have_a_copy(client, tmp_path):
+    assert torch.equal(
+        *on_ranks(2, with_the_first_ranks_state_dict_sent_to_all, client.table("unused", 1), tmp_path)
+    )

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import threading
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -108,7 +108,9 @@ def load_weight(weight: Weight, given: Tensor) -> None:
 def load(loads: Loads) -> None:
     """In a job every rank calls it, and the first rank's rows count."""
     _check(values := _values_to_load(loads))
-    _commit(values)
+    # Other ranks may have been given a copy of these rows, and wait for this one.
+    small = [it for it in loads if it.is_small and it.membership and not record_of(it.tables[0]).is_spared]
+    _commit(values, attends=[] if is_accepting() or current_visit() else small)
 
 
 Entry.load = lambda bank, rows: load({bank: rows})
@@ -282,17 +284,21 @@ def _differences(bank: Bank, rows: Tensor) -> tuple[NDArray[Any], NDArray[Any]]:
     return ids.numpy(), as_weights(rows[ids])
 
 
-def _commit(values: Loads) -> None:
-    by_job: dict[Job | None, Loads] = {}
+def _commit(values: Loads, attends: Iterable[Bank] = ()) -> None:
+    writes: dict[Bank, Tensor | None] = dict.fromkeys(attends)
     for bank, value in values.items():
         bank.saved.awaited = bank.saved.check = None
         if _reopen_if_replaced(bank):  # Its rows are these, and its job is over.
-            continue
-        if isinstance(value, MomentTensor):
+            writes.pop(bank, None)
+        elif isinstance(value, MomentTensor):
             for table in bank.tables:
                 table._open().set_generation(None)
-        elif not bank.is_copy:
-            by_job.setdefault(bank.tables[0].job, {})[bank] = value
+        else:
+            writes[bank] = value
+    by_job: dict[Job | None, dict[Bank, Tensor | None]] = {}
+    for bank, rows in writes.items():
+        if not bank.is_copy:
+            by_job.setdefault(bank.tables[0].job, {})[bank] = rows
     for job, its in by_job.items():
         try:
             _write(its, job)
@@ -301,7 +307,7 @@ def _commit(values: Loads) -> None:
                 bank.rows_changed()
 
 
-def _write(values: Mapping[Bank, Tensor], job: Job | None) -> None:
+def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
     changes = {bank.tables[0]: partial(_write_rows, bank, rows) for bank, rows in values.items()}
     membership = membership_of(job)
     if job and membership and any(map(membership.is_shared, changes)):
@@ -339,12 +345,14 @@ def _warning_after(timeout: float) -> Iterator[None]:
         timer.cancel()
 
 
-def _has_begun(job: Job, banks: Mapping[Bank, Tensor]) -> bool:
+def _has_begun(job: Job, banks: Iterable[Bank]) -> bool:
     """Until then each trainer may load by itself, however late it comes."""
     return job._drained_at != job.next_step or any(it.trainer for it in banks)
 
 
-def _write_rows(bank: Bank, rows: Tensor) -> None:
+def _write_rows(bank: Bank, rows: Tensor | None) -> None:
+    if rows is None:
+        return
     [table] = bank.tables
     trains = bank.trainer is not None and bank.weight().requires_grad
     if table._load(partial(_differences, bank, rows), trains=trains):

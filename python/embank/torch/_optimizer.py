@@ -159,9 +159,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     @state.setter
     def state(self, state: Any) -> None:
+        if "state" in vars(self) and self.dense is not None:  # The first is that of PyTorch's constructor.
+            self.dense.state = state
         vars(self)["state"] = state
-        if (dense := getattr(self, "dense", None)) is not None and dense.state is not state:
-            dense.state = state
 
     @property
     def job(self) -> Job | None:
