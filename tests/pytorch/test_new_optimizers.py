@@ -270,9 +270,14 @@ def test_a_new_model_that_loads_other_rows_starts_afresh(client, tmp_path, ranks
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_separate_dense_optimizers_state_does_not_pass_for_the_rows(client, restarts):
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_dense_optimizers_state_does_not_pass_for_the_rows(client, restarts, is_wrapped):
     def start(**options):
-        dense, sparse = torch.optim.Adam((model := make(client, **options)).parameters()), Optimizer(model)
+        dense = torch.optim.Adam((model := make(client, **options)).parameters())
+        sparse = Optimizer(model, dense=dense if is_wrapped else None)
+        if is_wrapped:
+            sparse.state_dict, sparse.load_state_dict = dense.state_dict, dense.load_state_dict
+            return model, sparse
         dense.register_step_post_hook(lambda *_: sparse.step())
         return model, dense
 

@@ -27,7 +27,7 @@ class BankRecord:
     """Stands for the rows' optimizer state. The first step makes one, and each reset another."""
     has_had_gradient: bool = False
     was_loaded: bool = False
-    """Whether a load has changed rows since a separate dense optimizer last stepped."""
+    """Whether a load has changed rows since a dense optimizer last stepped."""
     has_stale_state: bool = False
     """Whether a load has replaced rows that were trained before this weight was made."""
     was_trainable: bool = False

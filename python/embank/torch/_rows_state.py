@@ -19,6 +19,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from embank import Job, Sgd, Table
 from embank.torch import _migration
 from embank.torch._bank import Bank
+from embank.torch._dense import tables_in
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._groups import first_table_in
 from embank.torch._moments import UNKNOWN, describe, is_at, is_trained_on, is_untrained, moments_of, record_of
@@ -56,8 +57,8 @@ class RowsState:
         """The tables for which a state from before the first step was loaded."""
         self._holders: WeakSet[object] | None = None
         """The separate dense optimizers that have stepped beside this one."""
-        self._holders_state: object = None
-        """The latest one's ``state``, which a load replaces."""
+        self._holders_state: object = dense.state if dense is not None and self._states else None
+        """The latest dense optimizer's ``state``, which a load replaces."""
         self._has_begun = self._was_loaded = False
         if self._membership:
             self._membership.may_reset = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
@@ -73,9 +74,13 @@ class RowsState:
             vars(self._dense)[_HAD_STATE] = False
             self._states.clear()
             self._goes_on = self._has_begun = False
+        if (dense := self._dense) is not None and dense.state is not self._holders_state:
+            held = set(tables_in(dense.param_groups))
+            self._refuse_dense_state_alone(dense, [it for it in banks if it.weight() in held])
         if not self._has_begun:
             self._begin_steps()
         for bank in banks:
+            bank.saved.was_loaded &= dense is None
             if self._states.get(bank) is not bank.saved.state or not bank.saved.has_had_gradient:
                 self._take_over(bank)
             if bank.saved.array:
@@ -302,7 +307,8 @@ class RowsState:
         """In PyTorch, loading the model and the optimizer that holds it would bring back the rows' state."""
         tables = _with_state(it for it in banks if it.saved.was_loaded)
         is_alone = dense.state is not self._holders_state and not (self._was_loaded or self._was_accepting)
-        if tables and is_alone and _has_state(dense):
+        is_kept = dense.state is dense.state  # A wrapper may make it anew each time.
+        if tables and is_alone and is_kept and _has_state(dense):
             raise RowsMismatch(
                 f"the table {tables[0].name!r} was loaded, but the state of the {type(dense).__name__} that "
                 f"holds it lacks the rows' {_rule(tables[0])} state. Resume with embank.torch.save and "
