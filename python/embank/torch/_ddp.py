@@ -78,7 +78,15 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
         signal.register_post_accumulate_grad_hook(follow)  # type: ignore[no-untyped-call]
     model._parameters.update(signals)
     vars(parallel).update(_ddp_init_helper=make_reducer, _embank_banks=banks)
+    vars(parallel)["_register_fused_optim"] = _refuse_fused_optimizer
     parallel.register_forward_hook(_after_forward)
+
+
+def _refuse_fused_optimizer(*_args: Any, **_options: Any) -> None:
+    raise WeightError(
+        "an optimizer that is fused into DDP's all-reduce would never reach the tables. Use "
+        "embank.torch.Optimizer(model, dense=..., in_backward=True)."
+    )
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

@@ -184,6 +184,12 @@ def test_a_communication_hook_that_sums(run, average):
     run.train()
 
 
+@refused
+def test_an_optimizer_that_is_fused_into_the_all_reduce(run):
+    run.start(wrap=DDP).call._register_fused_optim(torch.optim.SGD, LR)
+    run.loss().backward()
+
+
 def test_power_sgd(run):
     """These gradients are too small for it to compress."""
     state = PowerSGDState(None, matrix_approximation_rank=4, start_powerSGD_iter=2)
