@@ -187,7 +187,9 @@ class _Lookup(torch.autograd.Function):
                 if largest
                 else torch.stack(largest_of([*values.values()]))
             )
-            signals = dict(zip(values, sizes.mul_(SIGNAL_SCALE).view(-1, 1).unbind(), strict=True))
+            # Views would share the version by which `_ddp.py` knows that DDP has averaged one.
+            copies = torch.ops.aten.unbind_copy(sizes.mul_(SIGNAL_SCALE).view(-1, 1))
+            signals = dict(zip(values, copies, strict=True))
         of_signals = [signals.get(it) if has else None for it, has in zip(wanted, has_signal, strict=True)]
         return None, *map(rows.get, wanted), *of_signals
 

@@ -258,6 +258,18 @@ def test_drop_an_unsynchronised_pass_that_has_a_nan(run, set_to_none):
     run.step()
 
 
+def test_accumulate_twice_and_then_leave_a_table_out(run):
+    run.start(wrap=partial(DDP, find_unused_parameters=True)).train()
+    run.dense.zero_grad()
+    with run.call.no_sync():
+        run.loss().backward()
+        run.loss().backward()
+    run.loss(tables=1).backward()
+    norm = clip(run)
+    run.step()
+    return norm
+
+
 def test_ddp_around_one_sparse_embedding(run):
     table = DDP(run.start(model=Model(sparse=True)).model.users)
     table(torch.tensor([1, 2 + run.rank])).sum().backward()
