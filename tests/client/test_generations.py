@@ -1,5 +1,8 @@
 """Loads and resets of the optimizer's state, each of which shuts out those who trained the table before."""
 
+import contextlib
+import os
+import signal
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -156,3 +159,28 @@ def test_an_update_after_its_own_reset_counts_though_the_servers_stall_just_then
         cluster.servers[0].resume()
         table.flush()
         assert (table.read(IDS)[0] == -2).all()
+
+
+@pytest.mark.parametrize("steps", [1, 5])
+@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.filterwarnings("ignore::embank.StalenessWarning")
+def test_trainers_keep_their_generation_when_their_agent_dies_early(steps: int, is_loaded: bool) -> None:
+    gradients = np.ones((1, 2), np.float32)
+    with embank.local() as loader:
+        loader.table("t", 2).reset_state()
+        tables = [embank.connect(loader.address).table("t") for _ in range(2)]
+        jobs = [table.client.job("j", [table], trainer=i, trainers=2) for i, table in enumerate(tables)]
+        agent = tables[0].stats().agent
+        assert agent
+        for _ in range(steps):
+            for job, table in zip(jobs, tables, strict=True):
+                table.lookup([7])
+                job.step([(table, [7], gradients)])
+        os.kill(agent.pid, signal.SIGKILL)
+        if is_loaded:
+            loader.table("t").reset_state()
+        for job, table in zip(jobs, tables, strict=True):
+            with contextlib.suppress(embank.Error):
+                job.close()
+            with pytest.raises(embank.UpdatesLost) if is_loaded else contextlib.nullcontext(), table.client:
+                table.update([7], gradients)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -15,6 +15,8 @@ use crate::manifest::ABANDONED_AFTER;
 
 const PREFIX: &str = "restoring-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+/// How often a restore looks whether another's success has ended its hold, which looks like that of a failed try.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Location {
     /// Holds checkpoint `id` for a day.
@@ -37,15 +39,23 @@ impl Location {
     pub fn with_hold<T>(&self, id: u64, key: u32, restore: impl FnOnce() -> Result<T>) -> Result<T> {
         let stem = &stem(id, key);
         let add = || self.add_hold(stem);
-        if let Err(why) = add() {
+        // Another restore's success may remove the file while it is being written.
+        let added = add().or_else(|_| self.check_interrupt().and_then(|()| add()));
+        let is_held = added.is_ok();
+        if let Err(why) = added {
             self.check_interrupt()?;
             tracing::warn!("checkpoint {id} is not safe from a prune while it is restored: {why}");
         }
         let restored = std::thread::scope(|scope| {
             let (_until_done, done) = channel::<()>();
             scope.spawn(move || {
-                while done.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    let _ = add();
+                let mut added_at = Instant::now();
+                while done.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    let is_gone = is_held && self.hold_keys().is_ok_and(|keys| !keys.contains(&key));
+                    if is_gone || added_at.elapsed() >= RENEWAL_INTERVAL {
+                        added_at = Instant::now();
+                        let _ = add();
+                    }
                 }
             });
             restore()

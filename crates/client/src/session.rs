@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
 use embank_rows::{Batch, TableId, Version};
 use embank_wire::activity::Activity;
-use embank_wire::{Claim, History, TableInfo};
+use embank_wire::{Claim, Generation, History, TableInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -164,6 +164,8 @@ pub struct Counts {
     pub agent: Option<AgentStats>,
     /// The asking trainer's [generation](embank_cache::Group::claim) of the table. It is not added up.
     pub(crate) claim: Claim,
+    /// The lowest that it can still take. Nor is this added up.
+    pub(crate) heard: Generation,
 }
 
 /// The process that holds a shared cache.

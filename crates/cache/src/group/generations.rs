@@ -54,6 +54,10 @@ impl Generations {
         self.tables.get(&table).map_or(Claim::None, |standing| standing.claims[rank.0 as usize].0)
     }
 
+    pub fn heard(&self, table: Handle) -> Generation {
+        self.tables.get(&table).and_then(|standing| standing.heard).unwrap_or_default()
+    }
+
     /// Replaces the claim of a trainer that is in `step`.
     pub fn replace(&mut self, rank: Rank, table: Handle, claim: Claim, step: u64) {
         let standing = self.standing(table);

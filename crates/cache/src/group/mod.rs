@@ -18,7 +18,7 @@ use std::task::{Poll, ready};
 
 use embank_planted::planted;
 use embank_rows::{Batch, ShardId};
-use embank_wire::{Cause, Claim, Error, History, Lost, Outage, Result, Time};
+use embank_wire::{Cause, Claim, Error, Generation, History, Lost, Outage, Result, Time};
 
 use self::batches::Batches;
 use self::dates::Dates;
@@ -236,6 +236,11 @@ impl Group {
     /// The counts of one table.
     pub fn stats(&self, table: Handle) -> Option<&Stats> {
         self.tables.stats().nth(table.0 as usize)
+    }
+
+    /// The latest generation of a table that the host has heard of. No trainer will take a lower one.
+    pub fn heard_generation(&self, table: Handle) -> Generation {
+        self.generations.heard(table)
     }
 
     /// The generation that a trainer's updates of a table go under. It is settled from the first of them on.

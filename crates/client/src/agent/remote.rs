@@ -3,7 +3,7 @@
 //! A call that is given up keeps its connection, since the agent takes the end of a trainer's last one for its death.
 //! No later call is sent before the answer to it has come, so calls keep their order, and no loss goes untold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::io::ErrorKind::{
     self, BrokenPipe, ConnectionAborted, ConnectionRefused, ConnectionReset, UnexpectedEof,
@@ -44,6 +44,8 @@ struct State {
     dims: BTreeMap<Handle, usize>,
     /// As the agent last told them.
     counts: BTreeMap<Option<Handle>, Counts>,
+    /// The tables in this trainer's steps since it last gave a claim for them.
+    stepped: BTreeSet<Handle>,
     /// How many of this trainer's updates the agent has accepted so far.
     accepted: u64,
     /// At least so many of those are acknowledged, or reported as lost. The others are in doubt.
@@ -161,6 +163,13 @@ impl AgentSession {
         let earlier = {
             let mut state = self.state.lock();
             state.is_confirmed |= operation.takes_part();
+            match operation {
+                Operation::Step => state.stepped.extend(operands.iter().map(|it| it.table)),
+                Operation::Claim(claims) => {
+                    claims.iter().for_each(|(table, _)| _ = state.stepped.remove(table))
+                }
+                _ => {}
+            }
             state.accepted
         };
         let answer = match self.send(operation, operands, timeout) {
@@ -301,7 +310,15 @@ impl AgentSession {
         if let Ok(Ok(Answer::Counts(counts))) = told {
             state.counts.insert(table, *counts);
         }
-        state.counts.get(&table).cloned().unwrap_or_default()
+        let mut counts = state.counts.get(&table).cloned().unwrap_or_default();
+        if state.loss_of_agent().is_some()
+            && table.is_some_and(|it| state.stepped.contains(&it))
+            && !matches!(counts.claim, Claim::Settled(_))
+        {
+            // It may have taken one unbeknown. One that is too low gets it refused, and never past a load.
+            counts.claim = Claim::Settled(counts.heard);
+        }
+        counts
     }
 
     fn refresh_counts(&self, tables: Vec<Option<Handle>>, timeout: Duration) {
@@ -309,7 +326,7 @@ impl AgentSession {
         tables.into_iter().take_while(is_answering).for_each(|table| drop(self.last_counts(table, timeout)));
     }
 
-    /// The generations that a trainer has taken must outlive the agent, or a later load would not shut it out. It asks
+    /// The generations that a trainer has taken must outlive the agent, or it would be shut out without a load. It asks
     /// ever more rarely, since a table may never be trained.
     fn learn_generations(&self, timeout: Duration) {
         let state = self.state.lock();

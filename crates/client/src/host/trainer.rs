@@ -61,6 +61,7 @@ impl Trainer {
 
     fn counts(&self, table: Option<Handle>) -> Counts {
         let (shared, trainers) = (&self.host.shared, self.trainers());
+        let heard = table.map(|table| shared.state.lock().group.heard_generation(table)).unwrap_or_default();
         let claim = table.map(|table| shared.state.lock().group.claim(self.rank, table)).unwrap_or_default();
         let table =
             table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
@@ -68,7 +69,7 @@ impl Trainer {
             let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
             AgentStats { pid: std::process::id(), trainers, cpu_us: cpu.as_micros() as u64 }
         });
-        Counts { table, traffic: *shared.traffic.lock(), agent, claim }
+        Counts { table, traffic: *shared.traffic.lock(), agent, claim, heard }
     }
 
     fn count_wait(&self, operation: &Operation, wait: Duration) {
