@@ -58,6 +58,23 @@ Two other options were not taken:
 - **`gc.collect()` before the benchmark's clock starts,** for every contender. That would remove the chance altogether,
   but the job had to stay as it was for this comparison.
 
+## The scoreboard afterwards
+
+    python benchmarks scoreboard equal-250 equal-1000 exact --seeds 11 --steps 140 --heldout 16384
+
+| Line | Commit | Thousand samples/s | Step, ms | Speed over all-to-all's | Over free rows' |
+|---|---|--:|--:|--:|--:|
+| `equal-250` | `ab2880d4` | 95, 109, 109 | 43.1, 37.7, 37.4 | 1.49, 1.66, 1.64 | 0.62, 0.72, 0.72 |
+| | `dd5daf29` | 110, 102, 114 | 37.1, 40.2, 35.9 | 1.61, 1.55, 1.73 | 0.69, 0.63, 0.71 |
+| `equal-1000` | `ab2880d4` | 96, 114, 115 | 42.6, 36.0, 35.6 | 1.01, 0.97, 0.95 | 0.58, 0.63, 0.62 |
+| | `dd5daf29` | 120, 119, 113 | 34.1, 34.5, 36.3 | 0.94, 1.06, 0.91 | 0.66, 0.67, 0.59 |
+| `exact` | `ab2880d4` | 53, 61, 61 | 154.3, 134.3, 134.8 | 0.60, 0.66, 0.67 | 0.23, 0.23, 0.23 |
+| | `dd5daf29` | 59, 60, 59 | 138.4, 136.8, 138.1 | 0.65, 0.67, 0.68 | 0.23, 0.22, 0.23 |
+
+Every run's loss is 0.003% below synchronous training's, and the same in both commits: 0.5222924, or 0.509498 for
+`exact`. The machine was slower for the rivals too in the first run of `ab2880d4`. Against the other two, `exact` is
+about 2% slower, which was not looked into. The other lines have not changed beyond the noise.
+
 ## Wrong guesses
 
 - That the push and its vote no longer overlapped DDP's all-reduce. The vote and the backward pass take as long as before.
