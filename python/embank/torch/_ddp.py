@@ -64,19 +64,29 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
         for module in bank.modules:
             module._follow_weights()
 
-    def make_reducer(*args: Any, **kwargs: Any) -> None:
+    def make_reducer(parameters: list[Tensor], are_sparse: list[bool], *args: Any, **kwargs: Any) -> None:
         """The constructor has listed the parameters by now, so the model gives the signals up again."""
         del vars(parallel)["_ddp_init_helper"]
         for key in signals:
             del model._parameters[key]
-        parallel._ddp_init_helper(*args, **kwargs)  # type: ignore[no-untyped-call]
+        ours = set(signals.values())  # DDP takes all parameters of a module with `sparse=True` for sparse.
+        are_sparse = [sparse and it not in ours for it, sparse in zip(parameters, are_sparse, strict=True)]
+        parallel._ddp_init_helper(parameters, are_sparse, *args, **kwargs)  # type: ignore[no-untyped-call]
 
     follow = partial(_follow_signal, WeakSet(banks))
     for signal in signals.values():
         signal.register_post_accumulate_grad_hook(follow)  # type: ignore[no-untyped-call]
     model._parameters.update(signals)
     vars(parallel).update(_ddp_init_helper=make_reducer, _embank_banks=banks)
+    vars(parallel)["_register_fused_optim"] = _refuse_fused_optimizer
     parallel.register_forward_hook(_after_forward)
+
+
+def _refuse_fused_optimizer(*_args: Any, **_options: Any) -> None:
+    raise WeightError(
+        "an optimizer that is fused into DDP's all-reduce would never reach the tables. Use "
+        "embank.torch.Optimizer(model, dense=..., in_backward=True)."
+    )
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

@@ -184,6 +184,12 @@ def test_a_communication_hook_that_sums(run, average):
     run.train()
 
 
+@refused
+def test_an_optimizer_that_is_fused_into_the_all_reduce(run):
+    run.start(wrap=DDP).call._register_fused_optim(torch.optim.SGD, LR)
+    run.loss().backward()
+
+
 def test_power_sgd(run):
     """These gradients are too small for it to compress."""
     state = PowerSGDState(None, matrix_approximation_rank=4, start_powerSGD_iter=2)
@@ -241,6 +247,21 @@ def test_skip_a_step_with_nan_on_one_rank(run, place, in_backward):
         run.sparse.zero_grad()  # The guide's way to go on.
         run.step()
     run.train()
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_drop_an_unsynchronised_pass_that_has_a_nan(run, set_to_none):
+    with run.start(wrap=DDP).call.no_sync():
+        (run.loss() * torch.nan).backward()
+    run.model.zero_grad(set_to_none)
+    run.loss().backward()
+    run.step()
+
+
+def test_ddp_around_one_sparse_embedding(run):
+    table = DDP(run.start(model=Model(sparse=True)).model.users)
+    table(torch.tensor([1, 2 + run.rank])).sum().backward()
+    run.step()
 
 
 # Ranks without DDP.
