@@ -184,6 +184,12 @@ def test_a_communication_hook_that_sums(run, average):
     run.train()
 
 
+@refused
+def test_an_optimizer_that_is_fused_into_the_all_reduce(run):
+    run.start(wrap=DDP).call._register_fused_optim(torch.optim.SGD, LR)
+    run.loss().backward()
+
+
 def test_power_sgd(run):
     """These gradients are too small for it to compress."""
     state = PowerSGDState(None, matrix_approximation_rank=4, start_powerSGD_iter=2)
@@ -250,6 +256,18 @@ def test_drop_an_unsynchronised_pass_that_has_a_nan(run, set_to_none):
     run.model.zero_grad(set_to_none)
     run.loss().backward()
     run.step()
+
+
+def test_accumulate_twice_and_then_leave_a_table_out(run):
+    run.start(wrap=partial(DDP, find_unused_parameters=True)).train()
+    run.dense.zero_grad()
+    with run.call.no_sync():
+        run.loss().backward()
+        run.loss().backward()
+    run.loss(tables=1).backward()
+    norm = clip(run)
+    run.step()
+    return norm
 
 
 def test_ddp_around_one_sparse_embedding(run):
