@@ -33,9 +33,11 @@ than it has freed. `tuple(iterator)` allocates a tuple of ten and shrinks it. Wh
 list of another size, which does not count as freeing. `key_of` did that twice a step, at `ab2880d4` too. About one
 collection in 130 may be a full one, and which one depends on all that the process has allocated since it began.
 
-**This is the likely cause of the first figures, and not a proven one.** They would fit three such pauses, in ranks that
-collect in different steps, but nothing recorded collections in those runs. With only a logger of collections added,
-which itself shifts the count, `6048b5c4` made no full collection, and took 41.2, 35.3 and 37.0 ms.
+A logger of collections that was added as the training loop began confirmed this for `6048b5c4`. It took 58.8, 48.0 and
+48.9 ms. In each run six ranks made a full collection at once, and the other two just afterwards. Those two pauses
+added 12, 6 and 8 ms to the mean. The machine was also slower that time: free rows took 24.5 to 28.6 ms, and not 23.
+With the logger added as Python started, which shifts the count, the same commit made no full collection, and took 41.2,
+35.3 and 37.0 ms.
 
 ## The one change, and what it gains alone
 
