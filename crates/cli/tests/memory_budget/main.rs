@@ -183,14 +183,21 @@ async fn pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the
         for frame in pushes.chunks(4) {
             link.sender.send(frame).await.unwrap();
         }
-        let mut replies = Vec::new();
-        while replies.len() < pushes.len() {
-            replies.extend(link.receiver.receive::<Vec<Reply>>().await.unwrap());
+        let (mut taken, mut refused) = (0, 0);
+        while taken + refused < pushes.len() as u64 {
+            for reply in link.receiver.receive::<Vec<Reply>>().await.unwrap() {
+                match reply.body {
+                    ReplyBody::Acknowledged { .. } => taken += 1,
+                    ReplyBody::Refused { refusal: Refusal::Full(Full::Memory(_)), .. } => refused += 1,
+                    // On a busy machine a push may wait too long for its turn. A host then sends it again.
+                    ReplyBody::Refused { refusal: Refusal::Busy, subject } => {
+                        let push = pushes.iter().find(|it| it.body.subject() == subject).unwrap();
+                        link.sender.send(std::slice::from_ref(push)).await.unwrap();
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
         }
-        let is_full = |it: &&Reply| {
-            matches!(it.body, ReplyBody::Refused { refusal: Refusal::Full(Full::Memory(_)), .. })
-        };
-        let taken = (replies.len() - replies.iter().filter(is_full).count()) as u64;
         assert!((2..=BUDGET_MIB * MIB / (1000 * 4096 * 12)).contains(&taken), "{taken} pushes were taken");
     }
 }
