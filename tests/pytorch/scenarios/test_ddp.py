@@ -223,6 +223,16 @@ def test_accumulate_under_join(run, first_pass):
             run.step()
 
 
+@each_of("reference", ["SGD", "ZeRO"], {"ZeRO": differs})
+def test_zero_redundancy_optimizer_under_join(run, reference):
+    """In PyTorch the shard of a rank that has run out misses the others' gradients. The rows get them."""
+    zero = partial(ZeroRedundancyOptimizer, optimizer_class=torch.optim.SGD, lr=LR)
+    has_zero = run.is_converted or reference == "ZeRO"
+    run.start(zero if has_zero else None, wrap=DDP, model=only_tables())
+    with Join([it for it in (run.call, run.sparse, has_zero and run.dense) if it]):
+        run.train(steps=3 + 2 * (run.rank > 0))
+
+
 # Overflows and NaN.
 
 
