@@ -44,6 +44,17 @@ The changelog names these. DLPack now raises, and an array from `numpy()` no lon
 - **The simulator's oracle is stricter.** A retry must be equal, where eight fields were blanked, and a solo job must equal plain training exactly.
 - **The slow store's roll-back first changes a row.** Without that it reads nothing and takes 0.1 s, so it would not outlast the group's timeout.
 
+## Two later changes
+
+A reader who wrote neither checked their diffs.
+
+- **The memory budget's count of pushes (`01ff4048`) is as strict, and in two ways stricter.** The old test counted every reply but `Full` as taken, and so failed on a starved core with 5 acknowledged and 3 `Busy`.
+  The pushes, budgets and bounds are the same. A `Busy` push is sent again, so all eight still meet the budget. The lower bound now needs real acknowledgements, and any other reply fails.
+  The retries have no limit, so a server that stayed `Busy` would hang the test. It could not pass it.
+- **The twin's `trains=` (`55622474`) compares as strictly, and covers one case less.** Its seeds, draws and comparisons are the same, and it names all tables, so none is spared a roll-back.
+  It names them only if one had no update at the save. There it no longer demands that `resume` find the tables unaided: `resume` may refuse, since a job may destroy only what it trains.
+  The condition is wider than that refusal. It also holds for a save before the first step, which needs no `trains`, so the twin no longer checks that default.
+
 ## The old tests against the new layer
 
 Five of the old files ran unchanged, and `test_shutting_out.py` could not be imported. In those five, 129 cases passed, 144 failed and 4 failed as expected. The failures were of four kinds: the stand-in is gone, a refusal now works,
