@@ -198,6 +198,7 @@ def train(job, contender, address=None, counters=dict):
 
         if sparse:
             check_exactly_once(rows.table.client, rows.table, batches)
+        del model.embedding
         model.embedding = nn.Identity()
         with torch.no_grad():
             logits = torch.stack([model(numbers, rows.read(batch)) for batch in ids[job.steps :]])

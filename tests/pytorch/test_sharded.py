@@ -74,7 +74,7 @@ def test_a_sharded_run_resumes_on_any_number_of_ranks(table, tmp_path):
 
 def accumulate_skip_and_clip(wrapper, table, _rank):
     warnings.simplefilter("error", RuntimeWarning)
-    warnings.filterwarnings("ignore", "staleness may have hurt")  # See tests/conftest.py.
+    warnings.filterwarnings("ignore", "staleness may have hurt")
     model = new_model(embank.torch.EmbeddingBag(table), wrapper)
     dense, sparse = torch.optim.SGD(model.parameters(), 0.1), embank.torch.Optimizer(model)
     scaler, norms = torch.amp.GradScaler("cpu", enabled=wrapper == "ddp"), []

@@ -186,7 +186,7 @@ if __name__ == "__main__":
     torch.set_num_threads(1)
     allow_fsdp_on_cpu()
     warnings.simplefilter("error", RuntimeWarning)
-    warnings.filterwarnings("ignore", "staleness may have hurt")  # See tests/conftest.py.
+    warnings.filterwarnings("ignore", "staleness may have hurt")
     dist.init_process_group("gloo")
     cache = embank.CacheConfig(shared="apart" if int(hosts) == 2 and dist.get_rank() == RANKS - 1 else None)
     for key, case in CASES.items():
