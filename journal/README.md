@@ -6,3 +6,4 @@ Why things are as they are. Figures and commands are of the commits that they na
 
 - [Design decisions](design/README.md), each with the options that were tried.
 - [Bugs](bugs/README.md), by area and cause.
+- [Status](status.md): the latest figure for each mark.
