@@ -50,10 +50,8 @@ def counts(client):
     return [client.table(name).read([0])[0].item() for name in ("ads", "trial")]
 
 
-@pytest.mark.parametrize(
-    ("reads", "steps"),
-    [("frozen", 0), ("frozen", 1), ("in no optimizer", 0), ("in no optimizer", 1), ("detached", 1)],
-)
+@pytest.mark.parametrize("reads", ["frozen", "in no optimizer", "detached"])
+@pytest.mark.parametrize("steps", [0, 1])
 def test_a_roll_back_spares_a_table_that_the_job_only_reads(client, tmp_path, reads, steps):
     train_production(client)
     with embank.connect(client.address) as attempt:
@@ -148,18 +146,32 @@ def test_nor_does_a_load_of_the_experiments_state_dict_overwrite_it(client, tmp_
     assert counts(client) == [3, 0]
 
 
-def test_before_the_first_step_every_table_that_is_not_frozen_counts_as_the_jobs_own(client, tmp_path):
-    train_production(client)
+def test_a_save_from_before_the_first_step_brings_back_the_new_tables_of_its_optimizer(client, tmp_path):
     with embank.connect(client.address) as attempt:
-        save(tmp_path, state := {"model": Experiment(attempt, reads="detached")})
-        train_production(client)
-        resume(tmp_path, state, tables="roll back")
-        assert counts(attempt) == [1, 0]
+        save(tmp_path, {"model": (model := Experiment(attempt, reads="and trains"))})
+        model.step()
+    with embank.connect(client.address) as attempt:
+        resume(tmp_path, {"model": Experiment(attempt, reads="and trains")}, tables="roll back")
+        assert counts(attempt) == [0, 0]
 
 
-def test_an_evaluator_loads_earlier_rows_into_its_frozen_model(client):
+def test_a_frozen_model_with_no_optimizer_overwrites_trained_rows_only_once_it_is_unfrozen(client):
     train_production(client)
+    state = {"ads.weight": torch.full((10, 1), 7.0)}
     with embank.connect(client.address) as evaluator:
         model = nn.ModuleDict({"ads": nn.Embedding(len(IDS), 1)}).requires_grad_(False)
-        convert(model, evaluator, if_exists="keep").load_state_dict({"ads.weight": torch.full((10, 1), 7.0)})
+        convert(model, evaluator, if_exists="keep")
+        with pytest.raises(RowsMismatch, match="'ads' frozen"):
+            model.load_state_dict(state)
+        assert client.table("ads").read(IDS)[0].tolist() == [[1]] * 10
+        model.requires_grad_(True).load_state_dict(state)
     assert client.table("ads").read(IDS)[0].tolist() == [[7]] * 10
+
+
+def test_an_evaluator_loads_one_state_after_another_into_a_frozen_table_that_nobody_trains(client):
+    for value in 7.0, 8.0:
+        with embank.connect(client.address) as evaluator:
+            model = nn.ModuleDict({"ads": nn.Embedding(len(IDS), 1)}).requires_grad_(False)
+            convert(model, evaluator, if_exists="keep")
+            model.load_state_dict({"ads.weight": torch.full((10, 1), value)})
+        assert client.table("ads").read(IDS)[0].tolist() == [[value]] * 10

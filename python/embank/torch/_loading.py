@@ -239,13 +239,17 @@ def _check_rows(bank: Bank, rows: Tensor) -> None:
 def _refuse_if_anothers(bank: Bank) -> None:
     """A job may destroy only what it trains."""
     [table] = bank.tables
-    is_only_read = bank.trainer and not (bank.weight().requires_grad or record_of(table).is_own)
-    if is_only_read and not bank.saved.was_trainable and not is_untrained(table, *moments_of([table])):
+    is_only_read = not (bank.weight().requires_grad or record_of(table).is_own or bank.saved.was_trainable)
+    if is_only_read and not _is_untrained(table):
         raise RowsMismatch(
             f"this job keeps the table {table.name!r} frozen, and loading other rows into it would destroy "
             "another's training. Leave its key out, or call restore_tables with `trains` first. To overwrite "
-            "it even so, load before you freeze it, or before you make the optimizer."
+            "it even so, load before you freeze it."
         )
+
+
+def _is_untrained(table: Table) -> bool:
+    return is_untrained(table.client, table.name, *moments_of([table]))
 
 
 def _require_awaited(bank: Bank) -> None:
@@ -358,7 +362,7 @@ def _write_rows(bank: Bank, rows: Tensor | None) -> None:
     if table._load(partial(_differences, bank, rows), trains=trains):
         record_of(table).named.clear()
         record_of(table).is_own = bank.saved.was_loaded = True
-        bank.saved.has_stale_state |= not (bank.saved.state or is_untrained(table, *moments_of([table])))
+        bank.saved.has_stale_state |= not (bank.saved.state or _is_untrained(table))
 
 
 def _reopen_if_replaced(bank: Bank) -> bool:

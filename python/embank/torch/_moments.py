@@ -83,11 +83,11 @@ def is_trained_on(table: Table, saved: str) -> bool:
     return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
 
 
-def is_untrained(table: Table, now: str) -> bool:
+def is_untrained(client: Client, name: str, now: str) -> bool:
     """Whether no row has taken a step. Those from before the table counted its steps count too."""
     if now == UNKNOWN or _migration.is_old(now) or (moment := Moment.parse(now)).steps:
         return False
-    return not (moment.updates and table.client._connect().is_trained(table.name))
+    return not (moment.updates and client._connect().is_trained(name))
 
 
 def describe(moment: str) -> str:

@@ -11,7 +11,7 @@ from embank import Client, Moment
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch, is_accepting
-from embank.torch._moments import UNKNOWN, record_of
+from embank.torch._moments import UNKNOWN, is_untrained, record_of
 from embank.torch._ranks import Ranks
 
 _NOTES = "; notes "
@@ -26,7 +26,7 @@ class Notes:
     """The moments that state dicts had named since the last step, as Lightning's do before the drain."""
     trained: list[str]
     to_be_trained: list[str]
-    """Those of optimizers that had yet to take a step."""
+    """Those that nobody had trained, and whose optimizer had yet to take a step."""
     cluster: int | None
 
     @staticmethod
@@ -41,11 +41,13 @@ class Notes:
             for table in bank.tables
             if record_of(table).is_own is None and (bank.trainer or not moments[table.name].updates)
         )
+        names, client = on_any_rank(to_be_trained, ranks), tables[0].client
+        untrained = ranks.on_first(lambda: [it for it in names if is_untrained(client, it, str(moments[it]))])
         return Notes(
             {name: str(moments[name]) for name in on_any_rank((it.name for it in tables), ranks)},
             on_any_rank((it for table in tables for it in record_of(table).named - {UNKNOWN}), ranks),
             on_any_rank(trained_here(banks), ranks),
-            on_any_rank(to_be_trained, ranks),
+            untrained or [],
             cluster,
         )
 

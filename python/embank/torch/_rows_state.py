@@ -160,7 +160,7 @@ class RowsState:
             elif table in self._awaited and not self._is_known_to_fit(table):
                 kind, moment = self._awaited[table]
             else:
-                is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table, moment)
+                is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table.client, table.name, moment)
                 kind = _UNTRAINED if is_blank else _TRAINED
             labels.append(f"{table.name} {kind} {moment}")
         return labels
@@ -212,7 +212,7 @@ class RowsState:
 
         def fits(table: Table, now: str) -> bool:
             kind, saved = self._awaited[table]
-            if kind == _UNTRAINED and is_untrained(table, now):
+            if kind == _UNTRAINED and is_untrained(table.client, table.name, now):
                 return True
             return is_trained_on(table, saved) if visit and visit.may_be_ahead else is_at(table, saved, now)
 
