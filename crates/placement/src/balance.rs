@@ -1,10 +1,11 @@
-//! What can wait: drains, slow disks, and spreading copies and primaries evenly.
+//! What can wait: drains, trials of servers that were slow, and spreading copies and primaries evenly.
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
 //! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 
@@ -12,7 +13,6 @@ use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
-use crate::slow_disks::SlowDisk;
 
 /// How many copies a server sends or takes at once before planned moves wait.
 const COPIES_AT_ONCE: usize = 2;
@@ -85,6 +85,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
         recall_retiring_replica(map, monitor, shard);
     }
     FreeSpace::of(map, monitor).review(map);
+    hand_over_drained(map, monitor);
     while let Some((shard, learner)) = next_move(map, monitor) {
         map.shards[shard.0 as usize].learner = Some(learner);
     }
@@ -101,6 +102,26 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
     }
 }
 
+/// A drained server first stops leading, so that its copies are made from the side that stays. It may be drained
+/// because its link is bad.
+fn hand_over_drained(map: &mut ClusterMap, monitor: &Monitor) {
+    planted!(Bug::CopiesFromDrainedServer, return);
+    let is_due = |&(_, pair, backup): &(ShardId, Pair, Member)| {
+        map.servers[&pair.primary.server].drained && may_lead(map, monitor, backup)
+    };
+    for (shard, pair, backup) in Vec::from_iter(stable_shards(map, monitor).filter(is_due)) {
+        map.shards[shard.0 as usize].switch(backup, Some(pair.primary));
+    }
+}
+
+/// Whether a backup is one that a shard may be handed to by choice.
+fn may_lead(map: &ClusterMap, monitor: &Monitor, backup: Member) -> bool {
+    monitor.is_steady(backup)
+        && monitor.dial(backup) == Dial::Reached
+        && !monitor.is_distrusted(backup)
+        && !map.servers[&backup.server].drained
+}
+
 fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
     let (Some(pair), Some(learner)) = (placement.active, placement.learner) else { return };
@@ -115,8 +136,12 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
         || map.servers[&member.server].drained
         || monitor.is_unfit(member)
         || monitor.is_link_broken(pair.primary, member)
+        || (monitor.is_slow(member) && !is_last_resort(map, monitor, shard, learner))
     {
         return map.shards[shard.0 as usize].drop_learner();
+    }
+    if monitor.is_on_trial(member) && !is_awaited {
+        return;
     }
     let placement = &mut map.shards[shard.0 as usize];
     let needed = if is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp };
@@ -132,6 +157,29 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     } else {
         placement.learner = Some(Learner { is_awaited: true, ..learner });
     }
+}
+
+/// Whether the move has to be made, and only slow servers could take it.
+fn is_last_resort(map: &ClusterMap, monitor: &Monitor, shard: ShardId, learner: Learner) -> bool {
+    let placement = map.placement(shard);
+    if !placement.lacks_room && !map.servers.get(&learner.replaces).is_some_and(|entry| entry.drained) {
+        return false;
+    }
+    let space = FreeSpace::of(map, monitor);
+    let stays = placement.members().find(|holder| holder.server != learner.replaces);
+    let is_better = |other: Member| {
+        !monitor.is_slow(other)
+            && !map.names(shard, other.server)
+            && is_target(map, monitor, other)
+            && stays.is_some_and(|stays| map.are_apart(other.server, stays.server))
+            && space.has_room(map, shard, other)
+    };
+    !monitor.reports().map(|report| report.member).any(is_better)
+}
+
+/// Whether a server may be given a copy that could wait.
+fn is_target(map: &ClusterMap, monitor: &Monitor, member: Member) -> bool {
+    monitor.is_steady(member) && !map.servers[&member.server].drained
 }
 
 /// A former holder that returns before its successor has the rows needs only the log that it
@@ -151,28 +199,30 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
             && !monitor.is_unfit(member)
+            && !monitor.is_distrusted(member)
             && !monitor.is_link_broken(pair.primary, member)
     });
     map.shards[shard.0 as usize].learner = retiring.map(|member| Learner::new(member, backup.server));
 }
 
-/// The move that helps most: from a backup that has no room for the rows, off a drained server, off a slow disk,
+/// The move that helps most: from a backup that has no room for the rows, off a drained server,
 /// or from a fuller server to an emptier one.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
-    targets.retain(|&member| monitor.is_steady(member) && !is_drained(member) && is_free(member));
-    targets.sort_by_key(|&member| {
-        (monitor.dial(member), monitor.is_avoided(member), load.copies(member.server))
-    });
+    targets.retain(|&member| is_target(map, monitor, member) && is_free(member));
+    targets
+        .sort_by_key(|&member| (monitor.dial(member), monitor.is_slow(member), load.copies(member.server)));
 
     let target_for = |shard, leaves: Member, stays: Member| {
         let fits = |target: &Member| {
             *target != leaves
                 && map.are_apart(target.server, stays.server)
                 && space.has_room(map, shard, *target)
+                && (!monitor.is_slow(*target)
+                    || is_last_resort(map, monitor, shard, Learner::new(*target, leaves.server)))
         };
         targets.iter().copied().find(fits)
     };
@@ -190,17 +240,11 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         for (leaves, stays) in [(backup, pair.primary), (pair.primary, backup)] {
             let Some(member) = target_for(shard, leaves, stays) else { continue };
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
-            let is_slow = monitor.slow_disk(leaves) == Some(SlowDisk::Relieved);
-            let is_welcome = monitor.dial(member) == Dial::Reached && !monitor.is_avoided(member);
-            if is_drained(leaves) || ((is_slow || gain >= 2) && is_welcome) {
+            if is_drained(leaves) || (gain >= 2 && monitor.dial(member) == Dial::Reached) {
                 let learner = Learner::new(member, leaves.server);
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
-                moves.push((
-                    (is_drained(leaves), is_slow, gain, leaves == backup, primaries),
-                    shard,
-                    learner,
-                ));
+                moves.push(((is_drained(leaves), gain, leaves == backup, primaries), shard, learner));
             }
         }
     }
@@ -213,10 +257,7 @@ fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, P
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
     for (shard, pair, backup) in stable_shards(map, monitor) {
-        if monitor.is_steady(backup)
-            && monitor.dial(backup) == Dial::Reached
-            && !map.servers[&backup.server].drained
-        {
+        if may_lead(map, monitor, backup) {
             edges.entry(pair.primary.server).or_default().push((shard, pair, backup.server));
         }
     }

@@ -25,7 +25,7 @@ use crate::marks::Mark;
 use crate::monitor::{Dial, Monitor};
 use crate::planted_bugs::create_cluster;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, SomeTables};
-use crate::slow_disks::SlowDisk;
+use crate::slow_servers::Standing;
 use crate::spare_copies::SpareCopies;
 use crate::{balance, cold_starts, lost_epochs, repair};
 
@@ -539,10 +539,14 @@ impl Coordinator {
         map.placements().filter_map(declining).collect()
     }
 
-    /// The running servers whose disks hold up training or lately did, and what is done about each.
-    pub fn slow_disks(&self) -> Vec<(ServerId, SlowDisk)> {
-        let of = |report: &Report| Some((report.member.server, self.monitor.slow_disk(report.member)?));
-        self.monitor.reports().filter_map(of).collect()
+    /// The servers that hold up training or lately did, and what is done about each.
+    pub fn slow_servers(&self) -> Vec<(ServerId, Standing)> {
+        self.map.servers.keys().filter_map(|&server| Some((server, self.monitor.standing(server)?))).collect()
+    }
+
+    /// For how long logs have waited for `server` beyond their usual waits, since this coordinator started.
+    pub fn held_up_by(&self, server: ServerId) -> Duration {
+        self.monitor.held_up(server)
     }
 
     /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.

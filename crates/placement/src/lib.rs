@@ -17,6 +17,7 @@ pub mod eligibility;
 mod free_space;
 mod init;
 mod intents;
+mod lateness;
 mod lineage;
 mod lost_epochs;
 mod map;
@@ -29,7 +30,7 @@ mod repair;
 mod report;
 mod reporter;
 mod server_maps;
-mod slow_disks;
+mod slow_servers;
 mod spare_copies;
 mod twins;
 
@@ -43,7 +44,7 @@ pub use map::{
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use marks::{Mark, Marks};
-pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space};
+pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space, Waits};
 pub use reporter::{MapSaves, Reporter};
-pub use slow_disks::SlowDisk;
+pub use slow_servers::{Culprit, Standing};
 pub use twins::Twin;

@@ -8,11 +8,12 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
+use crate::lateness::Sample;
 use crate::map::{ClusterMap, Contact, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
 use crate::marks::{Mark, Marks};
 use crate::reachability::EXCUSED_TIMEOUTS;
-use crate::report::{FollowerStatus, ReplicaReport, Report};
-use crate::slow_disks::{SlowDisk, SlowDisks};
+use crate::report::{FollowerStatus, ReplicaReport, Report, RowsHeld};
+use crate::slow_servers::{SlowServers, Standing};
 
 const MAX_RETIRED: usize = 256;
 
@@ -51,7 +52,7 @@ pub(crate) struct Monitor {
     marks: Marks,
     /// And what holders last reported before they restarted. A leader that is younger than we are has not heard that.
     last_words: Marks,
-    slow_disks: SlowDisks,
+    slow_servers: SlowServers,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
     /// When another coordinator was last the leader.
@@ -88,6 +89,8 @@ struct LastReport {
     disk_stalled: bool,
     /// Whether any of its logs has been waiting on a full disk.
     waits_for_room: bool,
+    /// Whether it sends rows to another server, or any of its own are not ready.
+    is_copying: bool,
 }
 
 impl Monitor {
@@ -102,7 +105,7 @@ impl Monitor {
             known_committed,
             marks: Marks::default(),
             last_words: Marks::default(),
-            slow_disks: SlowDisks::new(timeout),
+            slow_servers: SlowServers::new(timeout, now),
             listening_since: now,
             stood_by: now,
             suspected: now,
@@ -151,6 +154,7 @@ impl Monitor {
                 active.is_some_and(|pair| mark.is_from(pair))
             };
             self.last_words.add(&Vec::from_iter(marks.filter(held)));
+            self.slow_servers.handle_restart(holder.server);
         }
         let dial = previous.map_or(Dial::Untried, |heard| heard.dial);
         let pinged = previous.map(|heard| heard.pinged).unwrap_or_default();
@@ -168,7 +172,11 @@ impl Monitor {
             self.note_complaints(map, report.member, replica);
         }
         self.handle_marks(&report.marks);
-        self.slow_disks.handle_report(self.now, &report);
+        let is_copying = report.replicas.iter().any(|replica| {
+            let learner_is_behind = replica.learner.is_some_and(|(_, it)| it == FollowerStatus::Behind);
+            replica.rows != RowsHeld::Ready || replica.rebuild.is_some() || learner_is_behind
+        });
+        self.note_waits(map, &report, is_copying);
         // A log that waits for room is on a full disk, which has its own rule.
         let disk_stalled = !report.disk_full && report.replicas.iter().any(|replica| replica.disk_stalled);
         let waits_for_room =
@@ -186,6 +194,7 @@ impl Monitor {
                 had_disk_space,
                 disk_stalled,
                 waits_for_room,
+                is_copying,
             },
         );
     }
@@ -240,6 +249,48 @@ impl Monitor {
             if state == FollowerStatus::Stalled && self.report(follower).is_some_and(|it| !it.disk_full) {
                 self.broken_links.insert((primary.min(follower), primary.max(follower)), self.now);
             }
+        }
+    }
+
+    /// Passes on how the replicas have waited since their server's last report.
+    fn note_waits(&mut self, map: &ClusterMap, report: &Report, is_copying: bool) {
+        let me = report.member;
+        let Some(last) = self.servers.get(&me.server).filter(|it| it.report.member == me) else { return };
+        let mut samples = Vec::new();
+        for after in &report.replicas {
+            let Some(before) = last.report.replica(after.shard) else { continue };
+            let pair = map.placement(after.shard).newest();
+            let leads = pair.filter(|it| it.primary == me && [before.epoch, after.epoch] == [it.epoch; 2]);
+            let backup = leads.and_then(|pair| pair.backup);
+            let [old_learner, learner] = [before, after].map(|it| it.learner.map(|(member, _)| member));
+            let learner = learner.filter(|_| leads.is_some() && learner == old_learner);
+            for (awaited, before, after) in [
+                (Some(me), before.disk_waits, after.disk_waits),
+                (backup, before.backup_waits, after.backup_waits),
+                (learner, before.learner_waits, after.learner_waits),
+            ] {
+                let Some(awaited) = awaited else { continue };
+                let heard = self.servers.get(&awaited.server).filter(|it| it.report.member == awaited);
+                // A full disk and a silent server have rules of their own.
+                let Some(heard) = heard.filter(|it| !it.report.disk_full && !report.disk_full) else {
+                    continue;
+                };
+                if !self.is_silent_for(awaited.server, self.timeout) && !self.has_crashed(heard) {
+                    let is_copying = is_copying || heard.is_copying;
+                    samples.push(Sample {
+                        waiter: me.server,
+                        awaited: awaited.server,
+                        before,
+                        after,
+                        is_copying,
+                    });
+                }
+            }
+        }
+        samples.into_iter().for_each(|sample| self.slow_servers.add(sample));
+        if self.slow_servers.is_due(self.now) {
+            let in_service = map.servers.values().filter(|it| it.state == ServerState::Up && !it.drained);
+            self.slow_servers.judge(self.now, in_service.count());
         }
     }
 
@@ -369,8 +420,7 @@ impl Monitor {
     }
 
     pub fn replica(&self, member: Member, shard: ShardId) -> Option<&ReplicaReport> {
-        let replicas = &self.report(member)?.replicas;
-        Some(&replicas[replicas.binary_search_by_key(&shard, |replica| replica.shard).ok()?])
+        self.report(member)?.replica(shard)
     }
 
     /// The latest position of `shard` that is known to be committed.
@@ -441,13 +491,27 @@ impl Monitor {
         self.is_unhealthy(member) || self.report(member).is_some_and(|report| report.disk_full)
     }
 
-    pub fn slow_disk(&self, member: Member) -> Option<SlowDisk> {
-        self.slow_disks.verdict(self.now, member)
+    pub fn standing(&self, server: ServerId) -> Option<Standing> {
+        self.slow_servers.standing(self.now, server)
     }
 
-    /// Whether any other server is a better home for a shard, because this one's disk is slow or lately was.
-    pub fn is_avoided(&self, member: Member) -> bool {
-        matches!(self.slow_disk(member), Some(SlowDisk::Relieved | SlowDisk::Avoided(_)))
+    pub fn held_up(&self, server: ServerId) -> Duration {
+        self.slow_servers.held_up(server)
+    }
+
+    /// Whether it is so much slower than its peers that any of them is a better home for a shard.
+    pub fn is_slow(&self, member: Member) -> bool {
+        matches!(self.standing(member.server), Some(Standing::Relieved(..)))
+    }
+
+    /// Whether it was slow, and has yet to show that it no longer is.
+    pub fn is_on_trial(&self, member: Member) -> bool {
+        self.standing(member.server) == Some(Standing::OnTrial)
+    }
+
+    /// Whether it is either of those.
+    pub fn is_distrusted(&self, member: Member) -> bool {
+        self.is_slow(member) || self.is_on_trial(member)
     }
 
     /// Whether it has been well for long enough to be given work that could wait.

@@ -1,6 +1,6 @@
 //! What cannot wait: activating a formed epoch, and replacing a member that has failed.
 //!
-//! Failover, restart, a wiped disk, a one-way partition and SIGTERM are all one case here: the
+//! Failover, restart, a wiped disk, a one-way partition, a slow server and SIGTERM are all one case here: the
 //! shard's pair is in trouble, so every possible pair is given a cost and the cheapest is proposed.
 
 use embank_rows::ShardId;
@@ -61,7 +61,8 @@ fn least_rows(monitor: &Monitor, shard: ShardId, pair: Pair) -> Option<RowsHeld>
 }
 
 fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair) -> bool {
-    if pair.members().any(|member| monitor.is_overdue(map, member)) {
+    // A slow server's reports may be as late as all else that it sends.
+    if pair.members().any(|member| monitor.is_overdue(map, member) && !monitor.is_slow(member)) {
         return false;
     }
     // Only disks are left, and any server may have a mark which shows that they are old.
@@ -83,6 +84,7 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair)
         return false;
     }
     pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
+        || pair.members().any(|member| monitor.is_slow(member))
         || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
         || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
@@ -113,17 +115,21 @@ struct Cost {
     full_disks: usize,
     no_backup: bool,
     primary_loading: bool,
+    /// Rows would be copied from the slow side.
+    primary_slow: bool,
     /// A server that failed with several partners is probably the one at fault.
     broken_links: usize,
     /// It may be switched off at any moment, which outweighs any data that it still has.
     backup_drained: bool,
+    /// Its rows stay until another has them, so training need not wait for it meanwhile.
+    backup_slow: bool,
+    /// A server that was emptied because it was slow would otherwise win by its load, or by its old rows.
+    backup_on_trial: bool,
     backup_needs: Needs,
     moves_primary: bool,
     moves_backup: bool,
     /// It has only just joined. That counts for little, or a holder that restarts would lose its place.
     backup_untried: bool,
-    /// A server that was emptied because of its slow disk would otherwise win by its load.
-    backup_avoided: bool,
     backup_load: usize,
     /// Servers that share a machine share its link, and a rebuild is heavy on that.
     backup_machine_load: usize,
@@ -147,17 +153,11 @@ fn cheapest_pair(
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
     let is_full = |member| monitor.report(member).is_some_and(|report| report.disk_full);
-    // Its copy is about to go, and the shard would wait for many slow syncs while it opens another.
-    let is_deleting_slowly = |member| {
-        let placement = map.placement(shard);
-        monitor.is_avoided(member) && placement.fully_replicated && placement.members().all(|it| it != member)
-    };
     let cost = |primary: Member, backup: Option<Member>| {
         let log = monitor.replica(primary, shard);
         let rows = log.map_or(RowsHeld::Ready, |report| report.rows);
         let base = log.map(|report| report.base).unwrap_or_default();
-        let has_useful_copy = |&it: &Member| rows != RowsHeld::Ready || !is_deleting_slowly(it);
-        let copy = backup.filter(has_useful_copy).and_then(|backup| monitor.replica(backup, shard));
+        let copy = backup.and_then(|backup| monitor.replica(backup, shard));
         let backup_needs = match copy.filter(|copy| copy.tip >= base && copy.tip.index.0 > 0) {
             Some(copy) if copy.rows == RowsHeld::Missing => Needs::Rows,
             Some(copy) if log.is_none_or(|log| map.has_rows_for(copy, log)) => Needs::Log,
@@ -191,14 +191,17 @@ fn cheapest_pair(
             full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
+            primary_slow: monitor.is_slow(primary),
             broken_links: monitor.broken_links_of(primary)
                 + backup.map_or(0, |backup| monitor.broken_links_of(backup)),
+            backup_slow: backup.is_some_and(|backup| monitor.is_slow(backup)),
+            backup_on_trial: backup
+                .is_some_and(|it| monitor.is_on_trial(it) && !current.members().any(|held| held == it)),
             backup_needs,
             backup_drained: backup.is_some_and(|backup| map.servers[&backup.server].drained),
             moves_primary: primary != current.primary,
             moves_backup: backup != current.backup,
             backup_untried: backup.is_some_and(|backup| monitor.dial(backup) == Dial::Untried),
-            backup_avoided: backup.is_some_and(|backup| monitor.is_avoided(backup)),
             backup_load: backup.map_or(0, |backup| load.copies(backup.server)),
             backup_machine_load: backup.map_or(0, |backup| load.on_machine(backup.server)),
         })

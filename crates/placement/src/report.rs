@@ -101,6 +101,23 @@ pub struct ReplicaReport {
     pub former: Option<Position>,
     /// From a primary: the tables of that catalog whose `min_count` some host may still be ignoring.
     pub notices: SomeTables,
+    /// How its log has waited for its own disk.
+    pub disk_waits: Waits,
+    /// From a primary: how it has waited for its backup, in this epoch.
+    pub backup_waits: Waits,
+    /// From a primary: the same for its learner.
+    pub learner_waits: Waits,
+}
+
+/// A log's waits for one disk or follower to save entries, or to answer at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// How many have ended.
+    pub count: u64,
+    /// How long those took together.
+    pub total_us: u64,
+    /// How long the one that has not ended has taken so far.
+    pub open_us: u64,
 }
 
 /// A set of tables that may have too many: those whose ids are a multiple of 64 apart are one to it.
@@ -151,6 +168,13 @@ pub struct HeartbeatAck {
     pub coordinator: CoordinatorId,
     /// It has lately reached the store that holds the map.
     pub reaches_store: bool,
+}
+
+impl Report {
+    /// Its replica of `shard`. They must be in order, as the coordinator keeps them.
+    pub(crate) fn replica(&self, shard: ShardId) -> Option<&ReplicaReport> {
+        Some(&self.replicas[self.replicas.binary_search_by_key(&shard, |replica| replica.shard).ok()?])
+    }
 }
 
 impl ReplicaReport {

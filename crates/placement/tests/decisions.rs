@@ -5,9 +5,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use embank_placement::{
-    Change, ClusterMap, ClusterSettings, ColdStart, Contact, Coordinator, CoordinatorId, FollowerStatus,
-    Incarnation, MAX_MAP_BYTES, Member, Pair, Position, ReplicaReport, Report, Reporter, RowsHeld,
-    ServerState, SlowDisk, Space, Twin,
+    Change, ClusterMap, ClusterSettings, ColdStart, Contact, Coordinator, CoordinatorId, Culprit,
+    FollowerStatus, Incarnation, MAX_MAP_BYTES, Member, Pair, Position, ReplicaReport, Report, Reporter,
+    RowsHeld, ServerState, Space, Standing, Twin, Waits,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
@@ -23,6 +23,8 @@ struct Cluster {
     learners: usize,
     /// The servers whose syncs are always late.
     slow: BTreeSet<u32>,
+    /// All waits so far for each server's disk.
+    waits: BTreeMap<u32, Waits>,
     /// Those whose logs have waited for the disk for too long.
     stalled: BTreeSet<u32>,
     /// What is free on the disks that are not ample.
@@ -56,6 +58,7 @@ impl Cluster {
             now: Time(0),
             learners: 0,
             slow: BTreeSet::new(),
+            waits: BTreeMap::new(),
             stalled: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
@@ -74,6 +77,18 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.now = self.now + Duration::from_millis(100);
+        for server in self.servers.keys() {
+            let waits = self.waits.entry(*server).or_default();
+            *waits = match (self.slow.contains(server), waits.open_us + 100_000) {
+                (true, open_us @ ..1_000_000) => Waits { open_us, ..*waits },
+                (true, us) => Waits { count: waits.count + 1, total_us: waits.total_us + us, open_us: 0 },
+                (false, _) => Waits {
+                    count: waits.count + 1,
+                    total_us: waits.total_us + waits.open_us + 1000,
+                    open_us: 0,
+                },
+            };
+        }
         let reports: Vec<Report> = self.servers.keys().map(|&server| self.report(server)).collect();
         reports.into_iter().for_each(|report| self.coordinator.handle_report(self.now, report));
         for server in self.servers.keys() {
@@ -92,6 +107,9 @@ impl Cluster {
         let replicas = held.map(|(shard, placement)| {
             let (epoch, leads) = (placement.epoch(), self.map().primary(shard) == Some(ServerId(server)));
             let tip = Position { epoch, index: LogIndex(epoch.0) };
+            let waits_for = |it: Option<Member>| {
+                it.and_then(|it| self.waits.get(&it.server.0).copied()).unwrap_or_default()
+            };
             let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
                 shard,
@@ -108,6 +126,9 @@ impl Cluster {
                 ran_at: self.now,
                 catalog: self.map().catalog.revision,
                 sync_wait: Duration::from_secs(self.slow.contains(&server).into()),
+                disk_waits: waits_for(Some(member(server))),
+                backup_waits: waits_for(placement.newest().and_then(|pair| pair.backup).filter(|_| leads)),
+                learner_waits: waits_for(placement.learner.map(|it| it.member).filter(|_| leads)),
                 backup: leads.then_some(FollowerStatus::CaughtUp),
                 learner: placement.learner.filter(|_| leads).map(|it| {
                     (it.member, if it.is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp })
@@ -151,6 +172,10 @@ impl Cluster {
 
     fn copies_on(&self, server: u32) -> usize {
         self.map().placements().filter(|(shard, _)| self.map().names(*shard, ServerId(server))).count()
+    }
+
+    fn is_only_relieved(&self, server: u32) -> bool {
+        matches!(self.coordinator.slow_servers()[..], [(it, Standing::Relieved(Culprit::Disk, _))] if it.0 == server)
     }
 
     fn assert_apart(&self) {
@@ -287,22 +312,22 @@ fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
 }
 
 #[test]
-fn a_slow_disk_is_emptied_by_planned_moves_and_gets_its_share_back_once_it_recovers() {
+fn a_slow_disk_is_emptied_and_gets_its_share_back_once_it_recovers() {
     let mut cluster = Cluster::new(10, 5, 1);
     cluster.slow.insert(0);
     cluster.run(15);
-    assert_eq!(cluster.coordinator.slow_disks(), [(ServerId(0), SlowDisk::Relieved)]);
-    assert_eq!((cluster.copies_on(0), cluster.learners), (0, 4));
+    assert!(cluster.is_only_relieved(0));
+    assert!(cluster.copies_on(0) == 0 && cluster.map().is_redundant());
 
     // Not even a failover picks it, though it is the emptiest.
     cluster.servers.remove(&4);
     cluster.run(15);
-    assert!(matches!(cluster.coordinator.slow_disks()[..], [(ServerId(0), SlowDisk::Avoided(_))]));
+    assert!(cluster.is_only_relieved(0));
     assert!(cluster.copies_on(0) == 0 && cluster.map().is_redundant());
 
     cluster.slow.clear();
     cluster.run(20);
-    assert_eq!((cluster.spread(2), cluster.coordinator.slow_disks()), ((5, 5), vec![]));
+    assert_eq!((cluster.spread(2), cluster.coordinator.slow_servers()), ((5, 5), vec![]));
 }
 
 #[test]
@@ -331,8 +356,8 @@ fn a_disk_that_stays_slow_is_tried_more_and_more_seldom() {
         });
         in_use.count()
     };
-    assert!(seconds_in_use(1000) < 80);
-    assert!((5..25).contains(&seconds_in_use(1200)));
+    assert!(seconds_in_use(1000) < 20);
+    assert!((1..5).contains(&seconds_in_use(2400)));
 }
 
 #[test]
@@ -347,25 +372,34 @@ fn a_server_that_was_slow_still_takes_the_shards_that_have_nowhere_else_to_go() 
 }
 
 #[test]
-fn no_shard_moves_for_a_disk_that_is_slow_now_and_then_or_for_half_of_the_disks_or_without_room() {
+fn no_shard_is_copied_for_a_disk_that_is_slow_now_and_then_or_for_half_of_the_disks_or_without_room() {
     let mut cluster = Cluster::new(8, 4, 1);
     for _ in 0..10 {
         cluster.slow.insert(0);
-        cluster.run(7);
+        cluster.run(2);
         cluster.slow.clear();
-        cluster.run(7);
+        cluster.run(40);
     }
-    assert_eq!(cluster.coordinator.slow_disks(), []);
+    assert_eq!(cluster.coordinator.slow_servers(), []);
 
     cluster.slow.extend([0, 1]);
     cluster.run(30);
-    assert_eq!(cluster.coordinator.slow_disks(), [0, 1].map(|server| (ServerId(server), SlowDisk::Common)));
+    assert_eq!(
+        cluster.coordinator.slow_servers(),
+        [0, 1].map(|it| (ServerId(it), Standing::Kept(Culprit::Disk)))
+    );
+    assert!(cluster.map().shards.iter().all(|placement| placement.epoch().0 == 1));
 
     cluster.disk_bytes.extend([1, 2, 3].map(|server| (server, SHARD_BYTES)));
     cluster.slow.remove(&1);
     cluster.run(30);
-    assert_eq!(cluster.coordinator.slow_disks(), [(ServerId(0), SlowDisk::Relieved)]);
-    assert!(cluster.map().shards.iter().all(|placement| placement.epoch().0 == 1) && cluster.learners == 0);
+    assert!(cluster.is_only_relieved(0));
+    assert_eq!(
+        (cluster.copies_on(0), cluster.spread(1).0, cluster.learners),
+        (4, 0, 0),
+        "it only stops leading"
+    );
+    assert!(cluster.map().is_redundant());
 }
 
 #[test]

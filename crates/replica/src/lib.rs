@@ -40,6 +40,7 @@ mod short_ids;
 mod state;
 mod sweeper;
 mod timing;
+mod waits;
 mod watermarks;
 mod whole_rows;
 mod writes;
@@ -355,7 +356,10 @@ impl Replica {
         (core.now, core.wake) = (now, now + core.settings.heartbeat());
         let mut unneeded = core.log.tip();
         match &mut self.role {
-            Role::Idle => core.apply(),
+            Role::Idle => {
+                core.log.disk_waits.note(now, false, core.log.saved);
+                core.apply();
+            }
             Role::Follower(follower) => {
                 core.flush();
                 if follower.yields_to_disk(core) {
@@ -431,6 +435,10 @@ impl Replica {
             Role::Primary(_, service) => service.catalog_in_force(&self.core),
             _ => Default::default(),
         };
+        let [backup_waits, learner_waits] = match &self.role {
+            Role::Primary(primary, _) => primary.follower_waits(*now),
+            _ => Default::default(),
+        };
         ReplicaReport {
             shard: self.core.out.shard,
             epoch: self.epoch,
@@ -449,6 +457,9 @@ impl Replica {
             sync_wait: *now - log.syncing_since().unwrap_or(*now),
             catalog,
             notices,
+            disk_waits: log.disk_waits.waits(*now),
+            backup_waits,
+            learner_waits,
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -12,6 +12,7 @@ use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::interface::{Outbox, ReplicaConfig};
 use crate::outline::LogOutline;
+use crate::waits::WaitTimer;
 
 /// With durability "memory": how often the log is synced all the same.
 const LAZY_SYNC: Duration = Duration::from_millis(200);
@@ -32,6 +33,7 @@ pub(crate) struct Log {
     pub anchor: LogIndex,
     /// The bytes appended since the process started.
     pub appended_bytes: u64,
+    pub disk_waits: WaitTimer,
     /// Consecutive, and ending at the tip.
     recent: VecDeque<Record>,
     recent_bytes: usize,
@@ -66,6 +68,7 @@ impl Log {
             committed: found.committed,
             anchor: base.index,
             appended_bytes: 0,
+            disk_waits: WaitTimer::default(),
             recent: VecDeque::new(),
             recent_bytes: 0,
             unwritten: 0,
@@ -128,6 +131,7 @@ impl Log {
             self.syncs.push_back(self.last_sync);
             out.disk(Command::Sync { ticket: self.appended_bytes });
         }
+        self.disk_waits.note(now, self.saved < self.tip(), self.saved);
     }
 
     pub fn handle_synced(&mut self, ticket: u64) {

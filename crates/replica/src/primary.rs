@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld};
+use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld, Waits};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
@@ -258,6 +258,12 @@ impl Primary {
     /// What the backup has to do before it could take over at once, if anything.
     pub fn rebuild(&self) -> Option<Rebuild> {
         self.backup.as_ref()?.estimator.latest
+    }
+
+    /// How it has waited for the backup and for the learner.
+    pub fn follower_waits(&self, now: Time) -> [Waits; 2] {
+        [&self.backup, &self.learner]
+            .map(|it| it.as_ref().map(|it| it.wait_timer.waits(now)).unwrap_or_default())
     }
 
     /// What to tell the coordinators about the backup and the learner.

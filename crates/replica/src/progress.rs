@@ -13,6 +13,7 @@ use crate::lag::Lag;
 use crate::log::{LogCursor, record_bytes};
 use crate::message::Headroom;
 use crate::message::{Ack, Append, LeaseStamp, LogProbe, Message};
+use crate::waits::WaitTimer;
 use crate::{Core, DISK_TIMEOUTS};
 
 /// The follower may get the new map a moment after us, so the first probes come quickly.
@@ -41,6 +42,7 @@ pub(crate) struct Progress {
     /// Since when it has owed us any answer, and since when a higher `saved`.
     silent_since: Option<Time>,
     unsaved_since: Option<Time>,
+    pub wait_timer: WaitTimer,
     pub lag: Lag,
     pub estimator: Estimator,
     pub cursor: LogCursor,
@@ -79,6 +81,7 @@ impl Progress {
             reached: LogIndex(0),
             silent_since: None,
             unsaved_since: None,
+            wait_timer: WaitTimer::default(),
             lag: Lag::new(core),
             estimator: Estimator::default(),
             cursor: LogCursor::default(),
@@ -158,6 +161,7 @@ impl Progress {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
             }
         }
+        self.wait_timer.note(core.now, self.silent_since.or(self.unsaved_since).is_some(), self.saved);
         self.estimator.update(core.now, self.work_left(core));
         core.wake_by(self.due);
     }

@@ -52,6 +52,8 @@ bugs! {
     AcknowledgedButDropped = "acknowledged-but-dropped",
     /// A shard takes a push that names a generation below the enforced one.
     AdmitsOldGeneration = "admits-old-generation",
+    /// A coordinator finds a server slow though only one partner waits for it.
+    BlamesOnOnePartnersWord = "blames-on-one-partners-word",
     /// A shard tells a job of the job's own write as if it were someone else's.
     BlamesOwnWrite = "blames-own-write",
     /// A shard does not remember its deletions, so a late copy of one removes the rows again.
@@ -62,6 +64,8 @@ bugs! {
     CheckpointMissesRows = "checkpoint-misses-rows",
     /// A coordinator chooses a new backup without regard to whether it could be dialled.
     ChoosesUndialledServer = "chooses-undialled-server",
+    /// A drained server goes on leading, so its shards are copied from it.
+    CopiesFromDrainedServer = "copies-from-drained-server",
     /// Removing rows does not raise the table's clock, so caches go on serving them.
     CopyOutlivesRow = "copy-outlives-row",
     /// A coordinator places a blank map's shards without an operator's call.
@@ -98,6 +102,8 @@ bugs! {
     JointStepDropsGradient = "joint-step-drops-gradient",
     /// A host accepts a trainer's part in a joint step without asking for room.
     JointStepIgnoresBound = "joint-step-ignores-bound",
+    /// A coordinator finds a server slow without comparing it with its peers.
+    JudgesServerAlone = "judges-server-alone",
     /// A host keeps its copies when their shard cannot vouch for its position.
     KeepsUnvouchedCopies = "keeps-unvouched-copies",
     /// All rows' leases of one length end in the same step.
@@ -136,6 +142,8 @@ bugs! {
     PushNamesLatestGeneration = "push-names-latest-generation",
     /// A reader of deltas goes on serving the rows that they remove.
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
+    /// A coordinator relieves every server that it finds slow, however many there are.
+    RelievesAnyNumber = "relieves-any-number",
     /// A row that was removed reads as being at version 0 again.
     RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.
@@ -162,6 +170,8 @@ bugs! {
     TakesRowsOverForeignWrite = "takes-rows-over-foreign-write",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
+    /// A slow server's back-off does not grow.
+    TrustsSlowServerAgain = "trusts-slow-server-again",
     /// A coordinator changes the map that it loaded before it has heard from the servers.
     TrustsStoredMap = "trusts-stored-map",
     /// A cache serves an older version of a row than it has served before.

@@ -111,6 +111,8 @@ pub(crate) struct Env {
     pub mishaps: f64,
     /// The share of packets that the network drops. TCP sends them again, and holds up all behind them meanwhile.
     pub packet_loss: f64,
+    /// The hosts whose own links drop a share of the packets on top of that, and delay the rest.
+    pub bad_links: BTreeMap<Host, (f64, Duration)>,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
     wakes: BTreeMap<Host, Time>,
@@ -166,6 +168,7 @@ impl Env {
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,
             packet_loss: 0.0,
+            bad_links: BTreeMap::new(),
             events: BTreeMap::new(),
             scheduled: 0,
             wakes: BTreeMap::new(),
@@ -228,7 +231,7 @@ impl Env {
             return self.lose(from, to);
         }
         if let Message::Ping(_) | Message::Pong(_) = message {
-            if !self.cuts.contains(&(from, to)) && !self.chance(self.mishaps + self.packet_loss) {
+            if !self.cuts.contains(&(from, to)) && !self.chance(self.mishaps + self.path(from, to).0) {
                 let delay = self.up_to(self.plan.latency);
                 self.schedule(delay, Event::Input(to, Input::Message(from, message)));
             }
@@ -254,9 +257,16 @@ impl Env {
 
     /// The timer doubles with each loss. The store lies behind the coordinators, on a network of its own.
     fn retransmission_delay(&mut self, from: Host, to: Host) -> Duration {
-        let loss = if from == Host::Etcd || to == Host::Etcd { 0.0 } else { self.packet_loss };
+        let (loss, delay) =
+            if [from, to].contains(&Host::Etcd) { Default::default() } else { self.path(from, to) };
         let losses = (0..MAX_RETRANSMISSIONS).take_while(|_| self.chance(loss)).count();
-        FIRST_RETRANSMISSION * ((1 << losses) - 1)
+        delay + FIRST_RETRANSMISSION * ((1 << losses) - 1)
+    }
+
+    /// The share of packets that is lost between two hosts, and the delay that their bad links add.
+    fn path(&self, from: Host, to: Host) -> (f64, Duration) {
+        let links = [from, to].into_iter().filter_map(|host| self.bad_links.get(&host));
+        links.fold((self.packet_loss, Duration::ZERO), |sum, link| (sum.0.max(link.0), sum.1 + link.1))
     }
 
     /// A worker usually learns of a loss, by its connection breaking.

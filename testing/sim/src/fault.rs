@@ -57,6 +57,8 @@ pub enum Fault {
     RewriteMap,
     /// Makes the network drop this share of its packets.
     DropPackets(f64),
+    /// Makes one server's link drop this share of its packets, and delay the rest by so much, each way.
+    BadLink(usize, f64, Duration),
     /// Refuses the coordinators' connections to a server, as its kernel does after a crash, or a firewall at any time.
     Refuse(usize),
     /// Asks every coordinator for a change.

@@ -71,6 +71,9 @@ impl World {
                 self.coordinators.iter_mut().flatten().for_each(|process| process.should_rewrite = true)
             }
             Fault::DropPackets(share) => env.packet_loss = share,
+            Fault::BadLink(server, loss, delay) => {
+                _ = env.bad_links.insert(Host::Server(server), (loss, delay))
+            }
             Fault::Refuse(server) => {
                 let id = self.servers[server].id;
                 for (entry, coordinator) in

@@ -12,6 +12,7 @@ mod cache;
 mod coordinator;
 mod env;
 mod fault;
+mod half_broken;
 mod hosts;
 mod inject;
 mod loader;

@@ -2,6 +2,7 @@
 
 use std::panic::catch_unwind;
 
+use embank_placement::ClusterSettings;
 use embank_rows::mix;
 use embank_wire::Retention;
 use rand::SeedableRng;
@@ -10,7 +11,7 @@ use rand::rngs::SmallRng;
 use crate::env::Counters;
 use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
-use crate::{nemesis, old_map, operator, retention};
+use crate::{half_broken, nemesis, old_map, operator, retention};
 
 /// What a random run simulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -61,6 +62,8 @@ pub enum Mode {
     Watermarks,
     /// Any kind of job, while other processes load its tables and reset their state.
     Loads,
+    /// One server's disk or link is bad throughout, and other faults strike from when it is relieved.
+    HalfBroken,
 }
 
 impl Mode {
@@ -123,6 +126,15 @@ impl Mode {
                 plan.replica.open_rounds_bytes = 0;
                 plan
             }
+            Self::HalfBroken => {
+                let mut plan = [Self::Undeclared, Self::Repeatable][mix(seed) as usize % 2].draw(seed);
+                let (servers, shards) = (plan.settings.initial_servers.max(3), plan.settings.shards.max(3));
+                plan.settings = ClusterSettings {
+                    durability: plan.settings.durability,
+                    ..ClusterSettings::new(shards, servers)
+                };
+                plan
+            }
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
@@ -149,6 +161,7 @@ impl Mode {
             Self::Moves => nemesis::attack_moves(&mut world),
             Self::Watermarks => nemesis::attack_watermarks(&mut world),
             Self::Loads => nemesis::attack_with_loads(&mut world),
+            Self::HalfBroken => half_broken::attack(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

@@ -82,6 +82,7 @@ impl World {
         self.env.cancel_faults();
         self.env.cuts.clear();
         self.env.undiallable.clear();
+        self.env.bad_links.clear();
         (self.env.mishaps, self.env.packet_loss) = (0.0, 0.0);
         for host in self.hosts() {
             self.inject(Fault::Resume(host));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Member, ReplicaReport, RowsHeld};
+use embank_placement::{ClusterMap, Member, ReplicaReport, RowsHeld, Standing};
 use embank_replica::Replica;
 use embank_rows::{ShardId, TableId};
 use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
@@ -157,6 +157,13 @@ impl World {
             .flatten()
             .flat_map(|process| &process.core)
             .any(|core| core.is_lost(ShardId(shard)))
+    }
+
+    /// What the first coordinator does about the servers that it finds slow, by the numbers of their hosts.
+    pub fn slow_servers(&self) -> Vec<(usize, Standing)> {
+        let core = self.coordinators.iter().flatten().find_map(|process| process.core.as_ref());
+        let standings = core.map(|core| core.slow_servers()).unwrap_or_default();
+        standings.into_iter().map(|(server, standing)| (host_number(server), standing)).collect()
     }
 
     /// Whether every shard has an active epoch whose members run and have all the rows, in truth.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
+use embank_placement::{
+    ClusterMap, Culprit, Member, Placement, RowsHeld, ServerEntry, ServerState, Standing,
+};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 use embank_wire::status::{ExpiryLag, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
@@ -45,7 +47,7 @@ impl Coordinator {
                 self.refusals.recent(),
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
-                self.disk_warnings(),
+                self.slow_warnings(),
                 self.hang_warnings(&map),
                 self.dial_warnings(&map),
                 missed.collect(),
@@ -84,27 +86,36 @@ impl Coordinator {
         })
     }
 
-    fn disk_warnings(&self) -> Vec<String> {
-        let (mut warnings, mut common) = (Vec::new(), Vec::new());
-        for (server, verdict) in self.placement.lock().slow_disks() {
-            match verdict {
-                SlowDisk::Common => common.push(server.to_string()),
-                SlowDisk::Relieved => warnings.push(format!(
-                    "Server {server} has a slow disk, and training waits for its syncs. Its shards move to other \
-                     servers if those have room. Check the disk: see embank_sync_seconds."
-                )),
-                SlowDisk::Avoided(left) => warnings.push(format!(
-                    "Server {server} had a slow disk, so it is spared new shards for another {} s. Unless the disk \
-                     has been repaired, drain the server.",
+    fn slow_warnings(&self) -> Vec<String> {
+        let (mut warnings, mut disks) = (Vec::new(), Vec::new());
+        for (server, standing) in self.placement.lock().slow_servers() {
+            let fault = |culprit| match culprit {
+                Culprit::Disk => format!("Server {server} has a slow disk: see embank_sync_seconds."),
+                Culprit::Other => format!(
+                    "Server {server} is much slower than its peers: check its link, its CPU and its swap."
+                ),
+            };
+            match standing {
+                Standing::Relieved(culprit, left) => warnings.push(format!(
+                    "{} Other servers take its shards if they have room, and it is tried again in {} s.",
+                    fault(culprit),
                     left.as_secs()
+                )),
+                Standing::OnTrial => warnings.push(format!(
+                    "Server {server} was slow, and is on trial. Unless it has been repaired, drain it."
+                )),
+                Standing::Kept(Culprit::Disk) => disks.push(server.to_string()),
+                Standing::Kept(culprit) => warnings.push(format!(
+                    "{} It keeps its shards, since too few sound servers would be left: repair it, or add one and drain it.",
+                    fault(culprit)
                 )),
             }
         }
-        if !common.is_empty() {
+        if !disks.is_empty() {
             warnings.push(format!(
                 "Training waits for the slow disk of server {}, and too few servers are faster for shards to be \
                  moved: add servers or use faster disks. See embank_sync_seconds.",
-                common.join(", ")
+                disks.join(", ")
             ));
         }
         warnings

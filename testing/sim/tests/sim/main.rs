@@ -12,5 +12,6 @@ mod operator;
 mod planted;
 mod scenarios;
 mod seeds;
+mod slow_servers;
 mod staging;
 mod storage;

@@ -1,0 +1,211 @@
+//! How much longer the shards' logs wait for each server than for its peers, whatever the cause.
+//!
+//! Every replica times its waits for its own disk, and every primary those for its followers. The part of a wait that
+//! is far beyond the cluster's usual one is *late*. Lateness between two servers may be the fault of either, so it
+//! counts against a server only if it has some with several partners, or with its own disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_planted::planted;
+use embank_wire::ServerId;
+
+use crate::report::Waits;
+
+/// A wait is late once it has lasted so many usual ones, and this fraction of a failure timeout on top.
+const USUAL_WAITS: f64 = 3.0;
+const SLACK_SHARE: f64 = 100.0;
+/// A copy of rows may queue this fraction of a failure timeout ahead of the log, on a sound link or disk.
+const COPY_SHARE: f64 = 4.0;
+/// A disk whose syncs take this fraction of a failure timeout is slow, even if all others are too.
+const SLOW_DISK_SHARE: f64 = 4.0;
+/// Over about so many periods servers are compared with each other.
+const COMPARED_PERIODS: f64 = 10.0;
+/// Over about so many the time that each has cost adds up. It spans several freezes of one that keeps freezing.
+const COST_PERIODS: f64 = 40.0;
+
+/// The waits of one replica, between two reports of its server.
+pub(crate) struct Sample {
+    pub waiter: ServerId,
+    /// The waiter itself, for its own disk.
+    pub awaited: ServerId,
+    pub before: Waits,
+    pub after: Waits,
+    /// Either of the two is sending or taking a copy.
+    pub is_copying: bool,
+}
+
+/// What speaks against one server. Times are in failure timeouts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Evidence {
+    /// The recent lateness that no single partner explains.
+    pub blame: f64,
+    /// That, for each of its partners and its disk.
+    pub mean: f64,
+    /// The same mean for the rest of the cluster.
+    pub peers_mean: f64,
+    /// Its own disk was late about as much as its partners found it to be.
+    pub is_disk: bool,
+}
+
+/// All that has lately been timed. A *period* is one failure timeout, and all times are counted in those.
+#[derive(Debug)]
+pub(crate) struct Lateness {
+    timeout: Duration,
+    /// By waiter and awaited.
+    ties: BTreeMap<(ServerId, ServerId), Tie>,
+    servers: BTreeMap<ServerId, Account>,
+    usual_for_disk: Option<f64>,
+    usual_for_follower: Option<f64>,
+}
+
+/// One server's waits for another, or for its own disk. The sums fade.
+#[derive(Debug, Default)]
+struct Tie {
+    count: f64,
+    waited: f64,
+    late: f64,
+    /// In the present period. `None` if nothing has been reported.
+    late_now: Option<f64>,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    /// For how long anything that it has a part in has been late. It fades.
+    cost: f64,
+    was_late: bool,
+    held_up: Duration,
+}
+
+impl Lateness {
+    pub fn new(timeout: Duration) -> Self {
+        let (ties, servers, usual_for_disk, usual_for_follower) = Default::default();
+        Self { timeout, ties, servers, usual_for_disk, usual_for_follower }
+    }
+
+    pub fn add(&mut self, Sample { waiter, awaited, before, after, is_copying }: Sample) {
+        let (Some(count), Some(ended_us)) =
+            (after.count.checked_sub(before.count), after.total_us.checked_sub(before.total_us))
+        else {
+            return;
+        };
+        let periods = |us: u64| Duration::from_micros(us).div_duration_f64(self.timeout);
+        let (count, ended) = (count as f64, periods(ended_us));
+        let (was_open, open) = (periods(before.open_us), periods(after.open_us));
+        let usual = if waiter == awaited { self.usual_for_disk } else { self.usual_for_follower };
+        planted!(Bug::JudgesServerAlone, let usual = Some(0.0));
+        let late = usual.map_or(0.0, |usual| {
+            let allowed = usual * USUAL_WAITS + 1.0 / SLACK_SHARE + f64::from(is_copying) / COPY_SHARE;
+            let beyond = |waited: f64, count: f64| (waited - allowed * count).max(0.0);
+            beyond(ended, count) + beyond(open, 1.0) - beyond(was_open, 1.0)
+        });
+        // One report does not speak for a long pause before it, which the whole cluster may have shared.
+        let late = late.clamp(0.0, 1.0);
+        let tie = self.ties.entry((waiter, awaited)).or_default();
+        tie.count += count;
+        tie.waited += (ended + open - was_open).clamp(0.0, 1.0);
+        tie.late += late;
+        *tie.late_now.get_or_insert(0.0) += late;
+    }
+
+    /// Closes a period: charges its lateness, finds the usual waits, and lets all that is older fade.
+    pub fn end_period(&mut self) {
+        let (mut involved, mut recent) = (BTreeMap::<ServerId, f64>::new(), BTreeMap::<ServerId, f64>::new());
+        for (&(waiter, awaited), tie) in &self.ties {
+            for server in ends(waiter, awaited) {
+                *involved.entry(server).or_default() += tie.late_now.unwrap_or(0.0);
+                *recent.entry(server).or_default() += tie.late;
+            }
+        }
+        let mut charged = BTreeMap::<ServerId, f64>::new();
+        for (&(waiter, awaited), tie) in &self.ties {
+            let likelier = if recent[&waiter] > recent[&awaited] { waiter } else { awaited };
+            *charged.entry(likelier).or_default() += tie.late_now.unwrap_or(0.0);
+        }
+        for account in self.servers.values_mut() {
+            (account.cost, account.was_late) = (account.cost * (1.0 - 1.0 / COST_PERIODS), false);
+        }
+        // Waits for one server overlap, so together they cost no more than the period.
+        for (server, late) in involved {
+            let account = self.servers.entry(server).or_default();
+            (account.cost, account.was_late) = (account.cost + late.min(1.0), late > 0.0);
+            account.held_up += self.timeout.mul_f64(charged.get(&server).map_or(0.0, |late| late.min(1.0)));
+        }
+        self.usual_for_disk = self.usual(true);
+        self.usual_for_follower = self.usual(false);
+        self.ties.retain(|_, tie| {
+            for sum in [&mut tie.count, &mut tie.waited, &mut tie.late] {
+                *sum *= 1.0 - 1.0 / COMPARED_PERIODS;
+            }
+            tie.late_now.take().is_some() || tie.late > 1.0 / SLACK_SHARE
+        });
+    }
+
+    /// The servers that had a part in any lateness of the last period, each with what it has cost.
+    pub fn late_servers(&self) -> impl Iterator<Item = (ServerId, f64)> {
+        self.servers.iter().filter(|(_, account)| account.was_late).map(|(&server, it)| (server, it.cost))
+    }
+
+    /// What speaks against `server`, leaving out all that concerns those whose lateness `is_explained`.
+    /// One partner's word is enough against a server that `is_suspect` already.
+    pub fn evidence(
+        &self,
+        server: ServerId,
+        is_suspect: bool,
+        is_explained: impl Fn(ServerId) -> bool,
+    ) -> Evidence {
+        let mut pairs = BTreeMap::<(ServerId, ServerId), f64>::new();
+        for (&(waiter, awaited), tie) in &self.ties {
+            if !ends(waiter, awaited).any(&is_explained) {
+                *pairs.entry((waiter.min(awaited), waiter.max(awaited))).or_default() += tie.late;
+            }
+        }
+        let disk = pairs.remove(&(server, server)).unwrap_or(0.0);
+        let is_its_own = |&(low, high): &(ServerId, ServerId), _: &mut f64| low == server || high == server;
+        let mut partners = Vec::from_iter(pairs.extract_if(.., is_its_own).map(|(_, late)| late));
+        partners.sort_by(f64::total_cmp);
+        let worst = partners.last().copied().unwrap_or(0.0);
+        planted!(Bug::BlamesOnOnePartnersWord, let is_suspect = true);
+        if !is_suspect {
+            partners.pop();
+        }
+        let blame = disk + partners.iter().sum::<f64>();
+        Evidence {
+            blame,
+            mean: blame / (partners.len() + 1) as f64,
+            peers_mean: pairs.values().sum::<f64>() / pairs.len().max(1) as f64,
+            is_disk: disk >= worst * 0.75,
+        }
+    }
+
+    /// The servers whose logs have lately spent most of their time waiting for slow syncs.
+    pub fn slow_disks(&self) -> impl Iterator<Item = ServerId> {
+        let is_slow = |tie: &Tie| tie.waited >= (tie.count / SLOW_DISK_SHARE).max(COMPARED_PERIODS / 2.0);
+        let disks = self.ties.iter().filter(|((waiter, awaited), _)| waiter == awaited);
+        disks.filter(move |(_, tie)| is_slow(tie)).map(|(&(server, _), _)| server)
+    }
+
+    /// All the lateness that has been put down to `server`, for people to see.
+    pub fn held_up(&self, server: ServerId) -> Duration {
+        self.servers.get(&server).map_or(Duration::ZERO, |account| account.held_up)
+    }
+
+    /// Starts afresh with `server`.
+    pub fn forget(&mut self, server: ServerId) {
+        self.ties.retain(|&(waiter, awaited), _| waiter != server && awaited != server);
+        self.servers.entry(server).and_modify(|account| (account.cost, account.was_late) = (0.0, false));
+    }
+
+    /// The lower quartile of the mean waits. One slow server in three has a part in two thirds of all ties.
+    fn usual(&self, for_disk: bool) -> Option<f64> {
+        let of_kind = self.ties.iter().filter(|((waiter, awaited), _)| (waiter == awaited) == for_disk);
+        let timed = of_kind.map(|(_, tie)| tie).filter(|tie| tie.late_now.is_some() && tie.count.is_normal());
+        let mut means = Vec::from_iter(timed.map(|tie| tie.waited / tie.count));
+        means.sort_by(f64::total_cmp);
+        means.get(means.len() / 4).copied()
+    }
+}
+
+fn ends(waiter: ServerId, awaited: ServerId) -> impl Iterator<Item = ServerId> {
+    std::iter::once(waiter).chain((awaited != waiter).then_some(awaited))
+}
