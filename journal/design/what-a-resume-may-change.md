@@ -16,8 +16,9 @@ An experiment held production's table frozen, and its roll-back restored that ta
 
 The two ambiguous cases look the same from the save and from the cluster, so the caller has to tell. The price is one argument for a job that unfreezes tables.
 
-A save from before the first step has trained nothing, and must still roll back. There a table counts if an optimizer holds it and it is not frozen.
-So a job that reads another's table through `detach()` alone, and resumes from such a save, still restores it.
+A save from before the first step has trained nothing, and must still roll back. There a table counts if an optimizer holds it, it is not frozen, and nobody had trained it.
+At first the last condition was missing, so a job that read production's table through `detach()` alone restored it. Now a job that fine-tunes a trained table, and resumes from such a save, must pass `trains=`.
+Raising for new tables too would have stopped every script that saves at step 0. So a job that saves with a new table in its optimizer has claimed that table.
 
 ## Each rank's own state
 
