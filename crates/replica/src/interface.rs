@@ -9,8 +9,8 @@ use embank_shard::SaveConfig;
 use embank_store::Command;
 use embank_wire::{Refusal, Reply, RetentionCounts, ServerId};
 
-use crate::message::{Message, PeerMessage};
-use crate::news::Recipient;
+use crate::replication::message::{Message, PeerMessage};
+use crate::service::news::Recipient;
 
 /// A replica's bounds and paces. They may differ between servers.
 #[derive(Clone, Debug)]

@@ -9,39 +9,13 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod caller;
-mod copy;
-mod copy_pace;
-mod estimate;
-mod follower;
-mod growth;
-mod held_room;
-mod holders;
 mod interface;
-mod lag;
-mod log;
-mod message;
-mod news;
-mod notices;
-mod open_round;
-mod outline;
-mod overflow;
 mod planted_bugs;
-mod primary;
-mod progress;
-mod queue;
-mod reads;
+mod replication;
+mod retention;
 mod rounds;
-mod saving;
-mod scrubbing;
 mod service;
-mod service_time;
-mod short_ids;
-mod state;
-mod sweeper;
-mod timing;
-mod watermarks;
-mod whole_rows;
+mod storage;
 mod writes;
 
 use std::sync::Arc;
@@ -55,18 +29,18 @@ use embank_store::{Completion, Recovered};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
 
-use crate::caller::Caller;
-use crate::follower::Follower;
-pub use crate::held_room::{DiskNeeds, HeldRoom};
 use crate::interface::Outbox;
 pub use crate::interface::{ConnectionId, MemoryShare, Output, ReplicaConfig, ReplicaStats, ReserveReply};
-use crate::log::Log;
-use crate::message::Message;
-pub use crate::message::{Headroom, PeerMessage};
-use crate::primary::Primary;
+use crate::replication::follower::Follower;
+use crate::replication::log::Log;
+use crate::replication::message::Message;
+pub use crate::replication::message::{Headroom, PeerMessage};
+use crate::replication::primary::Primary;
+pub use crate::replication::short_ids::{PeerExpander, PeerShortener};
 use crate::service::WorkerService;
-pub use crate::short_ids::{PeerExpander, PeerShortener};
-use crate::state::AppliedState;
+use crate::service::caller::Caller;
+pub use crate::storage::held_room::{DiskNeeds, HeldRoom};
+use crate::storage::state::AppliedState;
 
 /// How many failure timeouts a sync may take before the disk counts as stalled.
 const DISK_TIMEOUTS: u32 = 8;
@@ -101,7 +75,7 @@ struct Core {
     settings: ClusterSettings,
     headroom: Headroom,
     share: MemoryShare,
-    /// See [`message::Append::memory_bytes`].
+    /// See [`replication::message::Append::memory_bytes`].
     primary_memory_bytes: u64,
     log: Log,
     state: AppliedState,

@@ -4,7 +4,7 @@ use embank_placement::RowsHeld;
 use embank_wire::{Epoch, ServerId};
 
 use crate::Replica;
-use crate::message::{Ack, Headroom, Message};
+use crate::replication::message::{Ack, Headroom, Message};
 
 /// Tells a deposed primary that its entries are saved, as a replica would if it did not check epochs.
 pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, message: &Message) {

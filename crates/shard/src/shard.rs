@@ -10,19 +10,19 @@ use embank_wire::{
     frame,
 };
 
-use crate::admission::CANDIDATES;
-use crate::ages::{Ages, Timeline};
-use crate::block::RowBlock;
-use crate::checks::invalid;
+use crate::apply::checks::invalid;
+use crate::apply::entry::{LogEntry, blocks_by_table};
+use crate::apply::overlaps::Overlaps;
+use crate::apply::preview::Preview;
+use crate::apply::sums::Sums;
 use crate::config::ShardConfig;
-use crate::copy_on_write::Snapshots;
-use crate::entry::{LogEntry, blocks_by_table};
-use crate::overlaps::Overlaps;
-use crate::preview::Preview;
-use crate::sums::Sums;
+use crate::persist::block::RowBlock;
+use crate::persist::copy_on_write::Snapshots;
+use crate::retention::admission::CANDIDATES;
+use crate::retention::ages::{Ages, Timeline};
 use crate::table::{ApplyContext, ShardTable};
 use crate::tables::Tables;
-use crate::trail::Trail;
+use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
 
 /// One push or round in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.

@@ -6,10 +6,10 @@ use embank_store::Row;
 use embank_wire::{FoundRows, FoundRowsBuilder, ReadKind, RowLease, Step, WantedRow, WantedRows};
 
 use super::{ShardTable, current_floats};
-use crate::ages::changed_at;
-use crate::lease::{Calendar, RowUsage};
-use crate::preview::TablePreview;
-use crate::round::{RoundTerms, Stepper};
+use crate::apply::lease::{Calendar, RowUsage};
+use crate::apply::preview::TablePreview;
+use crate::apply::round::{RoundTerms, Stepper};
+use crate::retention::ages::changed_at;
 
 impl ShardTable {
     /// Answers a read. Rows that have a sum in the `open` round are sent as its step would leave them, under their

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::{ApplyContext, ShardTable};
-use crate::ages::{changed_at, stamp_of};
-use crate::block::{BlockRow, RowBlock, RowBlockBuilder};
-use crate::lease::RowUsage;
+use crate::apply::lease::RowUsage;
+use crate::persist::block::{BlockRow, RowBlock, RowBlockBuilder};
+use crate::retention::ages::{changed_at, stamp_of};
 
 /// About a millisecond of moving rows.
 const SHRINK_STEP_BYTES: u64 = 512 << 10;

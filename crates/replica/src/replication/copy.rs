@@ -1,0 +1,148 @@
+//! Sends the rows to a follower that has only the log, while pushes go on.
+//!
+//! The scan takes rows as it finds them and keeps no snapshot. The follower replays its log from
+//! where the scan began, and each row skips the entries that it already contains.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embank_placement::RowsHeld;
+use embank_shard::Scan;
+use embank_wire::{LogIndex, Time};
+
+use crate::Core;
+use crate::replication::copy_pace::CopyPace;
+use crate::replication::message::{Ack, Chunk};
+
+/// The wait before trying again doubles this often, from one failure timeout.
+const MAX_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Copier {
+    attempt: Option<Attempt>,
+    /// The follower gave the last attempt up, for lack of room. The next starts no sooner than this.
+    retry_at: Time,
+    /// How often in a row the follower has given up.
+    failures: u32,
+    /// What was committed when the follower was found to lack rows. Under load, what is committed
+    /// now may never all be applied.
+    earliest: Option<LogIndex>,
+}
+
+struct Attempt {
+    copy: u64,
+    /// `None` once the last chunk is made.
+    scan: Option<Scan>,
+    acknowledged: u64,
+    /// The chunks from number `acknowledged` on, each with when it was made, and how many of them have been sent.
+    in_flight: VecDeque<(Chunk, Time)>,
+    sent: usize,
+    pace: CopyPace,
+    /// When all of `in_flight` is sent again, if nothing more is acknowledged by then.
+    resend_at: Time,
+    /// Rises with each resending and falls with each acknowledgement, so that a slow link is not flooded.
+    resends: u32,
+}
+
+impl Copier {
+    pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
+        let Some(attempt) = &mut self.attempt else { return };
+        if ack.rows != RowsHeld::Missing || (ack.copy < attempt.copy && attempt.acknowledged > 0) {
+            *self = Self::default();
+        } else if ack.copy == attempt.copy {
+            let Some(taken) = ack.chunks else {
+                let retry_at = core.now + backoff(self.failures, core);
+                *self = Self { retry_at, failures: self.failures.saturating_add(1), ..Self::default() };
+                return;
+            };
+            while let Some((chunk, made_at)) = attempt.in_flight.pop_front_if(|it| it.0.number < taken) {
+                attempt.pace.note_delivered(core.now, chunk.block.len(), made_at, &core.config);
+                attempt.acknowledged += 1;
+                attempt.sent = attempt.sent.saturating_sub(1);
+                attempt.resends = attempt.resends.saturating_sub(1);
+                attempt.resend_at = core.now + backoff(attempt.resends, core);
+            }
+        }
+    }
+
+    /// The follower may start its log anew, further on.
+    pub fn restart(&mut self) {
+        self.earliest = None;
+        // It would never take up a copy that began before its log does. One that it had taken up, it reports lost.
+        self.attempt.take_if(|attempt| attempt.acknowledged == 0);
+    }
+
+    /// How many rows are still to be sent, if a copy is under way.
+    pub fn rows_left(&self) -> Option<u64> {
+        self.attempt.as_ref().map(|attempt| attempt.scan.as_ref().map_or(0, Scan::rows_left))
+    }
+
+    fn has_failed(&self, core: &Core) -> bool {
+        core.now < self.retry_at
+    }
+
+    /// The next chunk to send, if one is due.
+    pub fn poll_chunk(&mut self, core: &mut Core) -> Option<Chunk> {
+        let Some(shard) = core.state.shard() else {
+            self.attempt = None;
+            return None;
+        };
+        // The follower's log starts at some committed entry, and must cover the whole scan.
+        let earliest = *self.earliest.get_or_insert(core.log.committed);
+        if self.attempt.is_none()
+            && shard.is_consistent()
+            && shard.applied() >= earliest
+            && !self.has_failed(core)
+        {
+            self.attempt = Some(Attempt::new(shard.scan(), core));
+        }
+        let attempt = self.attempt.as_mut()?;
+        if core.now >= attempt.resend_at {
+            attempt.resends = MAX_DOUBLINGS.min(attempt.resends + 1);
+            (attempt.sent, attempt.resend_at) = (0, core.now + backoff(attempt.resends, core));
+        }
+        if attempt.sent == attempt.in_flight.len() {
+            attempt.scan_on(core);
+        }
+        let (chunk, _) = attempt.in_flight.get(attempt.sent)?;
+        attempt.sent += 1;
+        Some(chunk.clone())
+    }
+}
+
+impl Attempt {
+    fn new(scan: Scan, core: &mut Core) -> Self {
+        Self {
+            copy: core.next_serial(),
+            scan: Some(scan),
+            acknowledged: 0,
+            in_flight: VecDeque::new(),
+            sent: 0,
+            pace: CopyPace::new(core.now, core.log.appended_bytes, core.reads, &core.config),
+            resend_at: core.now + core.settings.failure_timeout,
+            resends: 0,
+        }
+    }
+
+    /// Makes the next chunk, if it is time.
+    fn scan_on(&mut self, core: &mut Core) {
+        let (Some(scan), Some(shard)) = (&mut self.scan, core.state.shard()) else { return };
+        self.pace.note_work(core.now, core.log.appended_bytes, core.reads);
+        match self.pace.next_block_at(&core.config) {
+            None => return,
+            Some(time) if core.now < time => return core.wake_by(time),
+            Some(_) => {}
+        }
+        let block = shard.next_block(scan, self.pace.block_bytes(&core.config)).unwrap_or_default();
+        let position = shard.applied();
+        self.scan.take_if(|_| block.is_empty());
+        self.pace.note_sent(core.now, block.len(), &core.config);
+        core.out.stats.bytes_copied += block.len() as u64;
+        let number = self.acknowledged + self.in_flight.len() as u64;
+        self.in_flight.push_back((Chunk { copy: self.copy, number, position, block }, core.now));
+    }
+}
+
+fn backoff(setbacks: u32, core: &Core) -> Duration {
+    core.settings.failure_timeout * (1 << setbacks.min(MAX_DOUBLINGS))
+}

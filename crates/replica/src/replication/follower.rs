@@ -1,0 +1,181 @@
+//! A backup or a learner: it takes the log, and the rows if it lacks them, from one epoch's primary.
+
+use embank_placement::RowsHeld;
+use embank_shard::Shard;
+use embank_wire::{Epoch, LogIndex, ServerId};
+
+use crate::Core;
+use crate::replication::message::{Ack, Append, Chunk, Headroom, LeaseStamp, LogProbe, Message};
+
+/// With less than this to a turn, an extra turn would cost more than it saves.
+const HEAD_START_BYTES: u64 = 64 << 10;
+
+pub(crate) struct Follower {
+    pub epoch: Epoch,
+    pub primary: ServerId,
+    /// Whether commits wait for it, as they always do for a backup.
+    pub is_awaited: bool,
+    /// What the log had been given by the last turn, and whether that turn left its applying to the next.
+    appended_bytes: u64,
+    has_yielded: bool,
+    /// 0 until the log has been matched with the primary's. From then on it is a prefix of that.
+    session: u64,
+    stamp: Option<LeaseStamp>,
+    copy: u64,
+    /// How many chunks of that copy have come, and where its scan ended if the last has.
+    chunks: u64,
+    copy_end: Option<LogIndex>,
+    /// `None` if the primary is owed an answer even though nothing changed.
+    last_ack: Option<Ack>,
+}
+
+impl Follower {
+    pub fn new(epoch: Epoch, primary: ServerId, is_awaited: bool) -> Self {
+        Self {
+            epoch,
+            primary,
+            is_awaited,
+            appended_bytes: 0,
+            has_yielded: false,
+            session: 0,
+            stamp: None,
+            copy: 0,
+            chunks: 0,
+            copy_end: None,
+            last_ack: None,
+        }
+    }
+
+    pub fn handle(&mut self, message: Message, core: &mut Core) {
+        match message {
+            Message::LogProbe(probe) => self.reconcile(probe, core),
+            Message::Append(append) => self.append(append, core),
+            Message::Chunk(chunk) if self.session > 0 => self.take_chunk(chunk, core),
+            _ => {}
+        }
+    }
+
+    /// Whether applying should wait for the next turn, so that a large write can start now. The primary
+    /// waits for our disk, and not for our rows.
+    pub fn yields_to_disk(&mut self, core: &Core) -> bool {
+        let before = std::mem::replace(&mut self.appended_bytes, core.log.appended_bytes);
+        self.has_yielded = self.appended_bytes - before >= HEAD_START_BYTES && !self.has_yielded;
+        self.has_yielded
+    }
+
+    pub fn advance(&mut self, core: &mut Core) {
+        if let Some(end) = self.copy_end.take_if(|end| *end <= core.log.tip()) {
+            core.state.finish_copy(end, &mut core.log);
+        }
+        let ack = Ack {
+            session: self.session,
+            stamp: self.stamp,
+            received: core.log.tip(),
+            saved: core.log.saved,
+            reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
+            rows: core.state.held(),
+            headroom: Headroom { memory: core.headroom.memory && core.can_catch_up(), ..core.headroom },
+            spare_bytes: core.spare_bytes(),
+            copy: self.copy,
+            chunks: core.state.copy_backlog(&core.config).map(|backlog| self.chunks.saturating_sub(backlog)),
+            is_flush_overdue: core.state.is_flush_overdue(),
+            is_awaited: self.is_awaited,
+        };
+        // News of entries received is of no use until they are saved, and would double the messages.
+        let is_news = |last: &Ack| {
+            let reached = if ack.rows == RowsHeld::Loading { last.reached } else { ack.reached };
+            ack != Ack {
+                received: ack.received,
+                stamp: ack.stamp,
+                spare_bytes: ack.spare_bytes,
+                reached,
+                ..last.clone()
+            }
+        };
+        if self.session > 0 && self.last_ack.as_ref().is_none_or(is_news) {
+            core.out.send(self.primary, self.epoch, Message::Ack(ack.clone()));
+            self.last_ack = Some(ack);
+        }
+    }
+
+    /// Makes the log a prefix of the primary's.
+    fn reconcile(&mut self, probe: LogProbe, core: &mut Core) {
+        // An older probe shows a shorter log than we may have acknowledged since.
+        if probe.session > self.session {
+            let shared = core.log.outline.last_shared(&probe.outline);
+            // Applied entries cannot be undone. They are at stake only after an accepted loss.
+            let shared = shared.filter(|shared| shared.index >= core.log.committed);
+            let is_empty = core.log.tip() == LogIndex(0);
+            match (shared, probe.anchor) {
+                (Some(shared), anchor) if !is_empty || anchor.is_none_or(|anchor| anchor == shared) => {
+                    if shared.index < core.log.tip() {
+                        core.log.truncate(shared, &mut core.out);
+                    }
+                }
+                (_, Some(anchor)) => {
+                    core.start_after(anchor);
+                    self.copy_end = None;
+                }
+                // The primary could not replace our rows, so they are worth more than its log.
+                (_, None) => return,
+            }
+            self.session = probe.session;
+        }
+        self.last_ack = None;
+    }
+
+    fn append(&mut self, append: Append, core: &mut Core) {
+        if append.session < self.session {
+            return;
+        }
+        if append.session > self.session || append.after > core.log.tip() {
+            return core.out.send(self.primary, self.epoch, Message::Lost(append.session));
+        }
+        if !self.is_awaited && !core.headroom.disk {
+            // Nobody slows down for a learner, so it must protect its disk by falling silent.
+            return;
+        }
+        // A learner grants one too, since its primary may be the first to hear that it is awaited.
+        // A shorter lease does not take back a longer one, of whichever epoch.
+        let until =
+            core.granted_lease.map_or(core.now, |(_, until)| until).max(core.now + append.stamp.lease);
+        core.granted_lease = Some((self.epoch, until));
+        if append.records.is_empty() {
+            self.last_ack = None;
+        }
+        self.stamp = self.stamp.max(Some(append.stamp));
+        for record in append.records {
+            let tip = core.log.outline.tip;
+            if record.index == tip.index.next() && (tip.epoch..=self.epoch).contains(&record.epoch) {
+                core.log.append(record);
+            }
+        }
+        core.log.commit(append.committed);
+        core.primary_memory_bytes = append.memory_bytes;
+        if append.has_rows {
+            core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
+        }
+        if let Some(digest) = append.digest {
+            core.state.expect_digest(digest);
+        }
+    }
+
+    fn take_chunk(&mut self, chunk: Chunk, core: &mut Core) {
+        let is_wanted = core.state.held() == RowsHeld::Missing && chunk.position >= core.log.base();
+        if chunk.copy > self.copy && chunk.number == 0 && is_wanted {
+            (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
+            core.state.begin_copy(&core.log, &mut core.out);
+        }
+        if !core.headroom.memory {
+            core.state.abandon_copy(&mut core.out);
+        }
+        if (chunk.copy, chunk.number) == (self.copy, self.chunks) {
+            self.chunks += 1;
+            if chunk.block.is_empty() {
+                self.copy_end = Some(chunk.position);
+            } else {
+                core.state.add_block(chunk.block, chunk.position, &mut core.out);
+            }
+        }
+    }
+}

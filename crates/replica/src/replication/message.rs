@@ -1,0 +1,146 @@
+//! What the replicas of a shard say to each other.
+//!
+//! A primary talks to each follower in *sessions*. One starts with a [`LogProbe`], at which the follower
+//! cuts its log back to what the two share. After any loss the primary simply starts another.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use embank_placement::{Position, RowsHeld};
+use embank_rows::ShardId;
+use embank_store::Record;
+use embank_wire::{Epoch, LogIndex, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::replication::outline::LogOutline;
+
+/// From one replica of a shard to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerMessage {
+    /// Which shard.
+    pub shard: ShardId,
+    /// Messages of any epoch but the receiver's own are ignored. This is the fence.
+    pub epoch: Epoch,
+    pub(crate) message: Message,
+}
+
+impl PeerMessage {
+    /// About how large it is.
+    pub fn bytes(&self) -> usize {
+        match &self.message {
+            Message::Append(append) => append.records.iter().map(|record| record.payload.len()).sum(),
+            Message::Chunk(chunk) => chunk.block.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    LogProbe(LogProbe),
+    Append(Append),
+    Chunk(Chunk),
+    Ack(Ack),
+    /// From a follower: something of this session went missing.
+    Lost(u64),
+    /// From a primary that has left this epoch: its lease need not be waited out.
+    Release,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogProbe {
+    pub session: u64,
+    pub outline: LogOutline,
+    /// Where a follower with no usable log starts one. Absent if the primary has no rows to give it.
+    pub anchor: Option<Position>,
+}
+
+/// Log entries. With none, a heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub session: u64,
+    pub stamp: LeaseStamp,
+    /// The entry before `records`.
+    pub after: LogIndex,
+    pub records: Vec<Record>,
+    pub committed: LogIndex,
+    pub has_rows: bool,
+    /// The result of a recent entry on the primary.
+    pub digest: Option<(LogIndex, u64)>,
+    /// Empty but on a connection.
+    pub cut_ids: Vec<CutIds>,
+    /// For a follower that does not keep up: the memory of the primary's rows, which its own will come to. Otherwise 0.
+    pub memory_bytes: u64,
+}
+
+/// The short names of the ids that belong at this `offset` of what is left of one of an [`Append`]'s records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CutIds {
+    pub record: u32,
+    pub offset: u32,
+    #[serde(with = "embank_wire::zero_copy")]
+    pub short: Bytes,
+}
+
+/// Echoed by the backup, which thereby says that it was still in the epoch after this moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LeaseStamp {
+    /// By the primary's clock. Its lease runs from here.
+    pub sent: Time,
+    /// How many reads the primary had received. These need no clock.
+    pub reads: u64,
+    /// How long a lease the primary asks for.
+    pub lease: Duration,
+}
+
+/// Part of a copy of the rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    /// Rises with each attempt within an epoch.
+    pub copy: u64,
+    /// From 0.
+    pub number: u64,
+    /// The last entry that the primary had applied when it made this chunk.
+    pub position: LogIndex,
+    /// The next block of the scan. An empty one says that the scan has ended.
+    #[serde(with = "embank_wire::zero_copy")]
+    pub block: Bytes,
+}
+
+/// A follower's whole state, so that any one of them may be lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub session: u64,
+    pub stamp: Option<LeaseStamp>,
+    pub received: LogIndex,
+    /// As far as the cluster's durability asks.
+    pub saved: LogIndex,
+    /// What it has applied, or with no rows in memory, received.
+    pub reached: LogIndex,
+    pub rows: RowsHeld,
+    pub headroom: Headroom,
+    /// How much more its rows may take, beyond those as of `reached`.
+    pub spare_bytes: u64,
+    /// The latest copy that it has heard of.
+    pub copy: u64,
+    /// How many of that one's chunks it has taken, unless it gave up. It counts fewer while its disk is behind.
+    pub chunks: Option<u64>,
+    /// It does not save its rows as fast as the log grows.
+    pub is_flush_overdue: bool,
+    /// It knows that commits wait for it, so no older map can yet make it delete its copy.
+    pub is_awaited: bool,
+}
+
+/// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headroom {
+    /// It is within its memory budget.
+    pub memory: bool,
+    /// Its disk has more than the reserve free.
+    pub disk: bool,
+}
+
+impl Headroom {
+    /// Enough of both.
+    pub const AMPLE: Self = Self { memory: true, disk: true };
+}

@@ -1,0 +1,13 @@
+//! The log, and how a primary brings it and the rows to its followers.
+
+pub(crate) mod copy;
+pub(crate) mod copy_pace;
+pub(crate) mod estimate;
+pub(crate) mod follower;
+pub(crate) mod lag;
+pub(crate) mod log;
+pub(crate) mod message;
+pub(crate) mod outline;
+pub(crate) mod primary;
+pub(crate) mod progress;
+pub(crate) mod short_ids;

@@ -1,0 +1,305 @@
+//! The primary of one epoch: it opens the epoch, commits entries, and holds the lease.
+//!
+//! An epoch opens in three steps. The primary waits out any lease that it granted as a backup, and
+//! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
+//! makes the epoch active. Only then is anything committed, or any worker answered.
+//! A planned change is active from the start, and needs only the first two steps.
+
+use std::time::Duration;
+
+use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld};
+use embank_planted::planted;
+use embank_shard::LogEntry;
+use embank_store::Record;
+use embank_wire::status::Rebuild;
+use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
+
+use crate::Core;
+use crate::interface::time_for;
+use crate::replication::message::Headroom;
+use crate::replication::message::Message;
+use crate::replication::progress::Progress;
+
+/// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
+const LEASE_TRUSTED: u32 = 9;
+
+/// The most failure timeouts for which a copy waits for the holder that it replaces.
+const COPY_DELAY_TIMEOUTS: u32 = 10;
+
+/// After so many failure timeouts without a turn, a primary goes on under a new mark.
+const PAUSE_TIMEOUTS: u32 = 2;
+/// So it does once the wall clock has gained this much on its own, from one turn to the next.
+const WALL_CLOCK_LEAP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Primary {
+    pub epoch: Epoch,
+    is_active: bool,
+    /// A log without rows may be paired with a retiring replica on its own machine, but only to hand over.
+    is_spread: bool,
+    /// The epoch's first entry, once it is logged.
+    start: Option<LogIndex>,
+    /// When it last had a turn.
+    ran_at: Time,
+    /// The last reading of our clock and of the wall clock, and whether that has leapt since the last turn.
+    clocks: Option<(Time, Duration)>,
+    has_clock_leapt: bool,
+    /// The backup gets no rows before this.
+    copy_after: Time,
+    backup: Option<Progress>,
+    /// The backup has no room for the rows, so it is sent only the log.
+    is_backup_log_only: bool,
+    /// See [`Placement::keeps_log`].
+    keeps_log: bool,
+    learner: Option<Progress>,
+    /// Commits and leases need the learner too. That lasts until the epoch ends.
+    awaits_learner: bool,
+}
+
+impl Primary {
+    /// `previous` is the last active pair.
+    pub fn new(pair: Pair, previous: Option<Pair>, is_spread: bool, core: &mut Core) -> Self {
+        // A holder that was only paused, restarted or cut off needs just the log, so the copy waits for it.
+        // The wait is in proportion to the copy, so that a wrong guess costs little. After it the two race.
+        let copy_delay = (copy_time(core) / 2).min(core.settings.failure_timeout * COPY_DELAY_TIMEOUTS);
+        let is_kept = |old: Member| pair.members().any(|member| member.server == old.server);
+        let may_return = previous.is_some_and(|previous| !previous.members().all(is_kept));
+        let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
+        Self {
+            epoch: pair.epoch,
+            is_active: false,
+            is_spread,
+            start: None,
+            ran_at: core.now,
+            clocks: None,
+            has_clock_leapt: false,
+            copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
+            backup,
+            is_backup_log_only: false,
+            keeps_log: false,
+            learner: None,
+            awaits_learner: false,
+        }
+    }
+
+    /// Takes in what can change within an epoch.
+    pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
+        (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
+        self.keeps_log = placement.keeps_log;
+        let learner = placement.learner.map(|learner| learner.member);
+        if self.learner.as_ref().map(|progress| progress.member) != learner {
+            (self.learner, self.awaits_learner) =
+                (learner.map(|it| Progress::new(it, self.epoch, core)), false);
+        }
+        self.awaits_learner |= placement.learner.is_some_and(|learner| learner.is_awaited);
+    }
+
+    /// Ends the epoch, and tells the followers that they need not wait out the lease.
+    pub fn resign(self, core: &mut Core) {
+        for follower in self.backup.iter().chain(&self.learner) {
+            core.out.send(follower.member.server, self.epoch, Message::Release);
+        }
+    }
+
+    pub fn handle(&mut self, from: ServerId, message: Message, core: &mut Core) {
+        if let Some(progress) = self.followers().find(|progress| progress.member.server == from) {
+            progress.handle(message, core);
+        }
+    }
+
+    pub fn followers(&mut self) -> impl Iterator<Item = &mut Progress> {
+        self.backup.iter_mut().chain(&mut self.learner)
+    }
+
+    pub fn note_wall_clock(&mut self, now: Time, wall: Duration) {
+        let last = self.clocks.replace((now, wall));
+        self.has_clock_leapt |= last.is_some_and(|(then, was)| wall > was + (now - then) + WALL_CLOCK_LEAP);
+    }
+
+    /// The followers that commits and leases need.
+    fn awaited(&self) -> impl Iterator<Item = &Progress> {
+        let awaits_learner = self.awaits_learner;
+        planted!(Bug::NoWaitForLearner, let awaits_learner = false);
+        self.backup.iter().chain(self.learner.iter().filter(move |_| awaits_learner))
+    }
+
+    /// Opens the epoch if it is time, and commits what both holders have saved.
+    pub fn commit(&mut self, core: &mut Core) {
+        // A machine that has stood still may have been resumed from a snapshot of its memory, and not for the first time.
+        let has_paused = core.now > self.ran_at + core.settings.failure_timeout * PAUSE_TIMEOUTS;
+        self.ran_at = core.now;
+        if (std::mem::take(&mut self.has_clock_leapt) || has_paused) && self.start.is_some() {
+            let seed = embank_rows::mix(core.config.mark_seed ^ self.epoch.0);
+            let (_, wall) = self.clocks.unwrap_or_default();
+            self.log(
+                &LogEntry::Mark(Mark(embank_rows::mix(seed ^ core.now.0) ^ wall.as_nanos() as u64)),
+                core,
+            );
+        }
+        if self.start.is_none() {
+            let granted_lease = core.granted_lease.filter(|&(_, until)| core.now < until);
+            planted!(Bug::NoLeaseWait, let granted_lease = None);
+            match granted_lease {
+                Some((_, until)) => core.wake_by(until),
+                // So whoever finds this entry in a log knows that all earlier leases are over.
+                None => {
+                    let mark = Mark(embank_rows::mix(core.config.mark_seed ^ self.epoch.0));
+                    self.start = Some(self.log(&LogEntry::Mark(mark), core));
+                }
+            }
+        }
+        if self.is_active && self.is_caught_up(core) {
+            let saved = self.awaited().map(|follower| follower.saved).fold(core.log.saved, LogIndex::min);
+            planted!(Bug::NoWaitForBackup, let saved = core.log.saved);
+            core.log.commit(saved);
+            // A log that no other server's rows need is not worth the writes of all shards on the disk.
+            let needs_room = self.is_backup_log_only && !self.keeps_log && !core.headroom.disk;
+            if needs_room || self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
+                core.log.anchor = core.log.committed;
+            }
+        }
+    }
+
+    pub fn log(&mut self, entry: &LogEntry, core: &mut Core) -> LogIndex {
+        let index = core.log.tip().next();
+        core.log.append(Record { epoch: self.epoch, index, payload: entry.encode() });
+        index
+    }
+
+    /// Sends the followers what is due. `reads_waiting` is the last read that needs confirming.
+    pub fn replicate(&mut self, reads_waiting: u64, core: &mut Core) {
+        // So that nobody is told that it serves once its lease has run out.
+        self.awaited()
+            .filter_map(lease_end)
+            .filter(|&end| core.now < end)
+            .min()
+            .inspect(|&end| core.wake_by(end));
+        if let Some(backup) = &mut self.backup {
+            let needs_copy = !self.is_backup_log_only && core.now >= self.copy_after;
+            backup.advance(self.is_active && needs_copy, reads_waiting, core);
+        }
+        if let Some(learner) = &mut self.learner {
+            learner.advance(self.is_active, if self.awaits_learner { reads_waiting } else { 0 }, core);
+        }
+    }
+
+    /// Whether the rows hold all that any primary has acknowledged.
+    pub fn is_open(&self, core: &Core) -> bool {
+        let applied = core.state.shard().map(|shard| shard.applied());
+        self.is_active && self.is_spread && self.start.is_some() && applied >= self.start
+    }
+
+    /// Whether no other primary can have committed anything yet, going by the clock.
+    pub fn has_lease(&self, core: &Core) -> bool {
+        self.awaited().all(|follower| lease_end(follower).is_some_and(|end| core.now < end))
+    }
+
+    /// Whether no other primary had committed anything when read number `read` arrived, by the
+    /// backup's word.
+    pub fn has_confirmed(&self, read: u64) -> bool {
+        self.awaited().all(|follower| follower.stamp.is_some_and(|stamp| stamp.reads >= read))
+    }
+
+    /// Whether writes must wait for a follower to catch up, or for a holder to save its rows.
+    pub fn is_throttled(&self, core: &Core) -> bool {
+        let is_moving = |progress: &Progress| !progress.is_silent(core) && !progress.is_stuck(core);
+        core.state.is_flush_overdue()
+            || self.backup.iter().any(|backup| backup.is_flush_overdue && is_moving(backup))
+            || self
+                .backup
+                .iter()
+                .chain(&self.learner)
+                .any(|it| it.lag.throttles_writes(core) && is_moving(it))
+    }
+
+    /// Refuses if either holder is short of memory or disk.
+    pub fn check_headroom(&self, core: &Core) -> Result<(), Refusal> {
+        let backup = self.backup.iter().map(|backup| {
+            let memory = backup.headroom.memory || self.is_backup_log_only;
+            (backup.member.server, Headroom { memory, ..backup.headroom })
+        });
+        let learner =
+            self.learner.iter().filter(|_| self.awaits_learner).map(|it| (it.member.server, it.headroom));
+        for (server, Headroom { memory, disk }) in
+            backup.chain(learner).chain([(core.me.server, core.headroom)])
+        {
+            if !memory {
+                return Err(Refusal::Full(Full::Memory(server)));
+            }
+            if !disk {
+                return Err(Refusal::Full(Full::Disk(server)));
+            }
+        }
+        Ok(())
+    }
+
+    /// The holder whose rows may grow the least, and by how much.
+    pub fn least_spare_memory(&self, core: &Core) -> (u64, ServerId) {
+        let backup = self.backup.iter().filter(|_| !self.is_backup_log_only);
+        let backup = backup.map(|backup| (backup.spare_bytes, backup.member.server));
+        backup.fold((core.spare_bytes(), core.me.server), Ord::min)
+    }
+
+    /// The backup, and how far it has saved the log.
+    pub fn saved_by_backup(&self) -> Option<(ServerId, LogIndex)> {
+        self.backup.as_ref().map(|backup| (backup.member.server, backup.saved))
+    }
+
+    /// How far a backup that is ready has applied the log. One that is catching up is not waited for.
+    pub fn applied_by_backup(&self) -> Option<LogIndex> {
+        self.backup.as_ref().filter(|backup| backup.keeps_up()).map(|backup| backup.reached)
+    }
+
+    /// The followers that are getting anywhere have been sent the log up to here.
+    pub fn sent_to_all(&self, core: &Core) -> LogIndex {
+        let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stuck(core));
+        moving.map(|progress| progress.sent().unwrap_or(progress.saved)).fold(core.log.tip(), LogIndex::min)
+    }
+
+    /// What the backup has to do before it could take over at once, if anything.
+    pub fn rebuild(&self) -> Option<Rebuild> {
+        self.backup.as_ref()?.estimator.latest
+    }
+
+    /// What to tell the coordinators about the backup and the learner.
+    pub fn follower_statuses(&self, core: &Core) -> (FollowerStatus, Option<(Member, FollowerStatus)>) {
+        let status = |is_stalled, is_caught_up| match (is_stalled, is_caught_up) {
+            (true, _) => FollowerStatus::Stalled,
+            (false, true) => FollowerStatus::CaughtUp,
+            (false, false) => FollowerStatus::Behind,
+        };
+        let is_stalled =
+            self.backup.as_ref().is_some_and(|backup| backup.is_silent(core) || backup.is_stuck(core));
+        let learner = self.learner.as_ref().map(|it| {
+            let is_level = self.awaits_learner
+                && it.knows_it_is_awaited
+                && self.start.is_some_and(|start| it.saved >= start.max(core.log.committed));
+            match status(it.is_stuck(core) || (self.awaits_learner && it.is_silent(core)), it.keeps_up()) {
+                FollowerStatus::CaughtUp if is_level => (it.member, FollowerStatus::Level),
+                status => (it.member, status),
+            }
+        });
+        (status(is_stalled, self.is_caught_up(core)), learner)
+    }
+
+    pub fn check_invariants(&self, core: &Core) {
+        self.backup.iter().chain(&self.learner).for_each(|progress| progress.check_invariants(core));
+        let has_begun = core.log.outline.tip.epoch == self.epoch;
+        assert_eq!(has_begun, self.start.is_some(), "only this primary logs in its epoch");
+    }
+
+    /// Whether both holders have saved the epoch's first entry.
+    fn is_caught_up(&self, core: &Core) -> bool {
+        let saved = self.backup.iter().map(|backup| backup.saved).fold(core.log.saved, LogIndex::min);
+        self.start.is_some_and(|start| saved >= start)
+    }
+}
+
+fn lease_end(backup: &Progress) -> Option<Time> {
+    backup.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
+}
+
+/// How long the copy to a new backup will take at least.
+fn copy_time(core: &Core) -> Duration {
+    let bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
+    time_for(bytes as usize, core.config.copy_bytes_per_s)
+}

@@ -1,0 +1,172 @@
+//! The writers that expiry waits for, and the cut that follows from their watermarks.
+//!
+//! This is only the primary's memory. A new primary knows the open writers from the log, and takes each watermark for 0
+//! until it hears better. All times here are time in service, so an outage uses up nobody's patience.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_planted::planted;
+use embank_rows::TableId;
+use embank_shard::Shard;
+use embank_wire::status::ExpiryLag;
+use embank_wire::{LogIndex, PerTable, Progress, WriterId};
+
+/// A silent writer is waited for during one part in this many of a long `ttl`.
+const PATIENCE_PART: u32 = 8;
+/// A writer whose watermarks take more than this gets the lowest of them for all tables.
+const MAX_WATERMARK_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct Watermarks {
+    reports: BTreeMap<WriterId, Report>,
+    /// See [`crate::retention::service_time::ServiceTime::served`].
+    now: Duration,
+    /// A silent writer is waited for at least this long, unless the `ttl` is shorter.
+    least_patience: Duration,
+}
+
+#[derive(Default)]
+struct Report {
+    progress: Progress,
+    heard_at: Duration,
+    /// For how long it had been silent by then, under earlier primaries.
+    inherited_silence: Duration,
+    /// When its count of calls or its lowest watermark last changed.
+    moved_at: Duration,
+}
+
+impl Watermarks {
+    pub fn new(least_patience: Duration) -> Self {
+        Self { reports: BTreeMap::new(), now: Duration::ZERO, least_patience }
+    }
+
+    pub fn set_time(&mut self, served: Duration) {
+        self.now = served;
+    }
+
+    /// Waits for the writers that were opened under earlier primaries. Call it once their whole log is applied.
+    pub fn inherit(&mut self, shard: &Shard) {
+        planted!(Bug::NewPrimaryForgetsWriters, return);
+        for writer in shard.writers() {
+            self.reports.entry(writer).or_insert_with(|| Report {
+                progress: Progress { watermarks: PerTable::all(Some(LogIndex(0))), ..Progress::default() },
+                heard_at: self.now,
+                inherited_silence: shard.logged_silence(writer).unwrap_or_default(),
+                moved_at: self.now,
+            });
+        }
+    }
+
+    /// Takes what an open writer's request says.
+    pub fn hear(&mut self, writer: WriterId, mut progress: Progress) {
+        if progress.serial > self.reports.get(&writer).map_or(0, |report| report.progress.serial) {
+            let report = self.reports.entry(writer).or_default();
+            if (progress.calls, lowest(&progress)) != (report.progress.calls, lowest(&report.progress)) {
+                report.moved_at = self.now;
+            }
+            if progress.watermarks.max_bytes() > MAX_WATERMARK_BYTES {
+                progress.watermarks = PerTable::all(lowest(&progress));
+            }
+            progress.name = match progress.name.is_empty() {
+                true => std::mem::take(&mut report.progress.name),
+                false => progress
+                    .name
+                    .chars()
+                    .filter(|it| !it.is_control())
+                    .take(Progress::MAX_NAME_CHARS)
+                    .collect(),
+            };
+            report.progress = progress;
+        }
+        self.note_alive(writer);
+    }
+
+    pub fn note_alive(&mut self, writer: WriterId) {
+        if let Some(report) = self.reports.get_mut(&writer) {
+            report.heard_at = self.now;
+            report.inherited_silence = Duration::ZERO;
+        }
+    }
+
+    pub fn forget(&mut self, writer: WriterId) {
+        self.reports.remove(&writer);
+    }
+
+    pub fn end_history(&mut self) {
+        self.reports.clear();
+    }
+
+    /// A writer's latest watermarks, if it has any.
+    pub fn of(&self, writer: WriterId) -> Option<&PerTable<Option<LogIndex>>> {
+        Some(&self.reports.get(&writer)?.progress.watermarks)
+    }
+
+    /// The position up to which the ages of a table's rows count.
+    pub fn cut(&self, shard: &Shard, table: TableId) -> LogIndex {
+        let latest = shard.latest_cut(table);
+        planted!(Bug::ExpiryIgnoresWatermarks, return latest);
+        self.slowest(shard, table).map_or(latest, |(watermark, _)| watermark.min(latest))
+    }
+
+    /// How far back the updates may go that hosts have yet to deliver. A checkpoint lacks those, so it puts the table's
+    /// time back by as much. Otherwise rows in use would look idle once they are restored.
+    pub fn undelivered_time(&self, shard: &Shard, table: TableId) -> Duration {
+        let Some((watermark, _)) = self.slowest(shard, table) else { return Duration::ZERO };
+        let time = shard.time_since(watermark.max(shard.logged_cut(table.owner()).position));
+        match shard.time_to_live(table) {
+            // That only says that the host has yet to be heard.
+            Some(ttl) if watermark == LogIndex(0) => time.min(ttl),
+            _ => time,
+        }
+    }
+
+    /// The table whose expiry is held back the most.
+    pub fn longest_lag(&self, shard: &Shard) -> Option<ExpiryLag> {
+        let lags = shard.expiring_tables().iter().filter_map(|&table| {
+            let (watermark, report) = self.slowest(shard, table)?;
+            let lag = shard.time_since(watermark).saturating_sub(shard.time_since(shard.latest_cut(table)));
+            (!lag.is_zero()).then_some((lag, table, report))
+        });
+        let (lag, table, report) = lags.max_by_key(|&(lag, ..)| lag)?;
+        Some(ExpiryLag {
+            table: shard.catalog().table(table)?.name.clone(),
+            lag_ms: lag.as_millis() as u64,
+            host: report.progress.name.clone(),
+        })
+    }
+
+    /// For how long a writer has been silent, if the expiry of any table waits for it.
+    pub fn silence_if_awaited(&self, shard: &Shard, writer: WriterId) -> Option<Duration> {
+        let report = self.reports.get(&writer)?;
+        let mut tables = shard.expiring_tables().iter();
+        tables.any(|&table| self.awaited(report, shard, table).is_some()).then(|| self.silence(report))
+    }
+
+    /// The lowest watermark among the writers that a table's expiry waits for.
+    fn slowest(&self, shard: &Shard, table: TableId) -> Option<(LogIndex, &Report)> {
+        shard.time_to_live(table)?;
+        let awaited =
+            self.reports.values().filter_map(|it| Some((self.awaited(it, shard, table.owner())?, it)));
+        awaited.min_by_key(|&(watermark, _)| watermark)
+    }
+
+    /// A writer's watermark, if the table's expiry waits for it.
+    fn awaited(&self, report: &Report, shard: &Shard, table: TableId) -> Option<LogIndex> {
+        let (watermark, ttl) = (report.progress.watermarks.get(table)?, shard.time_to_live(table)?);
+        let patience = (ttl / PATIENCE_PART).max(self.least_patience).min(ttl);
+        let is_dead = self.silence(report) > patience;
+        planted!(Bug::WaitsForSilentHost if is_dead, return Some(watermark));
+        let hangs = self.now.saturating_sub(report.moved_at) > ttl && shard.time_since(watermark) > ttl;
+        planted!(Bug::WaitsForHungHost, let hangs = false);
+        (!is_dead && !hangs).then_some(watermark)
+    }
+
+    fn silence(&self, report: &Report) -> Duration {
+        self.now.saturating_sub(report.heard_at).saturating_add(report.inherited_silence)
+    }
+}
+
+fn lowest(progress: &Progress) -> Option<LogIndex> {
+    progress.watermarks.values().flatten().min()
+}

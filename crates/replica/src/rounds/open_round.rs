@@ -1,0 +1,408 @@
+//! One job's round while its parts arrive: which may join it, and when it is complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embank_planted::planted;
+use embank_rows::TableId;
+use embank_shard::{Admission, Growth, LogEntry, Preview, Round, Shard};
+use embank_wire::{
+    Author, Claim, History, Landmark, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Refusal,
+    RoundTag, Sequence, Step, Subject, Time, WriterId,
+};
+
+use crate::interface::{ConnectionId, ReplicaStats};
+use crate::rounds::timing::Stopwatch;
+use crate::service::caller::Caller;
+
+/// A free-running host's part has a row even if that is larger than its share, but is then smaller than this.
+const WIDEST_ROW_PART_BYTES: usize = 2 << 20;
+/// A notice names at most so many of the hosts that a round waits for.
+const MAX_HOSTS_NAMED: usize = 64;
+
+/// A free-running round waits for at most so many of its hosts' usual steps.
+const TIMER_STEPS: f64 = 2.5;
+/// And never for longer than this, since a `flush()` or `close()` may be waiting for it.
+pub(crate) const LONGEST_TIMER: Duration = Duration::from_secs(1);
+
+pub(crate) struct OpenRound {
+    /// `None` if the job runs freely.
+    pub step: Option<Step>,
+    hosts: u32,
+    history: History,
+    pub opened_at: Time,
+    pub stopwatch: Stopwatch,
+    /// In order of arrival.
+    parts: Vec<StagedPart>,
+    /// How many of those only continue a free-running step that was too large for one.
+    continuations: usize,
+    members: BTreeMap<u32, Member>,
+    /// In a synchronous job: each table's rate, and the host that named it first.
+    rates: BTreeMap<TableId, (f32, u32)>,
+    pub bytes: usize,
+    claims_bytes: usize,
+    /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
+    pub max_growth_bytes: u64,
+    counted_growth: Option<CountedGrowth>,
+    /// The sum of its parts'.
+    step_time: Duration,
+    /// What readers have been shown, and how many parts there were by then.
+    preview: Option<(Preview, usize)>,
+    /// Its parts have been emptied to make room for other jobs. It only keeps track of who has come, and is never
+    /// logged or peeked at.
+    is_set_aside: bool,
+    /// A host has asked to peek at it since then.
+    pub is_wanted: bool,
+}
+
+/// The memory that a round can come to, by looking at each row.
+struct CountedGrowth {
+    growth: Growth,
+    parts_seen: usize,
+    /// Where the log ended when the counting began.
+    tip: LogIndex,
+}
+
+/// What a round's memory is judged by.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget<'a> {
+    pub shard: &'a Shard,
+    pub admission: &'a Admission,
+    pub tip: LogIndex,
+    pub spare_bytes: u64,
+}
+
+/// A part that has passed its checks.
+pub(crate) struct StagedPart {
+    pub push: Push,
+    pub claims: PerTable<Claim>,
+    pub seen: Landmark,
+    pub connection: ConnectionId,
+    pub growth_bytes: u64,
+    /// How long its host usually takes for a step, if that runs freely.
+    pub step_time: Duration,
+}
+
+/// A host that has parts in the round.
+#[derive(Clone, Copy)]
+pub(crate) struct Member {
+    pub writer: WriterId,
+    /// Its latest part.
+    pub staged: Sequence,
+    step: Step,
+    /// The newest on which any of its parts has come.
+    pub connection: ConnectionId,
+    pub has_last_part: bool,
+    author: Author,
+    seen: Landmark,
+}
+
+impl OpenRound {
+    /// The round that a part with this `tag` opens.
+    pub fn new(tag: &RoundTag, history: History, now: Time) -> Self {
+        Self::empty((tag.part != Part::Free).then_some(tag.step), tag.hosts, history, now)
+    }
+
+    fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
+        let (parts, members, rates) = Default::default();
+        Self {
+            step,
+            hosts,
+            history,
+            opened_at,
+            stopwatch: Stopwatch::start(opened_at),
+            parts,
+            continuations: 0,
+            members,
+            rates,
+            bytes: 0,
+            claims_bytes: 0,
+            max_growth_bytes: 0,
+            counted_growth: None,
+            step_time: Duration::ZERO,
+            preview: None,
+            is_set_aside: false,
+            is_wanted: false,
+        }
+    }
+
+    /// Says why `push`, which is its writer's next, can never be part of this round.
+    pub fn disagreement(&self, push: &Push, shard: &Shard) -> Option<String> {
+        let RoundTag { step, host, hosts, part, ref rates, steps_to_drain, .. } = *tag_of(push);
+        let &other = self.members.keys().next()?;
+        if (part == Part::Free) != self.step.is_none() {
+            let [free, synchronous] = if part == Part::Free { [host, other] } else { [other, host] };
+            return Some(format!(
+                "host {free} runs freely, but host {synchronous} of its job is synchronous"
+            ));
+        }
+        if hosts != self.hosts {
+            return Some(format!(
+                "host {host} says that its job has {hosts} hosts, but host {other} says {}",
+                self.hosts
+            ));
+        }
+        let open_step = self.step?;
+        if self.has_other_writer(push) {
+            return Some(format!(
+                "two hosts of one job have the number {host}: give each its own, and each attempt a new name"
+            ));
+        }
+        if step != open_step {
+            return Some(format!(
+                "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
+                 all must call step() equally often, and each attempt needs a new name"
+            ));
+        }
+        let first = tag_of(&self.parts[0].push);
+        if steps_to_drain != first.steps_to_drain {
+            return Some(format!(
+                "host {host} drains in {steps_to_drain} steps, but host {} in {}: all must declare the job with the \
+                 same tables, bounds and max_read_delay",
+                first.host, first.steps_to_drain
+            ));
+        }
+        if !self.has_room_for(push) {
+            return Some(format!(
+                "host {host} takes step {step} past {MAX_ROUND_ENTRY_BYTES} bytes on one shard: use more shards"
+            ));
+        }
+        rates.iter().find_map(|&(table, rate)| {
+            let &(named, other) = self.rates.get(&table).filter(|(named, _)| *named != rate)?;
+            let table = shard.catalog().table(table).map_or(table.to_string(), |it| format!("{:?}", it.name));
+            Some(format!(
+                "in step {step}, host {host} trains table {table} at a learning rate of {rate}, but host {other} at {named}"
+            ))
+        })
+    }
+
+    /// Whether the part's host is in the round under another writer, as after it has restarted.
+    pub fn has_other_writer(&self, push: &Push) -> bool {
+        self.members.get(&tag_of(push).host).is_some_and(|member| member.writer != push.writer)
+    }
+
+    /// Why a round that is due may not be logged, for each of its parts. They must then come again.
+    pub fn refusals(&self, shard: &Shard) -> Option<Vec<Refusal>> {
+        let unagreed = self.unagreed_claims();
+        if !unagreed.is_empty() {
+            return Some(vec![Refusal::Disagreed(unagreed); self.parts.len()]);
+        }
+        let checks = || self.parts.iter().map(|part| shard.check_claims(&part.push, &part.claims));
+        checks()
+            .any(|check| check.is_err())
+            .then(|| checks().map(|check| check.err().unwrap_or(Refusal::Busy)).collect())
+    }
+
+    /// The job's generation of each table that is being trained, where a host that has not settled on one has yet to take it.
+    ///
+    /// So a synchronous job begins to train a table when its last host comes, which may have loaded the table first.
+    fn unagreed_claims(&self) -> Vec<(TableId, Claim)> {
+        planted!(Bug::RoundMixesGenerations, return Vec::new());
+        let parts = || self.parts.iter().filter(|_| self.step.is_some());
+        let unagreed = |table| {
+            let claims = || parts().map(move |part| part.claims.get(table)).filter(|&it| it != Claim::None);
+            let highest = claims().filter_map(Claim::generation).max()?;
+            let agreed = Claim::Proposed(highest);
+            claims().any(|claim| claim.merge(agreed) != claim).then_some((table, agreed))
+        };
+        let mut trained = BTreeSet::from_iter(self.rates.keys().copied());
+        trained.extend(parts().flat_map(|part| &part.push.tables).map(|block| block.table));
+        trained.into_iter().filter_map(unagreed).collect()
+    }
+
+    pub fn has_room_for(&self, push: &Push) -> bool {
+        self.bytes + push.max_bytes() <= MAX_ROUND_ENTRY_BYTES
+    }
+
+    pub fn add(&mut self, mut part: StagedPart) {
+        if self.is_set_aside {
+            let tag = part.push.tag.as_mut().expect("a part has a tag");
+            (part.push.tables, part.claims, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
+        }
+        let (StagedPart { push, connection, growth_bytes, step_time, seen, .. }, tag) =
+            (&part, tag_of(&part.push));
+        let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
+        let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
+        let member = Member {
+            writer,
+            staged,
+            step: tag.step,
+            connection,
+            has_last_part,
+            author: push.author,
+            seen: *seen,
+        };
+        let earlier = self.members.insert(tag.host, member);
+        self.continuations += usize::from(earlier.is_some_and(|it| continues(tag, it.step)));
+        for &(table, rate) in tag.rates.iter().filter(|_| self.step.is_some()) {
+            self.rates.entry(table).or_insert((rate, tag.host));
+        }
+        self.bytes += push.max_bytes();
+        self.claims_bytes += part.claims.max_bytes();
+        self.max_growth_bytes += growth_bytes;
+        self.step_time += *step_time;
+        self.parts.push(part);
+    }
+
+    /// The most memory that it can come to, counted no further than is needed to exceed the spare memory.
+    pub fn count_growth_bytes(&mut self, Budget { shard, admission, tip, spare_bytes }: Budget<'_>) -> u64 {
+        let CountedGrowth { growth, parts_seen, .. } = self
+            .counted_growth
+            .get_or_insert_with(|| CountedGrowth { growth: Growth::new(shard), parts_seen: 0, tip });
+        while let Some(part) = self.parts.get(*parts_seen).filter(|_| growth.bytes() <= spare_bytes) {
+            growth.add(shard, admission, &part.push);
+            *parts_seen += 1;
+        }
+        growth.bytes()
+    }
+
+    /// The most memory that logging it now can take. Rows are looked at only if it might otherwise not fit.
+    pub fn final_growth_bytes(&mut self, budget: Budget<'_>) -> u64 {
+        if self.max_growth_bytes <= budget.spare_bytes {
+            return self.max_growth_bytes;
+        }
+        // Later entries may have removed its rows, or brought its candidates nearer to admission.
+        self.counted_growth.take_if(|it| it.tip != budget.tip);
+        self.count_growth_bytes(budget)
+    }
+
+    /// The memory that its parts take, and the rows that were stepped for readers.
+    pub fn held_bytes(&self) -> u64 {
+        (self.bytes
+            + self.claims_bytes
+            + self.preview.as_ref().map_or(0, |(preview, _)| preview.stepped_bytes())) as u64
+    }
+
+    pub fn is_set_aside(&self) -> bool {
+        self.is_set_aside
+    }
+
+    /// Frees its memory. Its hosts go on waiting, and have to send their parts again once it can go on.
+    pub fn set_aside(&mut self, stats: &mut ReplicaStats) {
+        stats.rows_set_aside += self.parts.iter().map(|part| part.push.row_count() as u64).sum::<u64>();
+        self.is_set_aside = true;
+        self.rebuild(|_| true);
+    }
+
+    /// Removes a host's parts.
+    pub fn remove(&mut self, host: u32) {
+        self.rebuild(|other| other != host);
+    }
+
+    fn rebuild(&mut self, keeps_host: impl Fn(u32) -> bool) {
+        let old = std::mem::replace(self, Self::empty(self.step, self.hosts, self.history, self.opened_at));
+        (self.stopwatch, self.is_set_aside, self.is_wanted) =
+            (old.stopwatch, old.is_set_aside, old.is_wanted);
+        for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
+            self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
+        }
+    }
+
+    pub fn members(&self) -> &BTreeMap<u32, Member> {
+        &self.members
+    }
+
+    /// Notes that a member has sent a part again. A frame may still be read from a connection that it has left.
+    pub fn reconnect(&mut self, host: u32, connection: ConnectionId) {
+        self.members.entry(host).and_modify(|it| it.connection = it.connection.max(connection));
+    }
+
+    /// Whom to answer about a member's part `sequence`.
+    pub fn caller(&self, member: &Member, sequence: Sequence) -> Caller {
+        let subject = Subject::Push(member.writer, sequence);
+        Caller::Worker {
+            connection: member.connection,
+            history: self.history,
+            seen: member.seen,
+            author: member.author,
+            subject,
+        }
+    }
+
+    /// Whom to answer about each of the parts.
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.parts.iter().map(|part| self.caller(&self.members[&tag_of(&part.push).host], part.push.sequence))
+    }
+
+    /// Whether a synchronous round can be peeked at.
+    pub fn has_all_first_parts(&self) -> bool {
+        self.step.is_some() && self.members.len() == self.hosts as usize
+    }
+
+    /// Whether it has two parts of every synchronous host, or as many steps as there are free-running hosts or
+    /// as it has room for.
+    pub fn is_complete(&self) -> bool {
+        // So many parts always fit, and so does any one more in a round that is under half full.
+        let uncounted = if self.bytes < MAX_ROUND_ENTRY_BYTES / 2 { self.continuations } else { 0 };
+        let parts = (self.parts.len() - uncounted) as u64;
+        match self.step {
+            Some(_) => parts >= 2 * u64::from(self.hosts),
+            None => parts >= self.hosts.into() || self.bytes + WIDEST_ROW_PART_BYTES > MAX_ROUND_ENTRY_BYTES,
+        }
+    }
+
+    /// When a free-running round closes although it is not complete.
+    pub fn deadline(&self) -> Option<Time> {
+        let timer = || self.step_time.mul_f64(TIMER_STEPS / self.parts.len() as f64).min(LONGEST_TIMER);
+        self.step.is_none().then(|| self.opened_at + timer())
+    }
+
+    /// The first few hosts whose first parts are missing, or if it has all of those, whose last parts are.
+    pub fn missing_hosts(&self) -> Vec<u32> {
+        let needs_last_part = self.has_all_first_parts();
+        let is_missing =
+            |host: &u32| self.members.get(host).is_none_or(|it| needs_last_part && !it.has_last_part);
+        (0..self.hosts).filter(is_missing).take(MAX_HOSTS_NAMED).collect()
+    }
+
+    /// What readers may see of it: all first parts of a synchronous round, or what a free-running one has so far.
+    pub fn preview(&mut self, shard: &Shard) -> &mut Preview {
+        assert!(!self.is_set_aside, "it has no rows to show");
+        let (preview, seen) = self.preview.get_or_insert_with(|| (Preview::new(self.step, self.hosts), 0));
+        let mut new: Vec<_> = self.parts[*seen..].iter().map(|part| &part.push).collect();
+        *seen = self.parts.len();
+        // Which last parts have come by now is a matter of timing.
+        let hidden = Some(Part::Last);
+        planted!(Bug::PeekSeesLastParts, let hidden = None);
+        new.retain(|push| Some(tag_of(push).part) != hidden);
+        new.sort_by_key(|push| tag_of(push).host);
+        new.into_iter().for_each(|push| preview.add(shard, push));
+        preview
+    }
+
+    /// Copies the parts out of the frames that they came in, which they would keep in memory.
+    pub fn release_frames(&mut self) {
+        for part in &mut self.parts {
+            let copy = LogEntry::decode(&LogEntry::Push(part.push.clone()).encode());
+            let Ok(LogEntry::Push(push)) = copy else { unreachable!("it was just encoded") };
+            part.push = push;
+        }
+    }
+
+    /// Its entry in the log.
+    pub fn close(self) -> LogEntry {
+        assert!(!self.is_set_aside, "it has no rows to log");
+        let mut pushes: Vec<_> = self.parts.into_iter().map(|part| part.push).collect();
+        planted!(Bug::RoundInArrivalOrder, return LogEntry::Round(Round::new(self.step, self.hosts, pushes)));
+        pushes.sort_by_key(|push| (tag_of(push).host, push.sequence));
+        LogEntry::Round(Round::new(self.step, self.hosts, pushes))
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.parts.iter().map(|part| part.push.max_bytes()).sum::<usize>());
+        assert!(
+            !self.members.is_empty() && self.bytes <= MAX_ROUND_ENTRY_BYTES,
+            "a round has parts, and fits an entry"
+        );
+        assert!(self.step.is_none() || self.parts.len() <= 2 * self.members.len(), "each host has two parts");
+    }
+}
+
+/// Whether a part holds more of the `step` that its free-running host's previous part was of.
+pub(crate) fn continues(tag: &RoundTag, step: Step) -> bool {
+    tag.part == Part::Free && tag.step == step && tag.rates.is_empty()
+}
+
+pub(crate) fn tag_of(part: &Push) -> &RoundTag {
+    part.tag.as_ref().expect("a part has a tag")
+}

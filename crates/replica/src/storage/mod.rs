@@ -1,0 +1,6 @@
+//! The applied state, and how it is kept on the disk.
+
+pub(crate) mod held_room;
+pub(crate) mod saving;
+pub(crate) mod scrubbing;
+pub(crate) mod state;

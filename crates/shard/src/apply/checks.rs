@@ -1,0 +1,178 @@
+//! What may be logged. A bad entry would reach every replica, so this is the last place to stop it.
+
+use embank_planted::planted;
+use embank_rows::{Format, RowId, TableId, Version, check_lr};
+use embank_store::RowStore;
+use embank_wire::transfer::ResumedTable;
+use embank_wire::{
+    Fingerprint, Full, History, Landmark, LogIndex, MAX_ROWS_BYTES, Part, Push, Read, Refusal, TableInfo,
+    TablePush,
+};
+
+use crate::apply::entry::LogEntry;
+use crate::apply::rates;
+use crate::persist::block::RowBlock;
+use crate::shard::Shard;
+use crate::table::ShardTable;
+
+impl Shard {
+    /// Refuses a request that belongs to another history than the shard's.
+    pub fn check_history(&self, history: History) -> Result<(), Refusal> {
+        match history.cmp(&self.catalog.history) {
+            std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Refusal::Busy),
+        }
+    }
+
+    /// Refuses a worker of a conflicting map, which gave these ids to other tables.
+    pub fn check_tables(&self, fingerprint: Fingerprint, read: &Read) -> Result<(), Refusal> {
+        match self.catalog.contradicts(fingerprint, read.tables.iter().map(|it| it.table)) {
+            true => Err(Refusal::HistoryChanged),
+            false => Ok(()),
+        }
+    }
+
+    /// The last entry that was applied.
+    pub fn landmark(&self) -> Landmark {
+        let (history, position) = (self.catalog.history, self.applied());
+        let checksums = self.trail.checksums(position);
+        let known =
+            self.lineage().mark_at(position).map(|mark| Landmark { history, position, mark, checksums });
+        known.unwrap_or_default()
+    }
+
+    /// Refuses a worker that has `seen` an entry which this log lacks. If that is beyond the end, it may be a later
+    /// primary's, unless this one `is_current`.
+    pub fn check_seen(&self, seen: Landmark, is_current: bool) -> Result<(), Refusal> {
+        let is_other =
+            self.lineage().contradicts(seen) || self.trail.contradicts(seen.position, seen.checksums);
+        match seen.position > self.applied() || is_other {
+            false => Ok(()),
+            true if is_current || seen.position <= self.applied() => Err(Refusal::GoneBack),
+            true => Err(Refusal::Busy),
+        }
+    }
+
+    /// Whether the entry that a worker has `seen` is known to be in this log. [`Self::check_seen`] also passes one that is
+    /// too old to tell.
+    pub fn vouches_for(&self, seen: Landmark) -> bool {
+        planted!(Bug::VouchesBlindly, return true);
+        seen.position == LogIndex(0) || self.trail.confirms(seen.position, seen.checksums)
+    }
+
+    /// Says whether `entry` may be logged. Sequence numbers are the caller's to check, since it knows what is not
+    /// yet applied.
+    pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
+        match entry {
+            LogEntry::Epoch
+            | LogEntry::Mark(_)
+            | LogEntry::Catalog(_)
+            | LogEntry::Close { .. }
+            | LogEntry::Silence { .. }
+            | LogEntry::Tick { .. } => Ok(()),
+            LogEntry::Open => self.writers.check_capacity(),
+            LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
+            LogEntry::Push(push) => self.check_push(push),
+            LogEntry::Round(round) => {
+                round.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)?;
+                round.pushes.iter().try_for_each(|it| self.check_push(it))
+            }
+            LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
+            LogEntry::Load { table, rows } => self.check_load(*table, rows),
+            LogEntry::Remove { table, .. } => self.check_removal(*table),
+            LogEntry::Delete(deletion) => self.check_deletion(deletion),
+            LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
+            LogEntry::Fence(fence) => self.check_fence(fence),
+            LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {
+                Err(invalid("only earlier formats have such an entry"))
+            }
+        }
+    }
+
+    /// Says whether `push` may be applied, or with a tag, be part of a round.
+    pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
+        for TablePush { table, rows } in &push.tables {
+            let stored = self.table(*table)?.1;
+            rows.check(&stored.spec).map_err(invalid)?;
+            self.check_ids(*table, rows.ids())?;
+        }
+        let Some(tag) = &push.tag else { return Ok(()) };
+        if tag.host >= tag.hosts {
+            return Err(invalid(format_args!(
+                "there is no host {} in a job of {} hosts, which are numbered from 0",
+                tag.host, tag.hosts
+            )));
+        }
+        if push
+            .tables
+            .iter()
+            .any(|it| it.rows.has_local_steps() || it.rows.is_overwrite() || it.rows.has_whole_rows())
+        {
+            return Err(invalid("a round takes only plain gradients"));
+        }
+        if tag.forecast.is_some() && tag.part != Part::Last {
+            return Err(invalid("only a last part has a forecast"));
+        }
+        tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
+    }
+
+    pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
+        self.listed(id, false).map(|listed| (listed, &self.tables[&id]))
+    }
+
+    /// The catalog's word on a table that must be `loading`, or must not.
+    pub(crate) fn listed(&self, id: TableId, loading: bool) -> Result<&TableInfo, Refusal> {
+        match self.catalog.table(id) {
+            Some(listed) if listed.loading == loading => Ok(listed),
+            Some(_) if loading => Err(invalid("the table is no longer being loaded")),
+            None if id <= self.catalog.last_table => Err(Refusal::Dropped(id)),
+            _ => Err(Refusal::Busy),
+        }
+    }
+
+    pub(crate) fn check_removal(&self, id: TableId) -> Result<(), Refusal> {
+        let next = self.table(id.owner())?.1.push_stats.version_bound.next_era();
+        next.map(drop)
+            .ok_or_else(|| invalid("the table has used up its versions, so no more rows can be removed"))
+    }
+
+    fn check_resumed(&self, resumed: &ResumedTable) -> Result<(), Refusal> {
+        self.listed(resumed.table, true)?;
+        rates::check(&resumed.history).map_err(invalid)
+    }
+
+    fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
+        self.listed(id.owner(), true)?;
+        let table = self.tables.get(&id).ok_or_else(|| invalid("the table counts no candidates"))?;
+        let floats = table.spec.row_floats();
+        let rows = block.rows(floats).map_err(invalid)?;
+        if block.bytes() > MAX_ROWS_BYTES {
+            return Err(invalid("the block is too large"));
+        }
+        if let Some(row) = rows.clone().find(|row| {
+            Version(0) == { row.header.version } || !Format::F32.is_within(row.floats, floats, f32::MAX)
+        }) {
+            return Err(invalid(format_args!("row {} has no version, or a value that is not finite", {
+                row.header.id
+            })));
+        }
+        self.check_ids(id, rows.map(|row| row.header.id))
+    }
+
+    fn check_ids(&self, id: TableId, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
+        let (table, salt) =
+            (&self.tables[&id], self.catalog.table(id.owner()).expect("it is listed").shard_salt());
+        if table.rows.count() >= RowStore::MAX_ROWS {
+            return Err(Refusal::Full(Full::Rows));
+        }
+        match ids.find(|id| id.shard(salt, self.config.shards) != self.config.shard) {
+            Some(id) => Err(invalid(format_args!("row {id} belongs to another shard"))),
+            None => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn invalid(why: impl ToString) -> Refusal {
+    Refusal::Invalid(why.to_string())
+}

@@ -1,0 +1,130 @@
+//! The entries that a shard's log holds.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use embank_rows::{RowId, TableId};
+use embank_wire::transfer::ResumedTable;
+use embank_wire::{
+    Catalog, Fence, LogIndex, Malformed, Mark, Push, PushedRows, RemovalCause, Retired, TablePush, WriterId,
+    frame,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::apply::round::Round;
+use crate::persist::block::RowBlock;
+use crate::retention::deletion::Deletion;
+
+/// Room for what surrounds an entry.
+const ENVELOPE_BYTES: usize = 48;
+
+/// One change to a shard. Logs on disk hold these, so new variants go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum LogEntry {
+    /// It changes nothing, but its commit proves who the primary is.
+    Epoch,
+    /// Makes, changes and drops tables to match. An older revision changes nothing.
+    Catalog(Catalog),
+    /// Opens a writer, which is named by this entry's index.
+    Open,
+    /// A plain push, as it came off the wire.
+    Push(Push),
+    /// Settles for good which of the writer's pushes count.
+    Close { writer: WriterId },
+    /// Whole rows for a table that is being restored or imported. Of two copies of a row the higher version
+    /// stays, so loads may be repeated or reordered.
+    Load { table: TableId, rows: RowBlock },
+    /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
+    /// version of a later era. Expired rows were older than their `ttl` at the position `cut`.
+    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
+    /// One optimizer step for each row, on the sum of many hosts' gradients.
+    Round(Round),
+    /// What restored tables had besides their rows. It may be repeated.
+    Resume(Vec<ResumedTable>),
+    /// So much time has passed since the last such entry, not counting any out of service.
+    Tick { elapsed_ms: u32 },
+    /// Removes rows that a caller has named. Its primary has made sure that it is no repeat.
+    Delete(Deletion),
+    /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.
+    Mark(Mark),
+    /// Of format 5. It changes nothing.
+    RetiredFence(Retired),
+    /// A table with fixed leases has exceeded its `max_rows`. See [`embank_wire::transfer::RoundHistory::has_short_leases`].
+    ShortenLeases(TableId),
+    /// Of format 5. It changes nothing.
+    RetiredGiveUp(Retired),
+    /// Of format 5. It changes nothing.
+    RetiredShutOut(Retired),
+    /// A stage of a load. No write is logged behind it until it is applied.
+    Fence(Fence),
+    /// A writer that expiry waits for has been silent for so long, or with 0 has been heard again. Without this, every
+    /// failover would give a dead host its whole time again.
+    Silence { writer: WriterId, lasted: Duration },
+}
+
+impl LogEntry {
+    /// Its pushes, in the order in which they count.
+    pub fn pushes(&self) -> &[Push] {
+        match self {
+            Self::Push(push) => std::slice::from_ref(push),
+            Self::Round(round) => &round.pushes,
+            _ => &[],
+        }
+    }
+
+    /// The rows or candidates that it removes, by table.
+    pub fn removals(&self) -> impl Iterator<Item = (TableId, &[RowId], RemovalCause)> {
+        let (swept, deletion) = match self {
+            Self::Remove { table, ids, cause, .. } => (Some((*table, &ids[..], *cause)), None),
+            Self::Delete(deletion) => (None, Some(deletion)),
+            _ => (None, None),
+        };
+        swept.into_iter().chain(deletion.into_iter().flat_map(Deletion::removals))
+    }
+
+    pub(crate) fn pushes_mut(&mut self) -> &mut [Push] {
+        match self {
+            Self::Push(push) => std::slice::from_mut(push),
+            Self::Round(round) => &mut round.pushes,
+            _ => &mut [],
+        }
+    }
+
+    /// About the size of its payload, if that is mostly rows.
+    pub fn bytes(&self) -> usize {
+        let own = match self {
+            Self::Load { rows, .. } => rows.bytes(),
+            Self::Remove { ids, .. } => size_of_val(&ids[..]),
+            Self::Delete(it) => {
+                ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
+            }
+            Self::Fence(fence) => size_of_val(&fence.tables[..]),
+            Self::Round(round) => round.overlaps.bytes(),
+            _ => 0,
+        };
+        ENVELOPE_BYTES + own + self.pushes().iter().map(Push::max_bytes).sum::<usize>()
+    }
+
+    /// The payload of its log record.
+    pub fn encode(&self) -> Bytes {
+        let mut payload = Vec::with_capacity(self.bytes());
+        frame::serialize(self, &mut payload);
+        payload.into()
+    }
+
+    /// Reads the payload of a log record.
+    pub fn decode(payload: &Bytes) -> Result<Self, Malformed> {
+        frame::deserialize_shared(payload)
+    }
+}
+
+/// Each table's blocks of rows in `pushes`, in their order.
+pub(crate) fn blocks_by_table<'a>(pushes: &[&'a Push]) -> BTreeMap<TableId, Vec<&'a PushedRows>> {
+    let mut blocks = BTreeMap::<_, Vec<_>>::new();
+    for TablePush { table, rows } in pushes.iter().flat_map(|push| &push.tables) {
+        blocks.entry(*table).or_default().push(rows);
+    }
+    blocks
+}

@@ -1,0 +1,119 @@
+//! Upper bounds on the memory that a request can come to, which is often far more than its own size.
+//!
+//! A read names a row in nine bytes and may get 256 KiB back. A byte of an `int8` push may become 16 bytes of
+//! row, optimizer state and sum. So a server asks here before it answers a read or logs a write.
+
+use embank_rows::{RowId, TableId, mix};
+use embank_store::RowStore;
+use embank_wire::{MAX_ROWS_BYTES, Push, Read, ReadKind, TablePush, TableRead, WantedRows};
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+
+use crate::apply::entry::LogEntry;
+use crate::retention::admission::{Admission, CANDIDATE_BYTES, counts_as, sighting_bytes};
+use crate::shard::Shard;
+
+/// A row's share of the index, or of a round's.
+const ROW_OVERHEAD_BYTES: usize = 32;
+
+impl Shard {
+    /// About the most that the reply to `read` can take. One with too many rows is refused.
+    pub fn max_reply_bytes(&self, read: &Read) -> usize {
+        let overlap = match read.kind {
+            ReadKind::Ahead { forecast: Some(it), .. } if it.place == 0 => self.overlaps.get(it.job, it.host),
+            _ => None,
+        };
+        self.max_found_bytes(read).min(MAX_ROWS_BYTES) + overlap.map_or(0, |it| it.pushes.bytes())
+    }
+
+    /// The same for its rows alone, which is all that a host knows of when it cuts a read into pieces.
+    pub(crate) fn max_found_bytes(&self, read: &Read) -> usize {
+        let bytes = |TableRead { table, rows, .. }: &TableRead| {
+            Some(rows.ids().len() * WantedRows::max_row_bytes(rows.format(), &self.tables.get(table)?.spec))
+        };
+        read.tables.iter().filter_map(bytes).sum()
+    }
+
+    /// The most memory that applying `entry` can take: as if all its rows were new.
+    pub fn max_growth_bytes(&self, entry: &LogEntry) -> u64 {
+        let LogEntry::Load { table, rows } = entry else {
+            return entry.pushes().iter().map(|push| self.max_push_growth_bytes(push)).sum();
+        };
+        self.tables.get(table).map_or(0, |table| {
+            let count = rows.bytes() / RowStore::row_bytes(table.spec.row_floats());
+            (rows.bytes() + count * ROW_OVERHEAD_BYTES) as u64
+        })
+    }
+
+    /// The same for one push. A part of a round also needs room for its sums.
+    pub fn max_push_growth_bytes(&self, push: &Push) -> u64 {
+        let bytes = |TablePush { table, rows }: &TablePush| {
+            let spec = &self.tables.get(table)?.spec;
+            let sum_floats = if push.tag.is_some() { spec.dim } else { 0 };
+            Some(
+                rows.ids().len()
+                    * (RowStore::row_bytes(spec.row_floats() + sum_floats) + 2 * ROW_OVERHEAD_BYTES),
+            )
+        };
+        push.tables.iter().filter_map(bytes).sum::<usize>() as u64
+    }
+}
+
+/// The memory that the pushes of one entry can come to, by looking at each row. That is slower than
+/// [`Shard::max_push_growth_bytes`], which is too high by the number of hosts when all of them push the same rows.
+pub struct Growth {
+    hash_seed: u64,
+    /// The ids so far, each with its count if it is a candidate that they do not admit.
+    seen: HashTable<(TableId, RowId, Option<u32>)>,
+    bytes: u64,
+}
+
+impl Growth {
+    /// That of no pushes.
+    pub fn new(shard: &Shard) -> Self {
+        Self { hash_seed: shard.config.hash_seed, seen: HashTable::new(), bytes: 0 }
+    }
+
+    /// That of all pushes so far.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Counts one more push, and returns [`Self::bytes`].
+    pub fn add(&mut self, shard: &Shard, admission: &Admission, push: &Push) -> u64 {
+        let hash = |table: TableId, id: RowId| mix(id.0 ^ mix(self.hash_seed ^ u64::from(table.0)));
+        for &TablePush { table: table_id, ref rows } in &push.tables {
+            let Some(table) = shard.tables.get(&table_id) else { continue };
+            let bytes_of = |floats| RowStore::row_bytes(floats) + ROW_OVERHEAD_BYTES;
+            let (row_bytes, sighting_bytes) =
+                (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
+            let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };
+            let probe = table.rows.probe(rows.ids());
+            for (place, (row, _)) in rows.iter(&table.spec).enumerate() {
+                let is_new = table.rows.find(&probe, place, row.id).is_none();
+                let is_candidate = is_new && table.retention.has_admission();
+                let mut bytes = if is_candidate { sighting_bytes } else { 0 };
+                let is_same = |it: &(_, _, _)| (it.0, it.1) == (table_id, row.id);
+                let (.., count) =
+                    match self.seen.entry(hash(table_id, row.id), is_same, |it| hash(it.0, it.1)) {
+                        Entry::Occupied(entry) => entry.into_mut(),
+                        Entry::Vacant(entry) => {
+                            bytes += match is_candidate {
+                                // Its sum is made only for peeks, and is gone before it is sighted.
+                                true => CANDIDATE_BYTES + sum_bytes.saturating_sub(sighting_bytes),
+                                false => sum_bytes + row_bytes * usize::from(is_new),
+                            };
+                            let count = is_candidate.then(|| admission.count(shard, table_id, row.id));
+                            entry.insert((table_id, row.id, count)).into_mut()
+                        }
+                    };
+                *count = count.map(|count| count.saturating_add(counts_as(rows, row)));
+                if count.take_if(|count| Some(*count) >= table.retention.min_count).is_some() {
+                    bytes += row_bytes + sum_bytes.min(sighting_bytes);
+                }
+                self.bytes += bytes as u64;
+            }
+        }
+        self.bytes
+    }
+}

@@ -1,0 +1,143 @@
+//! The accounts of a shard's extents: how much of each is garbage, which can go, and which to compact.
+//!
+//! A row is *live* in the extent that has its latest copy, and its older copies are *garbage*. An extent with no
+//! live rows can go. A tombstone has to stay for as long as any older extent does, which may hold its row.
+
+use std::collections::BTreeSet;
+
+use embank_store::ExtentId;
+use embank_wire::Malformed;
+
+use crate::persist::scan::Block;
+use crate::shard::Shard;
+
+/// An extent counts as at least one part in this many of the rows. That bounds the number of files.
+const SMALLEST_PART: u64 = 1024;
+/// Once tombstones take one part in this many of the rows, the extents that keep them alive are compacted.
+const TOMBSTONES_PART: u64 = 32;
+
+/// Oldest first.
+#[derive(Default)]
+pub(crate) struct Extents(Vec<Extent>);
+
+struct Extent {
+    id: ExtentId,
+    bytes: u64,
+    /// The bytes of its rows, live or not.
+    rows_bytes: u64,
+    has_tombstones: bool,
+    /// Written since the latest flush began. Until the next, only overwritten rows count as its garbage: it may
+    /// be small because a compaction has just ended with it, and compacting it again would get nowhere.
+    is_recent: bool,
+    /// It has to go, however little garbage it has, because it or a later one is damaged.
+    is_condemned: bool,
+}
+
+impl Extents {
+    pub fn ids(&self) -> Vec<ExtentId> {
+        self.0.iter().map(|extent| extent.id).collect()
+    }
+
+    /// The bytes of their rows, live or not.
+    pub fn rows_bytes(&self) -> u64 {
+        self.0.iter().map(|extent| extent.rows_bytes).sum()
+    }
+
+    pub fn unused_id(&self) -> ExtentId {
+        let used = BTreeSet::from_iter(self.ids());
+        ExtentId::all()
+            .find(|id| !used.contains(id))
+            .expect("compaction leaves a few thousand extents at most")
+    }
+
+    /// The newest extent, if it is smaller than `bytes`.
+    pub fn newest_below(&self, bytes: u64) -> Option<ExtentId> {
+        self.0.last().filter(|newest| newest.bytes < bytes).map(|newest| newest.id)
+    }
+
+    /// Counts a block, of so many `bytes` when encoded, towards the newest extent or a new one.
+    pub fn record(&mut self, id: ExtentId, block: &Block, bytes: usize) -> Result<(), Malformed> {
+        if self.0.last().is_none_or(|newest| newest.id != id) {
+            if self.0.iter().any(|extent| extent.id == id) {
+                return Err(Malformed::Content("two extents have one id"));
+            }
+            let (has_tombstones, is_recent, is_condemned) = (false, true, false);
+            self.0.push(Extent { id, bytes: 0, rows_bytes: 0, has_tombstones, is_recent, is_condemned });
+        }
+        let extent = self.0.last_mut().expect("just made sure");
+        extent.bytes += bytes as u64;
+        match block {
+            Block::Rows(_, rows) => extent.rows_bytes += rows.bytes() as u64,
+            Block::Tombstones(..) => extent.has_tombstones = true,
+            Block::Header(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Notes that a flush begins.
+    pub fn age(&mut self) {
+        self.0.iter_mut().for_each(|extent| extent.is_recent = false);
+    }
+
+    /// Has a damaged extent replaced. Memory has no copy of tombstones, so those are made needless instead.
+    pub fn condemn(&mut self, id: ExtentId) {
+        let Some(at) = self.0.iter().position(|extent| extent.id == id) else { return };
+        let first = if self.0[at].has_tombstones { 0 } else { at };
+        self.0[first..=at].iter_mut().for_each(|extent| extent.is_condemned = true);
+    }
+
+    /// Forgets the extents that nothing needs, and says whether there were any.
+    pub fn drop_unneeded(&mut self, shard: &Shard) -> bool {
+        let (before, mut keeps_older) = (self.0.len(), false);
+        self.0.retain(|extent| {
+            let is_needed = shard.bytes_saved_in(extent.id) > 0 || (extent.has_tombstones && keeps_older);
+            keeps_older |= is_needed;
+            is_needed
+        });
+        self.0.len() < before
+    }
+
+    /// The extents whose live rows, about `batch_bytes` of them, should be written anew so that they can go.
+    /// There are none unless some are damaged, garbage exceeds `max_garbage_bytes`, or tombstones have piled up.
+    /// None goes before all are written, so a low disk gets no more than it takes to be rid of the excess.
+    pub fn choose_victims(
+        &self,
+        shard: &Shard,
+        max_garbage_bytes: u64,
+        batch_bytes: u64,
+        is_disk_low: bool,
+    ) -> Vec<ExtentId> {
+        let all_live = shard.saved_bytes();
+        let counted_bytes = |extent: &Extent| match extent.is_recent && !extent.has_tombstones {
+            true => extent.rows_bytes,
+            false => extent.bytes.max(all_live / SMALLEST_PART),
+        };
+        let tombstones: u64 = self.0.iter().filter(|it| it.has_tombstones).map(counted_bytes).sum();
+        let with_rows = self.0.iter().filter(|extent| !extent.has_tombstones);
+        let is_repairing = with_rows.clone().any(|extent| extent.is_condemned);
+        let with_rows = with_rows.filter(|extent| extent.is_condemned || !is_repairing);
+        let mut candidates: Vec<_> =
+            with_rows.map(|it| (it.id, shard.bytes_saved_in(it.id), counted_bytes(it))).collect();
+
+        let mut garbage_bytes: u64 = candidates.iter().map(|(_, live, bytes)| bytes - live).sum();
+        if garbage_bytes > max_garbage_bytes {
+            candidates.retain(|(_, live, bytes)| live < bytes);
+            candidates.sort_by_key(|&(_, live, bytes)| (u128::from(live) << 32) / u128::from(bytes));
+            candidates.retain(|(_, live, bytes)| {
+                let is_in_excess = garbage_bytes > max_garbage_bytes;
+                garbage_bytes -= bytes - live;
+                is_in_excess || !is_disk_low
+            });
+        } else if !is_repairing && tombstones <= all_live / TOMBSTONES_PART {
+            return Vec::new();
+        }
+        // The emptiest first if there is too much garbage, and otherwise the oldest.
+        let mut taken_bytes = 0;
+        let fitting = candidates.into_iter().take_while(|(_, live, _)| {
+            let is_first = taken_bytes == 0;
+            taken_bytes += live;
+            is_first || taken_bytes <= batch_bytes
+        });
+        fitting.map(|(id, ..)| id).collect()
+    }
+}

@@ -1,0 +1,170 @@
+//! The fuzzy scan: a shard's state as blocks, taken at any pace while entries are applied, at no cost to them.
+//!
+//! The first block has everything but the rows, exactly as at the position P where the scan starts. Rows
+//! follow as they are found, each naming the entry that last changed it. Whoever loads the blocks replays
+//! the log from P, skipping a row wherever it has the entry already, as ARIES does with pages. Once the replay
+//! reaches the position where the scan ended, the state is exact.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use embank_rows::TableId;
+use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
+use embank_wire::{Catalog, Lineage, LogIndex, frame};
+use serde::{Deserialize, Serialize};
+
+use crate::apply::overlaps::Overlaps;
+use crate::persist::block::RowBlock;
+use crate::retention::ages::Timeline;
+use crate::shard::Shard;
+use crate::table::{PushStats, Tombstone};
+use crate::writers::Writers;
+use crate::writers::trail::Trail;
+
+/// Extents hold these, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Block {
+    Header(Box<ScanHeader>),
+    Rows(TableId, RowBlock),
+    Tombstones(TableId, Vec<Tombstone>),
+}
+
+/// All replicated state but the rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScanHeader {
+    pub position: LogIndex,
+    pub catalog: Catalog,
+    pub writers: Writers,
+    pub push_stats: Vec<(TableId, PushStats)>,
+    pub overlaps: Overlaps,
+    pub timeline: Timeline,
+    pub lineage: Lineage,
+    pub trail: Trail,
+}
+
+/// How far a fuzzy scan has come.
+pub struct Scan {
+    header: Option<Bytes>,
+    walk: Walk,
+}
+
+impl Scan {
+    /// At most how many rows are still to come.
+    pub fn rows_left(&self) -> u64 {
+        self.walk.rows_left()
+    }
+}
+
+impl Shard {
+    /// Starts a fuzzy scan at [`Self::applied`].
+    pub fn scan(&self) -> Scan {
+        Scan { header: Some(self.header()), walk: Walk::new(self, Selection::ALL, |_| true) }
+    }
+
+    /// The next block of this shard's `scan`, of about `max_bytes`. When there is none, the scan has ended
+    /// at [`Self::applied`].
+    pub fn next_block(&self, scan: &mut Scan, max_bytes: usize) -> Option<Bytes> {
+        scan.header.take().or_else(|| {
+            let (table, rows) = scan.walk.next_rows(self, max_bytes, |_| {})?;
+            Some(Block::Rows(table, rows).encode())
+        })
+    }
+
+    /// The block with all replicated state but the rows.
+    pub(crate) fn header(&self) -> Bytes {
+        self.header_with(self.trail.clone())
+    }
+
+    /// Replicas of one log may know more or less of its `trail`.
+    pub(crate) fn header_with(&self, trail: Trail) -> Bytes {
+        let header = ScanHeader {
+            position: self.applied,
+            catalog: self.catalog.clone(),
+            writers: self.writers.clone(),
+            overlaps: self.overlaps.clone(),
+            push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
+            timeline: self.timeline.clone(),
+            lineage: self.lineage.clone(),
+            trail,
+        };
+        Block::Header(header.into()).encode()
+    }
+}
+
+/// A walk over some of a shard's rows. Those that are made after its start are left to the replay.
+pub(crate) struct Walk {
+    selection: Selection,
+    cursors: VecDeque<(TableId, RowCursor)>,
+}
+
+impl Walk {
+    /// A walk over the `selection` of rows in each table that `is_wanted`.
+    pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&RowStore) -> bool) -> Self {
+        assert!(shard.is_consistent(), "only an exact state is scanned");
+        let tables = shard.tables.iter().filter(|(_, table)| is_wanted(&table.rows));
+        Self { selection, cursors: tables.map(|(&id, table)| (id, table.rows.scan())).collect() }
+    }
+
+    pub fn will_visit(&self, table: TableId) -> bool {
+        self.cursors.iter().any(|&(id, _)| id == table)
+    }
+
+    /// Lets the rows of a table move.
+    pub fn leave(&mut self, table: TableId) {
+        self.cursors.retain(|&(id, _)| id != table);
+    }
+
+    /// Has it go over all of a table that it has left.
+    pub fn return_to(&mut self, table: TableId, shard: &Shard) {
+        self.cursors.push_back((table, shard.tables[&table].rows.scan()));
+    }
+
+    /// At most how many rows it has still to look at.
+    pub fn rows_left(&self) -> u64 {
+        self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()
+    }
+
+    /// At most how many bytes of rows it has still to take, given how many rows `at_most` it takes of a table.
+    pub fn bytes_left(&self, shard: &Shard, at_most: impl Fn(&RowStore) -> u32) -> u64 {
+        let tables = self.cursors.iter().filter_map(|(id, cursor)| Some((shard.tables.get(id)?, cursor)));
+        tables.map(|(it, cursor)| cursor.rows_left().min(at_most(&it.rows).into()) * it.row_bytes()).sum()
+    }
+
+    /// The next rows, perhaps none yet, which count as saved in `extent` from now on.
+    pub fn save_rows(&mut self, shard: &mut Shard, extent: ExtentId, max_bytes: usize) -> Option<Block> {
+        let mut slots = Vec::new();
+        let (id, rows) = self.next_rows(shard, max_bytes, |slot| slots.push(slot))?;
+        let table = shard.tables.get_mut(&id).expect("its rows were just taken");
+        slots.into_iter().for_each(|slot| table.rows.mark_saved(slot, extent));
+        Some(Block::Rows(id, rows))
+    }
+
+    fn next_rows(
+        &mut self,
+        shard: &Shard,
+        max_bytes: usize,
+        on_row: impl FnMut(Slot),
+    ) -> Option<(TableId, RowBlock)> {
+        loop {
+            let (id, cursor) = self.cursors.front_mut()?;
+            // The replay drops a table that has gone, so its rows will not be missed.
+            if let Some(table) = shard.tables.get(id).filter(|_| !cursor.is_done()) {
+                return Some((*id, table.copy(cursor, &self.selection, max_bytes, on_row)));
+            }
+            self.cursors.pop_front();
+        }
+    }
+}
+
+impl Block {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Rows(_, rows) if rows.bytes() == 0)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let rows_bytes = if let Self::Rows(_, rows) = self { rows.bytes() } else { 0 };
+        let mut bytes = Vec::with_capacity(rows_bytes + 32);
+        frame::serialize(self, &mut bytes);
+        bytes.into()
+    }
+}

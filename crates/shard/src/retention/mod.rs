@@ -1,0 +1,8 @@
+//! Which ids get a row, and which rows go.
+
+pub(crate) mod admission;
+pub(crate) mod ages;
+pub(crate) mod cuts;
+pub(crate) mod deletion;
+pub(crate) mod removed;
+pub(crate) mod sweep;

@@ -1,0 +1,266 @@
+//! Expiry and eviction: which of a table's rows should go.
+//!
+//! A primary walks over the table a slice at a time, and logs the ids that it has chosen as a [`LogEntry::Remove`].
+//! So the choice need not be the same on every replica, and nothing here is on the path of a push.
+
+use std::time::Duration;
+
+use embank_planted::planted;
+use embank_rows::{RowId, TableId, mix};
+use embank_store::{RowCursor, RowHeader};
+use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
+
+use crate::apply::entry::LogEntry;
+use crate::apply::lease::RowUsage;
+use crate::retention::ages::{Ages, Timeline, changed_at};
+use crate::shard::Shard;
+use crate::table::ShardTable;
+
+/// A table that is over its limit loses the excess and one part in this many of the limit. Every removal makes the
+/// hosts check their copies, so it pays to remove many rows at once and then none for a while.
+const EVICTED_PART: u64 = 16;
+/// The line between the rows that go and those that stay is drawn from a sample of so many.
+const SAMPLED_ROWS: u32 = 4096;
+/// The rows that one step looks at. That takes under a millisecond.
+const SLICE_ROWS: usize = 1 << 13;
+/// About the most rows that are removed at once. A snapshot that is under way may have to hold all of them.
+const BATCH_BYTES: u64 = 4 << 20;
+/// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
+const CANDIDATES_A_ROW: u64 = 4;
+const MIN_CANDIDATES: u64 = 1 << 16;
+/// A first `max_rows` comes into force after this long. A worker that holds updates hears from a shard within a second.
+const LIMIT_NOTICE: Duration = Duration::from_secs(2);
+
+/// One walk over one table. No row of that table moves in memory until it is dropped.
+pub struct Sweep {
+    table: TableId,
+    /// It ends if the table's change.
+    settings: (Retention, Staleness),
+    cursor: RowCursor,
+    /// A row that has changed after this entry stays.
+    began: LogIndex,
+    /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
+    threshold: Option<Uselessness>,
+    /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
+    timeline: Timeline,
+    to_evict: u64,
+    /// A row expires if it was older than its `ttl` at this position.
+    cut: LogIndex,
+    expired: Vec<RowId>,
+    evicted: Vec<RowId>,
+}
+
+impl Sweep {
+    /// The table that it walks over.
+    pub fn table(&self) -> TableId {
+        self.table
+    }
+}
+
+/// The higher, the sooner a row goes. The second part breaks ties: it is how many entries ago the row changed. The third is
+/// a hash, or else a line drawn through many equal rows would take all of them, in place of those that are above it.
+type Uselessness = (f64, u64, u64);
+
+/// What a [`Sweep`] needs next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SweepState {
+    /// Another [`Shard::advance_sweep`].
+    Walking,
+    /// [`Shard::take_victims`].
+    HasVictims,
+    /// Nothing.
+    Done,
+}
+
+impl Shard {
+    /// The tables that may have rows to remove: those with a retention, and all tables of candidates.
+    pub fn swept_tables(&self) -> impl Iterator<Item = TableId> {
+        let is_live = |id: TableId| self.listed(id.owner(), false).is_ok();
+        let swept = self.tables.iter().filter(|(id, it)| !it.retention.keeps_all() || id.is_candidates());
+        swept.map(|(&id, _)| id).filter(move |&id| is_live(id))
+    }
+
+    /// Whether one of [`Self::swept_tables`] has more rows on this shard than it may keep.
+    pub fn is_over_limit(&self, table: TableId) -> bool {
+        self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].rows.count()) > limit)
+    }
+
+    /// How many rows a table has on this shard and how many it may keep, if a sweep would remove any beyond that.
+    pub fn rows_and_limit(&self, id: TableId) -> Option<(u64, u64)> {
+        let rows = self.tables.get(&id)?.rows.count().into();
+        let limit = self.limit(id).filter(|&limit| limit > 0 && !self.is_limit_new(id))?;
+        self.check_removal(id).is_ok().then_some((rows, limit))
+    }
+
+    /// Whether workers may not have heard of a table's `max_rows` yet. Until they do, they hold more than an eviction allows for.
+    pub fn is_limit_new(&self, table: TableId) -> bool {
+        let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
+        let limited_ms = self.tables.get(&table).and_then(|it| it.push_stats.limited_ms);
+        limited_ms.is_some_and(|at| since(at) < LIMIT_NOTICE) || self.needs_short_leases(table)
+    }
+
+    /// Whether a table's first eviction is due, and has to wait for a [`LogEntry::ShortenLeases`].
+    pub fn needs_short_leases(&self, id: TableId) -> bool {
+        let has_long_leases = |ShardTable { spec, staleness, push_stats, .. }: &ShardTable| {
+            let are_fixed = !staleness.adaptive && staleness.longest_lease(&spec.optimizer) > 1;
+            are_fixed && !push_stats.history.has_short_leases
+        };
+        !id.is_candidates() && self.tables.get(&id).is_some_and(has_long_leases) && self.is_over_limit(id)
+    }
+
+    /// Applies a [`LogEntry::ShortenLeases`].
+    pub(crate) fn shorten_leases(&mut self, id: TableId) {
+        let Some(ShardTable { push_stats, .. }) = self.tables.get_mut(&id) else { return };
+        let were_short = std::mem::replace(&mut push_stats.history.has_short_leases, true);
+        // Without a job nobody has a lease to give back.
+        if !were_short && push_stats.history.rounds > 0 {
+            push_stats.limited_ms = Some(self.timeline.now_ms());
+        }
+    }
+
+    /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
+    /// An expiry goes by those at the position `cut`.
+    pub fn begin_sweep(&self, id: TableId, cut: LogIndex) -> Sweep {
+        let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
+        let rows = u64::from(table.rows.count());
+        let exceeded = self.limit(id).filter(|&limit| rows > limit);
+        let to_evict = exceeded.map_or(0, |_| self.excess(id, rows));
+        let sample = table.rows.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
+        // All are read before any is dated, so that the waits for memory overlap.
+        let headers = Vec::from_iter(sample.map(|row| *row.header));
+        let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, began, row)));
+        sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
+        let last = (to_evict * sample.len() as u64).div_ceil(rows.max(1)).saturating_sub(1);
+        let threshold = exceeded
+            .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
+        let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
+        let (settings, timeline) = ((table.retention, table.staleness), self.timeline.clone());
+        Sweep { table: id, settings, cursor, began, threshold, timeline, to_evict, cut, expired, evicted }
+    }
+
+    /// Looks at the next slice of the rows.
+    pub fn advance_sweep(&self, sweep: &mut Sweep) -> SweepState {
+        let Some(table) = self.swept_table(sweep) else { return SweepState::Done };
+        let Sweep { began, threshold, .. } = *sweep;
+        let (ages, has_expired) = (self.ages(sweep.table), self.expiry_test(sweep.table, sweep.cut));
+        let first_ages = Ages { timeline: &sweep.timeline, ..ages };
+        let is_useless =
+            |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, first_ages, began, row) >= it);
+        // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
+        let latest = latest_entry(began, |changed_at| {
+            let rarest = RowHeader { changed_at, ..RowHeader::default() };
+            let (idle, entries, _) = uselessness(table, first_ages, began, &rarest);
+            has_expired(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
+        });
+        let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
+        for row in table.rows.resume_headers(&mut sweep.cursor).take(SLICE_ROWS) {
+            if changed_at(row) > latest {
+                continue;
+            } else if has_expired(row) {
+                sweep.expired.push(row.id);
+            } else if sweep.to_evict > 0 && is_useless(row) {
+                sweep.evicted.push(row.id);
+            } else {
+                continue;
+            }
+            sweep.to_evict = sweep.to_evict.saturating_sub(1);
+            if sweep.expired.len() + sweep.evicted.len() >= batch_rows {
+                return SweepState::HasVictims;
+            }
+        }
+        match (sweep.cursor.is_done(), sweep.expired.len() + sweep.evicted.len()) {
+            (false, _) => SweepState::Walking,
+            (true, 0) => SweepState::Done,
+            (true, _) => SweepState::HasVictims,
+        }
+    }
+
+    /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.
+    /// A writer may have come since the sweep began, so rows must have expired by the present `cut` too.
+    ///
+    /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
+    pub fn take_victims(&self, sweep: &mut Sweep, cut: LogIndex) -> Vec<LogEntry> {
+        let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
+        let (table, began) = (sweep.table, sweep.began);
+        let Some(ShardTable { rows, .. }) =
+            self.swept_table(sweep).filter(|_| self.check_removal(table).is_ok())
+        else {
+            return Vec::new();
+        };
+        let [mut expired, mut evicted] =
+            [expired, evicted].map(|ids| self.unchanged_rows(table, &ids, began));
+        if cut < sweep.cut {
+            let has_expired = self.expiry_test(table, cut);
+            expired.retain(|&id| rows.search(id).is_some_and(|slot| has_expired(rows.row(slot).header)));
+        }
+        let cut = cut.min(sweep.cut);
+        planted!(Bug::CutNotLogged, let cut = LogIndex(0));
+        // Deletions may have made room since the sweep began.
+        let excess = self.excess(table, u64::from(rows.count()) - expired.len() as u64);
+        evicted.truncate(excess as usize);
+        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, LogIndex(0))];
+        let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
+        batches.map(|(cause, ids, cut)| LogEntry::Remove { table, ids, cause, cut }).collect()
+    }
+
+    /// Tells whether a row of `table` was older than its `ttl` at the position `cut`.
+    fn expiry_test(&self, table: TableId, cut: LogIndex) -> impl Fn(&RowHeader) -> bool {
+        let ttl = self.time_to_live(table).unwrap_or(Duration::MAX);
+        let (ages, longest_ms) = (self.ages(table), ttl.saturating_add(self.time_since(cut)).as_millis());
+        move |row| u128::from(ages.idle_ms(row).0) > longest_ms
+    }
+
+    /// Those of `ids` that have a row which has not changed after some entry.
+    pub(crate) fn unchanged_rows(&self, table: TableId, ids: &[RowId], after: LogIndex) -> Vec<RowId> {
+        let Some(ShardTable { rows, .. }) = self.tables.get(&table) else { return Vec::new() };
+        let probe = rows.probe(ids.iter().copied());
+        let is_unchanged = |&(i, id): &(usize, RowId)| {
+            rows.find(&probe, i, id).is_some_and(|slot| changed_at(rows.row(slot).header) <= after)
+        };
+        ids.iter().copied().enumerate().filter(is_unchanged).map(|(_, id)| id).collect()
+    }
+
+    /// The table of a sweep, unless it is gone or has other settings than those that the sweep has gone by.
+    fn swept_table(&self, sweep: &Sweep) -> Option<&ShardTable> {
+        let table = self.tables.get(&sweep.table).filter(|table| table.rows.has_made(&sweep.cursor))?;
+        (sweep.settings == (table.retention, table.staleness)).then_some(table)
+    }
+
+    /// How many of so many `rows` an eviction should take.
+    fn excess(&self, id: TableId, rows: u64) -> u64 {
+        self.limit(id).map_or(0, |limit| rows.saturating_sub(limit - limit / EVICTED_PART))
+    }
+
+    /// The most rows that a table may keep on this shard.
+    fn limit(&self, id: TableId) -> Option<u64> {
+        let ShardTable { retention, rows, .. } = &self.tables[&id.owner()];
+        match (id.is_candidates(), retention.has_admission()) {
+            (false, _) => retention.max_rows.map(|all| (all / u64::from(self.config.shards)).max(1)),
+            (true, true) => Some(MIN_CANDIDATES.max(CANDIDATES_A_ROW * u64::from(rows.count()))),
+            (true, false) => Some(0),
+        }
+    }
+}
+
+/// The latest entry up to `last` that `is_old`, or else the first, which is what restored rows count as.
+fn latest_entry(last: LogIndex, is_old: impl Fn(LogIndex) -> bool) -> LogIndex {
+    let steps = (0..u64::BITS - last.0.leading_zeros()).rev().map(|bit| 1 << bit);
+    steps.fold(LogIndex(1), |found, step| {
+        Some(LogIndex(found.0 + step)).filter(|&next| next <= last && is_old(next)).unwrap_or(found)
+    })
+}
+
+/// The least that the time between a row's uses can be, going by its last update.
+///
+/// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
+/// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
+#[inline]
+fn uselessness(table: &ShardTable, ages: Ages<'_>, now: LogIndex, header: &RowHeader) -> Uselessness {
+    let held = RowUsage::of(header).occurrences().min(table.staleness.write_bound as f32).max(1.0);
+    // The added millisecond tells apart rows whose ages are not known yet.
+    (
+        (ages.idle_ms(header).1 + 1.0) / f64::from(held),
+        now.0.saturating_sub(changed_at(header).0),
+        mix(header.id.0),
+    )
+}
