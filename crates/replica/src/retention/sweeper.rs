@@ -12,7 +12,6 @@ use embank_wire::{LogIndex, Time};
 
 use crate::Core;
 use crate::replication::primary::Primary;
-use crate::retention::overflow::Overflow;
 use crate::retention::service_time::ServiceTime;
 use crate::retention::watermarks::Watermarks;
 use crate::rounds::Rounds;
@@ -31,7 +30,6 @@ pub(crate) struct Sweeper {
     stage: Stage,
     /// A sweep that has given way to that of a table for which writes wait.
     interrupted: Option<Sweep>,
-    pub overflow: Overflow,
     next_step: Time,
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
@@ -93,9 +91,11 @@ impl Sweeper {
         }
     }
 
-    /// Returns the entries that remove rows, which must be logged before any other write.
+    /// Returns the entries that remove rows, which must be logged before any other write. Writes may be waiting for
+    /// an `overflowing` table.
     pub fn advance(
         &mut self,
+        overflowing: Option<TableId>,
         time: &mut ServiceTime,
         watermarks: &Watermarks,
         primary: &mut Primary,
@@ -104,7 +104,7 @@ impl Sweeper {
         let Some(shard) = core.state.shard() else { return Vec::new() };
         let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
-        let urgent = self.overflow.table().filter(|&table| shard.is_over_limit(table));
+        let urgent = overflowing.filter(|&table| shard.is_over_limit(table));
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Idle if urgent.is_none() && self.interrupted.is_some() => {
                 self.interrupted.take().map_or(Stage::Idle, Stage::Walking)

@@ -78,10 +78,6 @@ impl WriteQueue {
         self.writes.range((writer, 0)..=(writer, CLOSE)).next().is_some()
     }
 
-    pub fn count(&self) -> usize {
-        self.writes.len()
-    }
-
     /// The write whose turn it is.
     pub fn peek(&self) -> Option<&Write> {
         self.writes.get(&self.next()?)
