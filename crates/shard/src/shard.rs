@@ -125,10 +125,10 @@ impl Shard {
     pub fn table_stats(&self, id: TableId) -> Option<TableStats> {
         let table = self.tables.get(&id)?;
         Some(TableStats {
-            rows: table.rows.count().into(),
+            rows: table.row_count().into(),
             versions: table.versions,
             updates: table.push_stats.updates,
-            candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.rows.count().into()),
+            candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.row_count().into()),
             retention: table.push_stats.retention,
             overwrites: table.push_stats.overwrites,
             moment: table.push_stats.moment(),
@@ -297,7 +297,7 @@ impl Shard {
         self.tables
             .values()
             .fold(frame::checksum(&self.header_with(Trail::default())).into(), |hash, table| {
-                mix(hash ^ table.digest(table.rows.iter().map(|row| row.header.id)))
+                mix(hash ^ table.whole_digest())
             })
     }
 

@@ -27,9 +27,9 @@ impl Footprint {
     fn of(table: &ShardTable) -> Self {
         Self {
             memory_bytes: table.bytes(),
-            rows_bytes: u64::from(table.rows.count()) * table.row_bytes(),
-            saved_bytes: u64::from(table.rows.count_saved()) * table.row_bytes(),
-            unsaved_bytes: u64::from(table.rows.count_unsaved()) * table.row_bytes(),
+            rows_bytes: u64::from(table.row_count()) * table.row_bytes(),
+            saved_bytes: u64::from(table.count_saved()) * table.row_bytes(),
+            unsaved_bytes: u64::from(table.count_unsaved()) * table.row_bytes(),
         }
     }
 
@@ -111,13 +111,13 @@ impl Tables {
     /// The table of which [`Self::shrink`] would next move rows, to keep no spare slots.
     pub fn next_to_shrink_fully(&self) -> Option<(TableId, &ShardTable)> {
         let &id = self.with_free_slots.first()?;
-        Some((id, self.tables.get(&id).filter(|table| table.rows.is_sparse(SpareSlots::None))?))
+        Some((id, self.tables.get(&id).filter(|table| table.is_sparse(SpareSlots::None))?))
     }
 
     /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.
     pub fn shrink(&mut self, spare: SpareSlots) -> bool {
         let Some(&id) = self.shrinkable(spare).first() else { return false };
-        match self.get_mut(&id).filter(|table| table.rows.is_sparse(spare)) {
+        match self.get_mut(&id).filter(|table| table.is_sparse(spare)) {
             Some(table) => table.shrink(spare),
             None => self.shrinkable(spare).remove(&id),
         }

@@ -163,7 +163,7 @@ impl Shard {
     fn check_ids(&self, id: TableId, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
         let (table, salt) =
             (&self.tables[&id], self.catalog.table(id.owner()).expect("it is listed").shard_salt());
-        if table.rows.count() >= RowStore::MAX_ROWS {
+        if table.row_count() >= RowStore::MAX_ROWS {
             return Err(Refusal::Full(Full::Rows));
         }
         match ids.find(|id| id.shard(salt, self.config.shards) != self.config.shard) {

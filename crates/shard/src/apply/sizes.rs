@@ -88,9 +88,8 @@ impl Growth {
             let (row_bytes, sighting_bytes) =
                 (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
             let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };
-            let probe = table.rows.probe(rows.ids());
-            for (place, (row, _)) in rows.iter(&table.spec).enumerate() {
-                let is_new = table.rows.find(&probe, place, row.id).is_none();
+            for ((row, _), stored) in rows.iter(&table.spec).zip(table.fetch(rows.ids())) {
+                let is_new = stored.is_none();
                 let is_candidate = is_new && table.retention.has_admission();
                 let mut bytes = if is_candidate { sighting_bytes } else { 0 };
                 let is_same = |it: &(_, _, _)| (it.0, it.1) == (table_id, row.id);

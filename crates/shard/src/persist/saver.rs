@@ -12,14 +12,14 @@
 
 use bytes::Bytes;
 use embank_planted::planted;
-use embank_store::{Damaged, ExtentId, Manifest, RowStore, Selection};
+use embank_store::{Damaged, ExtentId, Manifest, Selection};
 use embank_wire::LogIndex;
 
 use crate::config::SaveConfig;
 use crate::persist::extents::Extents;
 use crate::persist::scan::{Block, Walk};
 use crate::shard::Shard;
-use crate::table::Tombstone;
+use crate::table::{ShardTable, Tombstone};
 use crate::tables::Footprint;
 
 /// On a disk that is short of room, garbage may take only this share of what it otherwise may.
@@ -71,7 +71,7 @@ struct Flush {
 impl Flush {
     fn bytes_left(&self, shard: &Shard) -> u64 {
         let tombstones: u64 = shard.tables.values().map(|it| it.tombstone_bytes(self.position)).sum();
-        tombstones + self.walk.bytes_left(shard, RowStore::count_unsaved)
+        tombstones + self.walk.bytes_left(shard, ShardTable::count_unsaved)
     }
 }
 
@@ -211,7 +211,7 @@ impl Saver {
             .map(|it| &mut it.walk)
             .chain(self.compaction.iter_mut().map(|it| &mut it.walk));
         let mut own = Vec::from_iter(walks.filter(|walk| walk.will_visit(id)));
-        if table.rows.walks() > own.len() {
+        if table.walks() > own.len() {
             return false;
         }
         own.iter_mut().for_each(|walk| walk.leave(id));
@@ -291,7 +291,7 @@ impl Saver {
         if victims.is_empty() {
             self.found_compact = Some((live_bytes, is_disk_low));
         } else {
-            let has_rows = |rows: &RowStore| victims.iter().any(|&it| rows.count_saved_in(it) > 0);
+            let has_rows = |rows: &ShardTable| victims.iter().any(|&it| rows.count_saved_in(it) > 0);
             let walk = Walk::new(shard, Selection::saved_in(&victims), has_rows);
             self.compaction = Some(Compaction { victims, walk });
         }
@@ -351,7 +351,7 @@ impl Shard {
 
     /// The same, of the rows whose latest copy is in `extent`.
     pub(crate) fn bytes_saved_in(&self, extent: ExtentId) -> u64 {
-        self.tables.values().map(|it| u64::from(it.rows.count_saved_in(extent)) * it.row_bytes()).sum()
+        self.tables.values().map(|it| u64::from(it.count_saved_in(extent)) * it.row_bytes()).sum()
     }
 
     /// Whether any row that was removed by entry `until` takes memory until the next flush.

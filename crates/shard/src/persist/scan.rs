@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embank_rows::TableId;
-use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
+use embank_store::{ExtentId, RowCursor, Selection, Slot};
 use embank_wire::{Catalog, Lineage, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::apply::overlaps::Overlaps;
 use crate::persist::block::RowBlock;
 use crate::retention::ages::Timeline;
 use crate::shard::Shard;
-use crate::table::{PushStats, Tombstone};
+use crate::table::{PushStats, ShardTable, Tombstone};
 use crate::writers::Writers;
 use crate::writers::trail::Trail;
 
@@ -99,10 +99,10 @@ pub(crate) struct Walk {
 
 impl Walk {
     /// A walk over the `selection` of rows in each table that `is_wanted`.
-    pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&RowStore) -> bool) -> Self {
+    pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&ShardTable) -> bool) -> Self {
         assert!(shard.is_consistent(), "only an exact state is scanned");
-        let tables = shard.tables.iter().filter(|(_, table)| is_wanted(&table.rows));
-        Self { selection, cursors: tables.map(|(&id, table)| (id, table.rows.scan())).collect() }
+        let tables = shard.tables.iter().filter(|(_, table)| is_wanted(table));
+        Self { selection, cursors: tables.map(|(&id, table)| (id, table.begin_walk())).collect() }
     }
 
     pub fn will_visit(&self, table: TableId) -> bool {
@@ -116,7 +116,7 @@ impl Walk {
 
     /// Has it go over all of a table that it has left.
     pub fn return_to(&mut self, table: TableId, shard: &Shard) {
-        self.cursors.push_back((table, shard.tables[&table].rows.scan()));
+        self.cursors.push_back((table, shard.tables[&table].begin_walk()));
     }
 
     /// At most how many rows it has still to look at.
@@ -125,9 +125,9 @@ impl Walk {
     }
 
     /// At most how many bytes of rows it has still to take, given how many rows `at_most` it takes of a table.
-    pub fn bytes_left(&self, shard: &Shard, at_most: impl Fn(&RowStore) -> u32) -> u64 {
+    pub fn bytes_left(&self, shard: &Shard, at_most: impl Fn(&ShardTable) -> u32) -> u64 {
         let tables = self.cursors.iter().filter_map(|(id, cursor)| Some((shard.tables.get(id)?, cursor)));
-        tables.map(|(it, cursor)| cursor.rows_left().min(at_most(&it.rows).into()) * it.row_bytes()).sum()
+        tables.map(|(it, cursor)| cursor.rows_left().min(at_most(it).into()) * it.row_bytes()).sum()
     }
 
     /// The next rows, perhaps none yet, which count as saved in `extent` from now on.
@@ -135,7 +135,7 @@ impl Walk {
         let mut slots = Vec::new();
         let (id, rows) = self.next_rows(shard, max_bytes, |slot| slots.push(slot))?;
         let table = shard.tables.get_mut(&id).expect("its rows were just taken");
-        slots.into_iter().for_each(|slot| table.rows.mark_saved(slot, extent));
+        table.mark_saved(&slots, extent);
         Some(Block::Rows(id, rows))
     }
 

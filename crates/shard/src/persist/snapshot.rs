@@ -100,7 +100,7 @@ impl Shard {
             let table = table.ok_or(SnapshotError::Dropped)?;
             let lost = table.removed.after(since).filter(|_| since > LogIndex(0));
             removed.extend(lost.into_iter().flatten().map(|ids| (id, ids)));
-            let (cursor, state_reset_at) = (table.rows.scan(), table.push_stats.state_reset_at);
+            let (cursor, state_reset_at) = (table.begin_walk(), table.push_stats.state_reset_at);
             tables.insert(
                 id,
                 TableSnapshot {
@@ -169,7 +169,7 @@ impl Shard {
             let ids = pushed.chain(removed().flat_map(|(table, ids)| ids.iter().map(move |&id| (table, id))));
             has_room &= ids.skip(state.prepared.1).all(|(table, id)| {
                 let is_saved = stores(table).all(|(table, it)| {
-                    it.rows.search(id).is_none_or(|slot| state.save_early(table, slot, it.rows.row(slot)))
+                    it.fetch_one(id).is_none_or(|(slot, row)| state.save_early(table, slot, row))
                 });
                 state.prepared.1 += usize::from(is_saved);
                 is_saved
@@ -209,8 +209,7 @@ impl Shard {
             part.saved.pop_front().unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
         state.saved_bytes -= block.bytes() as u64;
         for _ in 0..MAX_ROWS_SCANNED {
-            table.rows.skip_unchanged(&mut part.cursor, part.since);
-            let Some((slot, row)) = table.rows.resume(&mut part.cursor).next() else { break };
+            let Some((slot, row)) = table.next_changed(&mut part.cursor, part.since) else { break };
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
             if part.wants(slot, row) {
                 block.add(row.header, current_floats(&part.spec, part.state_reset_at, row).as_bytes());

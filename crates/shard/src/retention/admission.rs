@@ -86,9 +86,8 @@ impl Admission {
     /// The count that an id without a row has once the log is applied.
     pub(crate) fn count(&self, shard: &Shard, table: TableId, id: RowId) -> u32 {
         let applied = || {
-            let candidates = &shard.tables.get(&table.candidates())?.rows;
-            let slot = candidates.find(&candidates.probe(std::iter::once(id)), 0, id)?;
-            Some(RowUsage::of(candidates.row(slot).header).occurrences() as u32)
+            let (_, row) = shard.tables.get(&table.candidates())?.fetch_one(id)?;
+            Some(RowUsage::of(row.header).occurrences() as u32)
         };
         self.pending.get(&(table, id)).map(|(it, _)| it.count).or_else(applied).unwrap_or(0)
     }
@@ -101,19 +100,18 @@ impl Admission {
         id: TableId,
         blocks: Vec<&mut PushedRows>,
     ) -> RetentionCounts {
-        let (table, candidates) = (&shard.tables[&id], &shard.tables[&id.candidates()].rows);
+        let (table, candidates) = (&shard.tables[&id], &shard.tables[&id.candidates()]);
         let is_removed = |row| self.last_removal > shard.applied && self.pending.contains_key(&(id, row));
         let (mut sightings, decoded) = find_unstored(table, &blocks, is_removed);
         sightings.sort_unstable_by_key(|it| (it.id, it.block, it.place));
         let by_id = || sightings.chunk_by(|a, b| a.id == b.id);
-        let probe = candidates.probe(by_id().map(|mentions| mentions[0].id));
+        let stored = candidates.fetch_headers(by_id().map(|mentions| mentions[0].id));
         let (mut verdicts, mut counts) = (vec![Vec::new(); blocks.len()], RetentionCounts::default());
         let mut scratch = vec![0.0; table.spec.dim];
 
-        for (i, mentions) in by_id().enumerate() {
+        for (mentions, stored) in by_id().zip(stored) {
             let (first, key) = (&mentions[0], (id, mentions[0].id));
-            let usage =
-                candidates.find(&probe, i, first.id).map(|slot| RowUsage::of(candidates.row(slot).header));
+            let usage = stored.map(RowUsage::of);
             let applied = usage.map(|it| Candidate { count: it.occurrences() as u32, kept: it.kept() });
             let before = self.pending.get(&key).map(|&(it, _)| it).or(applied).unwrap_or_default();
             let count = mentions.iter().map(|it| it.occurrences).fold(before.count, u32::saturating_add);
@@ -175,11 +173,11 @@ fn find_unstored(
 ) -> (Vec<Sighting>, Vec<f32>) {
     let (mut sightings, mut decoded, dim) = (Vec::new(), Vec::new(), table.spec.dim);
     for (block, rows) in blocks.iter().enumerate() {
-        let (probe, mut reader) = (table.rows.probe(rows.ids()), rows.reader(dim));
+        let mut reader = rows.reader(dim);
         // Under SGD a rate that suits popular rows hardly moves a rare one, so rows stay exact sums of whole updates.
         let has_gradients = !rows.is_overwrite() && !table.spec.optimizer.is_linear();
-        for (place, (row, at)) in rows.iter(&table.spec).enumerate() {
-            if table.rows.find(&probe, place, row.id).is_none() || is_removed(row.id) {
+        for (place, ((row, at), stored)) in rows.iter(&table.spec).zip(table.fetch(rows.ids())).enumerate() {
+            if stored.is_none() || is_removed(row.id) {
                 let occurrences = counts_as(rows, row);
                 let gradient = (has_gradients && at.is_gradient()).then_some(decoded.len());
                 if let Some(start) = gradient {

@@ -82,12 +82,12 @@ impl Shard {
 
     /// Whether one of [`Self::swept_tables`] has more rows on this shard than it may keep.
     pub fn is_over_limit(&self, table: TableId) -> bool {
-        self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].rows.count()) > limit)
+        self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].row_count()) > limit)
     }
 
     /// How many rows a table has on this shard and how many it may keep, if a sweep would remove any beyond that.
     pub fn rows_and_limit(&self, id: TableId) -> Option<(u64, u64)> {
-        let rows = self.tables.get(&id)?.rows.count().into();
+        let rows = self.tables.get(&id)?.row_count().into();
         let limit = self.limit(id).filter(|&limit| limit > 0 && !self.is_limit_new(id))?;
         self.check_removal(id).is_ok().then_some((rows, limit))
     }
@@ -122,18 +122,18 @@ impl Shard {
     /// An expiry goes by those at the position `cut`.
     pub fn begin_sweep(&self, id: TableId, cut: LogIndex) -> Sweep {
         let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
-        let rows = u64::from(table.rows.count());
+        let rows = u64::from(table.row_count());
         let exceeded = self.limit(id).filter(|&limit| rows > limit);
         let to_evict = exceeded.map_or(0, |_| self.excess(id, rows));
-        let sample = table.rows.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
+        let sample = table.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
         // All are read before any is dated, so that the waits for memory overlap.
-        let headers = Vec::from_iter(sample.map(|row| *row.header));
+        let headers = Vec::from_iter(sample.copied());
         let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, began, row)));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
         let last = (to_evict * sample.len() as u64).div_ceil(rows.max(1)).saturating_sub(1);
         let threshold = exceeded
             .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
-        let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
+        let (cursor, expired, evicted) = (table.begin_walk(), Vec::new(), Vec::new());
         let (settings, timeline) = ((table.retention, table.staleness), self.timeline.clone());
         Sweep { table: id, settings, cursor, began, threshold, timeline, to_evict, cut, expired, evicted }
     }
@@ -153,7 +153,7 @@ impl Shard {
             has_expired(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         });
         let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
-        for row in table.rows.resume_headers(&mut sweep.cursor).take(SLICE_ROWS) {
+        for row in table.next_headers(&mut sweep.cursor).take(SLICE_ROWS) {
             if changed_at(row) > latest {
                 continue;
             } else if has_expired(row) {
@@ -182,21 +182,19 @@ impl Shard {
     pub fn take_victims(&self, sweep: &mut Sweep, cut: LogIndex) -> Vec<LogEntry> {
         let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
         let (table, began) = (sweep.table, sweep.began);
-        let Some(ShardTable { rows, .. }) =
-            self.swept_table(sweep).filter(|_| self.check_removal(table).is_ok())
-        else {
+        let Some(rows) = self.swept_table(sweep).filter(|_| self.check_removal(table).is_ok()) else {
             return Vec::new();
         };
         let [mut expired, mut evicted] =
             [expired, evicted].map(|ids| self.unchanged_rows(table, &ids, began));
         if cut < sweep.cut {
             let has_expired = self.expiry_test(table, cut);
-            expired.retain(|&id| rows.search(id).is_some_and(|slot| has_expired(rows.row(slot).header)));
+            expired.retain(|&id| rows.fetch_one(id).is_some_and(|(_, row)| has_expired(row.header)));
         }
         let cut = cut.min(sweep.cut);
         planted!(Bug::CutNotLogged, let cut = LogIndex(0));
         // Deletions may have made room since the sweep began.
-        let excess = self.excess(table, u64::from(rows.count()) - expired.len() as u64);
+        let excess = self.excess(table, u64::from(rows.row_count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
         let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, LogIndex(0))];
         let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
@@ -212,17 +210,14 @@ impl Shard {
 
     /// Those of `ids` that have a row which has not changed after some entry.
     pub(crate) fn unchanged_rows(&self, table: TableId, ids: &[RowId], after: LogIndex) -> Vec<RowId> {
-        let Some(ShardTable { rows, .. }) = self.tables.get(&table) else { return Vec::new() };
-        let probe = rows.probe(ids.iter().copied());
-        let is_unchanged = |&(i, id): &(usize, RowId)| {
-            rows.find(&probe, i, id).is_some_and(|slot| changed_at(rows.row(slot).header) <= after)
-        };
-        ids.iter().copied().enumerate().filter(is_unchanged).map(|(_, id)| id).collect()
+        let Some(table) = self.tables.get(&table) else { return Vec::new() };
+        let stored = table.fetch_headers(ids.iter().copied()).flatten();
+        stored.filter(|header| changed_at(header) <= after).map(|header| header.id).collect()
     }
 
     /// The table of a sweep, unless it is gone or has other settings than those that the sweep has gone by.
     fn swept_table(&self, sweep: &Sweep) -> Option<&ShardTable> {
-        let table = self.tables.get(&sweep.table).filter(|table| table.rows.has_made(&sweep.cursor))?;
+        let table = self.tables.get(&sweep.table).filter(|table| table.has_begun(&sweep.cursor))?;
         (sweep.settings == (table.retention, table.staleness)).then_some(table)
     }
 
@@ -233,10 +228,10 @@ impl Shard {
 
     /// The most rows that a table may keep on this shard.
     fn limit(&self, id: TableId) -> Option<u64> {
-        let ShardTable { retention, rows, .. } = &self.tables[&id.owner()];
+        let rows @ ShardTable { retention, .. } = &self.tables[&id.owner()];
         match (id.is_candidates(), retention.has_admission()) {
             (false, _) => retention.max_rows.map(|all| (all / u64::from(self.config.shards)).max(1)),
-            (true, true) => Some(MIN_CANDIDATES.max(CANDIDATES_A_ROW * u64::from(rows.count()))),
+            (true, true) => Some(MIN_CANDIDATES.max(CANDIDATES_A_ROW * u64::from(rows.row_count()))),
             (true, false) => Some(0),
         }
     }

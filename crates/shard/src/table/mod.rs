@@ -1,6 +1,11 @@
 //! One table on one shard, and the loops that change its rows. This is a server's hot path.
+//!
+//! Where a row lies is this module's own business. Others have three operations: make some ids resident and look at them
+//! (`resident.rs`, `reading.rs`), change resident rows (here, and `stored.rs`), and scan blocks (`scanning.rs`).
 
 mod reading;
+mod resident;
+mod scanning;
 mod stored;
 
 use std::borrow::Cow;
@@ -88,7 +93,7 @@ pub(crate) struct ShardTable {
     /// A table of candidates has its owner's.
     pub retention: Retention,
     pub push_stats: PushStats,
-    pub rows: RowStore,
+    rows: RowStore,
     /// The sum of the rows' versions, each counted from the start of its era.
     pub versions: u64,
     pub removed: RemovedIds,
@@ -237,6 +242,11 @@ impl ShardTable {
             let words = header.as_bytes().as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
             sum.wrapping_add(words.fold(weighted_sum(floats), |hash, word: u64| mix(hash ^ word)))
         })
+    }
+
+    /// A checksum of all rows.
+    pub fn whole_digest(&self) -> u64 {
+        self.digest(self.rows.iter().map(|row| row.header.id))
     }
 
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.

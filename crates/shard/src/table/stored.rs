@@ -2,14 +2,14 @@
 
 use embank_planted::planted;
 use embank_rows::{RowId, Version};
-use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot, SpareSlots};
+use embank_store::{ExtentId, Row, RowHeader, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::{ApplyContext, ShardTable};
 use crate::apply::lease::RowUsage;
-use crate::persist::block::{BlockRow, RowBlock, RowBlockBuilder};
+use crate::persist::block::{BlockRow, RowBlock};
 use crate::retention::ages::{changed_at, stamp_of};
 
 /// About a millisecond of moving rows.
@@ -28,25 +28,6 @@ impl ShardTable {
     /// What one of its rows takes in a block.
     pub fn row_bytes(&self) -> u64 {
         RowBlock::row_bytes(self.spec.row_floats()) as u64
-    }
-
-    /// Takes rows of `selection` until the block has about `max_bytes`.
-    pub fn copy(
-        &self,
-        cursor: &mut RowCursor,
-        selection: &Selection,
-        max_bytes: usize,
-        mut on_row: impl FnMut(Slot),
-    ) -> RowBlock {
-        let most_bytes = (cursor.rows_left() * self.row_bytes()) as usize;
-        let mut block =
-            RowBlockBuilder::new(most_bytes.min(max_bytes.saturating_add(self.row_bytes() as usize)));
-        self.rows.select(cursor, selection, |slot, Row { header, floats }| {
-            block.add(header, floats.as_bytes());
-            on_row(slot);
-            block.bytes() < max_bytes
-        });
-        block.finish()
     }
 
     /// Sets the rows of `block` exactly as [`Self::copy`] found them, in place of any earlier copies.
