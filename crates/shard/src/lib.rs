@@ -4,7 +4,7 @@
 //! [`LogEntry`]s and reaches the same bits. It has no clock and does no I/O.
 //!
 //! Gradients come as plain pushes, which are applied as they are, or in a [`Round`], which adds up all hosts'
-//! gradients of a step. `lease.rs` decides for how many steps a host may keep a row.
+//! gradients of a step. `apply/lease.rs` decides for how many steps a host may keep a row.
 //!
 //! A table with a retention stays bounded. Its primary decides which ids get a row ([`Admission`]) and which rows
 //! go ([`Sweep`]), and writes both decisions into the log.
