@@ -1,0 +1,442 @@
+//! Writes: which reach the log, and what their callers are told once the log is applied.
+//!
+//! The [`Scheduler`] says whose turn it is. Every answer is read from the applied state, so it is a committed fact.
+//!
+//! The parts of rounds are counted by writer and sequence like any push. They wait in [`Rounds`], not in the queue.
+
+mod growth;
+pub(crate) mod queue;
+mod scheduler;
+mod waiters;
+mod whole_rows;
+mod writers;
+
+use std::collections::VecDeque;
+
+use embank_planted::planted;
+use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
+use embank_wire::{
+    Claim, Full, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
+};
+
+use crate::interface::{ConnectionId, Outbox, ReplicaConfig};
+use crate::replication::primary::Primary;
+use crate::retention::service_time::ServiceTime;
+use crate::retention::sweeper::Sweeper;
+use crate::retention::watermarks::Watermarks;
+use crate::rounds::Rounds;
+use crate::rounds::holders::Holders;
+use crate::rounds::open_round::Budget;
+use crate::rounds::timing::CommitTimer;
+use crate::service::caller::{Caller, HOLD_TIMEOUTS};
+use crate::writes::queue::{Write, WriteQueue};
+use crate::writes::scheduler::{Demands, Offer, Scheduler};
+use crate::writes::waiters::{Waiters, answer};
+use crate::writes::whole_rows::RecentWrites;
+use crate::writes::writers::Writers;
+use crate::{Core, MIN_QUEUE_BYTES};
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    pub held: WriteQueue,
+    /// Since when writes have been held and none has got through.
+    stuck_since: Option<Time>,
+    /// Parts of rounds that have not been looked at. They stay only while the shard is not open.
+    arrived: VecDeque<ArrivedPart>,
+    arrived_bytes: usize,
+    pub rounds: Rounds,
+    pub holders: Holders,
+    pub watermarks: Watermarks,
+    recent_writes: RecentWrites,
+    admission: Admission,
+    pub time: ServiceTime,
+    sweeper: Sweeper,
+    /// The last entry in which a sweep removed rows.
+    pub last_sweep: LogIndex,
+    scheduler: Scheduler,
+    commit_timer: CommitTimer,
+    waiters: Waiters,
+    writers: Writers,
+}
+
+struct ArrivedPart {
+    caller: Caller,
+    part: Push,
+    claims: PerTable<Claim>,
+    bytes: usize,
+    came_at: Time,
+}
+
+enum Decision {
+    Log,
+    /// It repeats an entry that is logged and not yet applied.
+    Wait,
+    /// The applied state has the answer.
+    Reply,
+}
+
+impl Writes {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        Self { watermarks: Watermarks::new(config.writer_expiry), ..Self::default() }
+    }
+
+    pub fn hold(&mut self, write: Write, core: &mut Core) {
+        let caller = write.caller;
+        if let Err(refusal) = self.held.push(write, core.queue_limit(core.config.held_bytes)) {
+            caller.refuse(refusal, &mut core.out);
+        }
+    }
+
+    pub fn hold_part(&mut self, caller: Caller, part: Push, claims: PerTable<Claim>, core: &mut Core) {
+        if self.arrived_bytes > 2 * core.queue_limit(core.config.held_bytes) {
+            return caller.refuse(Refusal::Busy, &mut core.out);
+        }
+        let bytes = part.max_bytes() + claims.max_bytes();
+        self.arrived_bytes += bytes;
+        self.arrived.push_back(ArrivedPart { caller, part, claims, bytes, came_at: core.now });
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.arrived.retain(|it| !it.caller.is_on(connection));
+        self.arrived_bytes = self.arrived.iter().map(|it| it.bytes).sum();
+        self.rounds.disconnect(connection);
+        self.holders.disconnect(connection);
+    }
+
+    /// Refuses the open rounds, whose writers are about to be forgotten.
+    pub fn end_history(&mut self, out: &mut Outbox) {
+        // After an accepted loss, the log that these knew may be gone.
+        (self.admission, self.sweeper, self.holders, self.recent_writes) = Default::default();
+        self.time.end_history();
+        self.watermarks.end_history();
+        self.scheduler.end_history();
+        std::mem::take(&mut self.rounds)
+            .callers()
+            .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
+    }
+
+    /// Whether a writer's push is staged or logged, and so will be applied without being sent again.
+    pub fn has_taken(&self, writer: WriterId, sequence: Sequence) -> bool {
+        self.rounds.staged(writer).or(self.writers.logged(writer)) >= Some(sequence)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held.bytes + self.arrived_bytes + self.rounds.bytes()
+    }
+
+    /// Notes that a writer's host is alive, and how far it has come.
+    pub fn hear(&mut self, id: WriterId, connection: ConnectionId, progress: Progress, core: &Core) {
+        if let Some(writer) = self.writers.get_mut(id) {
+            writer.last_seen = core.now;
+            writer.connection = writer.connection.max(Some(connection));
+            if writer.is_closing {
+                return;
+            }
+        }
+        if let Some(WriterState::Open { .. }) = core.state.shard().map(|shard| shard.writer(id)) {
+            self.watermarks.hear(id, progress);
+        }
+    }
+
+    /// The frame may hold a push of any writer on its `connection`, which must not expire meanwhile.
+    pub fn note_slow_frame(&mut self, connection: ConnectionId, now: Time) {
+        for (id, writer) in self.writers.on(connection) {
+            writer.last_seen = now;
+            self.watermarks.note_alive(id);
+        }
+    }
+
+    /// Goes on with the search for rows that have expired, or are too many.
+    pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
+        if !self.may_log(Offer::Sweep, primary, core) {
+            return;
+        }
+        if let Some(shard) = core.state.shard() {
+            let jobs =
+                std::iter::successors(self.rounds.next_job(None), |&job| self.rounds.next_job(Some(job)));
+            self.scheduler.overflow.update(shard, jobs);
+        }
+        self.sweeper.shorten_leases(&mut self.time, primary, core);
+        self.sweeper.await_open_rounds(&self.rounds, core);
+        for entry in self.sweeper.advance(
+            self.scheduler.overflow.table(),
+            &mut self.time,
+            &self.watermarks,
+            primary,
+            core,
+        ) {
+            self.log(entry, primary, core);
+            self.last_sweep = core.log.tip();
+        }
+    }
+
+    /// Stages the parts that have come, and logs the rounds that are due.
+    pub fn advance_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
+        self.log_rounds(primary, core);
+        while let Some(ArrivedPart { caller, part, claims, bytes, .. }) = self.arrived.pop_front() {
+            self.arrived_bytes -= bytes;
+            if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
+                self.holders.note(connection, &part, shard);
+            }
+            match self.decide_push(caller, &part, core) {
+                Ok(Decision::Log) => {
+                    let logged = self.writers.logged(part.writer).expect("it was just seen");
+                    match self.rounds.stage(caller, part, claims, logged, primary, core) {
+                        Ok(()) => self.log_rounds(primary, core),
+                        Err(refusal) => caller.refuse(refusal, &mut core.out),
+                    }
+                }
+                Ok(Decision::Wait) => self.waiters.add(caller, bytes, core.log.tip()),
+                Ok(Decision::Reply) => answer(caller, LogIndex(0), core),
+                Err(refusal) => caller.refuse(refusal, &mut core.out),
+            }
+        }
+        // A primary that may have been deposed must not ask hosts to go on waiting for it.
+        if primary.has_lease(core) {
+            self.rounds.send_notices(core);
+        }
+    }
+
+    fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
+        let Some(shard) = core.state.shard() else { return };
+        let (spare_bytes, fullest) = primary.least_spare_memory(core);
+        let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
+        let full = Refusal::Full(Full::Memory(fullest));
+        // A part may keep more of its frame in memory than it counts for.
+        let max_bytes = (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes);
+        // All hosts of a round are refused, so none is left waiting for the others.
+        for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now, &mut core.out.stats)
+        {
+            round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
+        }
+        let mut previous = None;
+        while let Some(job) = self.rounds.next_job(previous) {
+            previous = Some(job);
+            if !self.rounds.is_due(job, core) || !self.may_log(Offer::Round(job), primary, core) {
+                continue;
+            }
+            let Some(shard) = core.state.shard() else { continue };
+            let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
+            let growth = self.rounds.growth_bytes(job, budget);
+            if let Some(refusals) = self.rounds.refusals(job, shard) {
+                let round = self.rounds.take(job, core.now);
+                round.callers().zip(refusals).for_each(|(it, refusal)| it.refuse(refusal, &mut core.out));
+            } else if growth > spare_bytes {
+                self.rounds
+                    .take(job, core.now)
+                    .callers()
+                    .for_each(|it| it.refuse(full.clone(), &mut core.out));
+            } else if !self.scheduler.growth.delays(growth, spare_bytes) {
+                let (round, index) = (self.rounds.take_to_log(job, core.now), core.log.tip().next());
+                // One acknowledgement covers all of a host's parts.
+                let share = round.bytes.div_ceil(round.members().len());
+                round
+                    .members()
+                    .values()
+                    .for_each(|it| self.waiters.add(round.caller(it, it.staged), share, index));
+                match round.step {
+                    Some(_) => self.commit_timer.start(index, round.stopwatch, core),
+                    None => self.rounds.last_free_round = index,
+                }
+                self.log(round.close(), primary, core);
+                self.scheduler.overflow.end_turn(Some(job));
+                self.scheduler.growth.add(index, growth);
+                core.out.stats.rounds += 1;
+            }
+        }
+    }
+
+    fn may_log(&self, offer: Offer<'_>, primary: &Primary, core: &Core) -> bool {
+        let demands = Demands {
+            uncommitted_bytes: self.waiters.bytes(),
+            sweep_has_victims: self.sweeper.needs_quiet_log(),
+            is_deletion_next: self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_))),
+        };
+        self.scheduler.blocker(offer, demands, primary, core).is_none()
+    }
+
+    /// Logs the held writes, as far as it is their turn, and closes the writers that have fallen silent.
+    pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
+        let (spare_bytes, fullest) = primary.least_spare_memory(core);
+        while let Some(next) = self.held.peek() {
+            let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry));
+            if !self.may_log(Offer::Queued(&next.entry), primary, core)
+                || self.scheduler.growth.delays(growth, spare_bytes)
+            {
+                break;
+            }
+            let write = self.held.pop().expect("it was just seen");
+            self.stuck_since = None;
+            let growth = match (&write.entry, core.state.shard()) {
+                (LogEntry::Push(push), Some(shard)) if growth > spare_bytes => {
+                    Growth::new(shard).add(shard, &self.admission, push)
+                }
+                _ => growth,
+            };
+            match self.decide(&write, primary, core) {
+                Ok(Decision::Log) if growth > spare_bytes => {
+                    write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
+                }
+                Ok(Decision::Log) => self.log_write(write, growth, primary, core),
+                Ok(Decision::Wait) => self.waiters.add(write.caller, write.bytes, core.log.tip()),
+                Ok(Decision::Reply) => answer(write.caller, LogIndex(0), core),
+                Err(refusal) => write.caller.refuse(refusal, &mut core.out),
+            }
+        }
+        let is_waiting = |id| self.held.holds(id) || self.rounds.staged(id).is_some();
+        for entry in self.writers.search(is_waiting, &mut self.watermarks, core) {
+            core.out.stats.writers_expired += u64::from(matches!(entry, LogEntry::Close { .. }));
+            self.log(entry, primary, core);
+            self.writers.last_expiry = core.log.tip();
+        }
+    }
+
+    fn log_write(&mut self, write: Write, growth_bytes: u64, primary: &mut Primary, core: &mut Core) {
+        match write.entry {
+            // A checkpoint begins with this entry, and must find the rows' ages up to date.
+            LogEntry::Epoch => self.time.tick(primary, core),
+            LogEntry::Push(_) => self.scheduler.overflow.end_turn(None),
+            _ => {}
+        }
+        if let Caller::Operator { .. } = write.caller {
+            self.held.end_operators_turn();
+        }
+        self.log(write.entry, primary, core);
+        self.scheduler.growth.add(core.log.tip(), growth_bytes);
+        self.waiters.add(write.caller, write.bytes, core.log.tip());
+    }
+
+    fn decide(&mut self, write: &Write, primary: &Primary, core: &mut Core) -> Result<Decision, Refusal> {
+        if let LogEntry::Push(push) = &write.entry
+            && let repeated @ (Decision::Wait | Decision::Reply) =
+                self.decide_push(write.caller, push, core)?
+        {
+            return Ok(repeated);
+        }
+        let shard = shard_for(write.caller, core)?;
+        match &write.entry {
+            LogEntry::Push(push) => {
+                is_repeated_push(push.sequence, self.writers.logged(push.writer).expect("it was just seen"))?;
+                shard.check(&write.entry)?;
+                shard.check_claims(push, &write.attempt.claims)?;
+                self.recent_writes.check(push, &write.attempt.alone_since, shard)?;
+                primary.check_headroom(core)?;
+            }
+            LogEntry::Close { writer } => match self.writers.see(shard, *writer, core.now) {
+                None => return Ok(Decision::Reply),
+                Some((_, writer)) if writer.is_closing => return Ok(Decision::Wait),
+                Some(_) => {}
+            },
+            LogEntry::Load { .. } | LogEntry::Open => {
+                shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
+            }
+            LogEntry::Delete(deletion) if shard.has_settled(deletion) => return Ok(Decision::Reply),
+            LogEntry::Fence(fence) if shard.is_repeated_fence(fence) => return Ok(Decision::Reply),
+            other => shard.check(other)?,
+        }
+        Ok(Decision::Log)
+    }
+
+    /// Whether a push is still to be logged. Its tag makes no difference, so it counts once in whichever form it comes.
+    fn decide_push(&mut self, caller: Caller, push: &Push, core: &mut Core) -> Result<Decision, Refusal> {
+        let Some((applied, writer)) = self.writers.see(shard_for(caller, core)?, push.writer, core.now)
+        else {
+            return Ok(Decision::Reply);
+        };
+        writer.connection = writer.connection.max(caller.connection());
+        if writer.is_closing {
+            return Ok(Decision::Wait);
+        } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
+            core.out.stats.duplicates += 1;
+            return Ok(if push.sequence <= applied { Decision::Reply } else { Decision::Wait });
+        }
+        Ok(Decision::Log)
+    }
+
+    fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
+        let shard = core.state.shard().expect("the entry was checked against it");
+        if let LogEntry::Delete(deletion) = &mut entry {
+            shard.find_deleted(deletion);
+        }
+        let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
+        core.out.stats.retention = core.out.stats.retention.plus(decided);
+        self.scheduler.note(core.log.tip().next(), &entry, shard);
+        self.recent_writes.note(core.log.tip().next(), &entry, shard);
+        primary.log(&entry, core);
+        for push in entry.pushes() {
+            core.out.stats.pushes += 1;
+            core.out.stats.rows_pushed += push.row_count() as u64;
+            let writer = self.writers.get_mut(push.writer).expect("its sequence was checked");
+            (writer.logged, writer.last_seen) = (writer.logged.max(push.sequence), core.now);
+            planted!(Bug::PlainPushLeavesTwin, continue);
+            // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
+            self.rounds.unstage(push.writer);
+        }
+        for (_, ids, cause) in entry.removals().filter(|(table, ..)| !table.is_candidates()) {
+            core.out.stats.retention.add_removed(cause, ids.len());
+        }
+        if let LogEntry::Close { writer } = entry {
+            if let Some(writer) = self.writers.get_mut(writer) {
+                writer.is_closing = true;
+            }
+            self.rounds.forget(writer);
+            self.watermarks.forget(writer);
+        }
+    }
+
+    pub fn answer_applied(&mut self, primary: &Primary, core: &mut Core) {
+        self.commit_timer.advance(primary, core);
+        let Some(applied) = core.state.shard().map(Shard::applied) else { return };
+        self.scheduler
+            .growth
+            .forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
+        while let Some((caller, index)) = self.waiters.pop(applied) {
+            if let Caller::Worker { connection, subject: Subject::Open(_), .. } = caller
+                && let Some(shard) = core.state.shard()
+                && let Some((_, writer)) = self.writers.see(shard, WriterId(index.0), core.now)
+            {
+                writer.connection = Some(connection);
+            }
+            answer(caller, index, core);
+        }
+    }
+
+    /// Refuses what is held if the shard is stuck. If it is merely slow, a retry would only add to its work.
+    pub fn give_up_if_stuck(&mut self, core: &mut Core) {
+        let longest_hold = core.settings.failure_timeout * HOLD_TIMEOUTS;
+        while let Some(ArrivedPart { caller, bytes, .. }) =
+            self.arrived.pop_front_if(|it| core.now >= it.came_at + longest_hold)
+        {
+            self.arrived_bytes -= bytes;
+            caller.refuse(Refusal::Busy, &mut core.out);
+        }
+        self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
+        if self.stuck_since.is_some_and(|since| core.now >= since + longest_hold) {
+            while let Some(write) = self.held.pop() {
+                write.caller.refuse(Refusal::Busy, &mut core.out);
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, core: &Core) {
+        self.held.check_invariants();
+        self.rounds.check_invariants();
+        self.waiters.check_invariants(core.log.tip());
+    }
+
+    pub fn into_callers(mut self) -> Vec<Caller> {
+        let held = std::iter::from_fn(|| self.held.pop()).map(|write| write.caller);
+        let parts = self.rounds.callers().chain(self.arrived.iter().map(|it| it.caller));
+        self.waiters.callers().chain(held).chain(parts).collect()
+    }
+}
+
+/// The applied state, if `caller` may write to it.
+fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
+    let shard = core.state.shard().ok_or(Refusal::Busy)?;
+    if let Caller::Worker { history, seen, .. } = caller {
+        shard.check_history(history)?;
+        shard.check_seen(seen, core.is_current)?;
+    }
+    Ok(shard)
+}
