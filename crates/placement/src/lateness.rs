@@ -4,7 +4,7 @@
 //! is far beyond the cluster's usual one is *late*. Lateness between two servers may be the fault of either, so it
 //! counts against a server only if it has some with several partners, or with its own disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_planted::planted;
@@ -19,6 +19,8 @@ const SLACK_SHARE: f64 = 100.0;
 const COPY_SHARE: f64 = 4.0;
 /// A disk whose syncs take this fraction of a failure timeout is slow, even if all others are too.
 const SLOW_DISK_SHARE: f64 = 4.0;
+/// A server's disk is the cause if it is this much as late as the partner that waits for it most.
+const DISK_SHARE: f64 = 0.75;
 /// Over about so many periods servers are compared with each other.
 const COMPARED_PERIODS: f64 = 10.0;
 /// Over about so many the time that each has cost adds up. It spans several freezes of one that keeps freezing.
@@ -40,10 +42,8 @@ pub(crate) struct Sample {
 pub(crate) struct Evidence {
     /// The recent lateness that no single partner explains.
     pub blame: f64,
-    /// That, for each of its partners and its disk.
-    pub mean: f64,
-    /// The same mean for the rest of the cluster.
-    pub peers_mean: f64,
+    /// How many times as late its ties are as those of the rest of the cluster, both recently and in the long run.
+    pub ratio: f64,
     /// Its own disk was late about as much as its partners found it to be.
     pub is_disk: bool,
 }
@@ -65,6 +65,9 @@ struct Tie {
     count: f64,
     waited: f64,
     late: f64,
+    long_run_late: f64,
+    /// In the last period.
+    last_late: f64,
     /// In the present period. `None` if nothing has been reported.
     late_now: Option<f64>,
 }
@@ -73,7 +76,6 @@ struct Tie {
 struct Account {
     /// For how long anything that it has a part in has been late. It fades.
     cost: f64,
-    was_late: bool,
     held_up: Duration,
 }
 
@@ -105,6 +107,7 @@ impl Lateness {
         tie.count += count;
         tie.waited += (ended + open - was_open).clamp(0.0, 1.0);
         tie.late += late;
+        tie.long_run_late += late;
         *tie.late_now.get_or_insert(0.0) += late;
     }
 
@@ -123,12 +126,12 @@ impl Lateness {
             *charged.entry(likelier).or_default() += tie.late_now.unwrap_or(0.0);
         }
         for account in self.servers.values_mut() {
-            (account.cost, account.was_late) = (account.cost * (1.0 - 1.0 / COST_PERIODS), false);
+            account.cost *= 1.0 - 1.0 / COST_PERIODS;
         }
         // Waits for one server overlap, so together they cost no more than the period.
         for (server, late) in involved {
             let account = self.servers.entry(server).or_default();
-            (account.cost, account.was_late) = (account.cost + late.min(1.0), late > 0.0);
+            account.cost += late.min(1.0);
             account.held_up += self.timeout.mul_f64(charged.get(&server).map_or(0.0, |late| late.min(1.0)));
         }
         self.usual_for_disk = self.usual(true);
@@ -137,13 +140,19 @@ impl Lateness {
             for sum in [&mut tie.count, &mut tie.waited, &mut tie.late] {
                 *sum *= 1.0 - 1.0 / COMPARED_PERIODS;
             }
-            tie.late_now.take().is_some() || tie.late > 1.0 / SLACK_SHARE
+            tie.long_run_late *= 1.0 - 1.0 / COST_PERIODS;
+            tie.last_late = tie.late_now.unwrap_or(0.0);
+            tie.late_now.take().is_some() || tie.long_run_late > 1.0 / SLACK_SHARE
         });
     }
 
-    /// The servers that had a part in any lateness of the last period, each with what it has cost.
-    pub fn late_servers(&self) -> impl Iterator<Item = (ServerId, f64)> {
-        self.servers.iter().filter(|(_, account)| account.was_late).map(|(&server, it)| (server, it.cost))
+    /// The servers that had a part in any lateness of the last period, apart from that with a server whose lateness
+    /// `is_explained`. Each comes with what it has cost.
+    pub fn late_servers(&self, is_explained: impl Fn(ServerId) -> bool) -> Vec<(ServerId, f64)> {
+        let late = self.ties.iter().filter(|(_, tie)| tie.last_late > 0.0).map(|(&both, _)| both);
+        let unexplained = late.filter(|&(waiter, awaited)| !ends(waiter, awaited).any(&is_explained));
+        let servers = BTreeSet::from_iter(unexplained.flat_map(|(waiter, awaited)| ends(waiter, awaited)));
+        servers.into_iter().map(|server| (server, self.servers[&server].cost)).collect()
     }
 
     /// What speaks against `server`, leaving out all that concerns those whose lateness `is_explained`.
@@ -154,10 +163,22 @@ impl Lateness {
         is_suspect: bool,
         is_explained: impl Fn(ServerId) -> bool,
     ) -> Evidence {
+        let weigh = |late| self.weigh(server, is_suspect, &is_explained, late);
+        let (recent, long_run) = (weigh(|tie| tie.late), weigh(|tie| tie.long_run_late));
+        Evidence { ratio: recent.ratio.min(long_run.ratio), ..recent }
+    }
+
+    fn weigh(
+        &self,
+        server: ServerId,
+        is_suspect: bool,
+        is_explained: impl Fn(ServerId) -> bool,
+        late: fn(&Tie) -> f64,
+    ) -> Evidence {
         let mut pairs = BTreeMap::<(ServerId, ServerId), f64>::new();
         for (&(waiter, awaited), tie) in &self.ties {
             if !ends(waiter, awaited).any(&is_explained) {
-                *pairs.entry((waiter.min(awaited), waiter.max(awaited))).or_default() += tie.late;
+                *pairs.entry((waiter.min(awaited), waiter.max(awaited))).or_default() += late(tie);
             }
         }
         let disk = pairs.remove(&(server, server)).unwrap_or(0.0);
@@ -170,12 +191,10 @@ impl Lateness {
             partners.pop();
         }
         let blame = disk + partners.iter().sum::<f64>();
-        Evidence {
-            blame,
-            mean: blame / (partners.len() + 1) as f64,
-            peers_mean: pairs.values().sum::<f64>() / pairs.len().max(1) as f64,
-            is_disk: disk >= worst * 0.75,
-        }
+        let mean = blame / (partners.len() + 1) as f64;
+        let peers_mean = pairs.values().sum::<f64>() / pairs.len().max(1) as f64;
+        planted!(Bug::JudgesServerAlone, let peers_mean = 0.0);
+        Evidence { blame, ratio: mean / peers_mean.max(f64::EPSILON), is_disk: disk >= worst * DISK_SHARE }
     }
 
     /// The servers whose logs have lately spent most of their time waiting for slow syncs.
@@ -193,7 +212,7 @@ impl Lateness {
     /// Starts afresh with `server`.
     pub fn forget(&mut self, server: ServerId) {
         self.ties.retain(|&(waiter, awaited), _| waiter != server && awaited != server);
-        self.servers.entry(server).and_modify(|account| (account.cost, account.was_late) = (0.0, false));
+        self.servers.entry(server).and_modify(|account| account.cost = 0.0);
     }
 
     /// The lower quartile of the mean waits. One slow server in three has a part in two thirds of all ties.

@@ -143,14 +143,15 @@ impl SlowServers {
         let stage = |server| self.records.get(&server).map(|record| record.stage);
         let is_relieved = |server| matches!(stage(server), Some(Stage::Relieved { .. }));
         let limit = |server| if self.is_on_trial(server) { RELAPSE_COST } else { SLOW_COST };
-        let costly = self.lateness.late_servers().filter(|&(server, cost)| cost >= limit(server));
+        let costly = self
+            .lateness
+            .late_servers(is_relieved)
+            .into_iter()
+            .filter(|&(server, cost)| cost >= limit(server));
         let weigh = |server| (server, self.lateness.evidence(server, self.is_on_trial(server), is_relieved));
         let (server, evidence) =
             costly.map(|(server, _)| weigh(server)).max_by(|a, b| a.1.blame.total_cmp(&b.1.blame))?;
-        let peers_mean = evidence.peers_mean;
-        planted!(Bug::JudgesServerAlone, let peers_mean = 0.0);
-        (evidence.blame >= LEAST_BLAME && evidence.mean >= peers_mean * ODD_RATIO)
-            .then_some((server, evidence))
+        (evidence.blame >= LEAST_BLAME && evidence.ratio >= ODD_RATIO).then_some((server, evidence))
     }
 
     fn is_on_trial(&self, server: ServerId) -> bool {
@@ -166,9 +167,9 @@ impl SlowServers {
     }
 
     fn advance_records(&mut self, now: Time) {
-        let late = BTreeSet::from_iter(
-            self.lateness.late_servers().filter(|it| it.1 >= RELAPSE_COST / 2.0).map(|it| it.0),
-        );
+        // A verdict may be about to fall.
+        let late = self.lateness.late_servers(|_| false);
+        let is_late = |server| late.iter().any(|&(it, cost)| it == server && cost >= RELAPSE_COST / 2.0);
         for (&server, Record { stage, .. }) in &mut self.records {
             match stage {
                 Stage::Relieved { until, .. } if now >= *until => {
@@ -177,7 +178,7 @@ impl SlowServers {
                 }
                 Stage::OnTrial { good_periods, timed_at } => {
                     let is_timed = self.timed.contains(&server);
-                    let is_good = is_timed && !self.copying.contains(&server) && !late.contains(&server);
+                    let is_good = is_timed && !self.copying.contains(&server) && !is_late(server);
                     *good_periods += u32::from(is_good);
                     *timed_at = if is_timed { now } else { *timed_at };
                     if *good_periods >= TRIAL || now >= *timed_at + self.timeout * UNTRIED {

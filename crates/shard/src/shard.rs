@@ -10,19 +10,19 @@ use embank_wire::{
     frame,
 };
 
-use crate::admission::CANDIDATES;
-use crate::ages::{Ages, Timeline};
-use crate::block::RowBlock;
-use crate::checks::invalid;
+use crate::apply::checks::invalid;
+use crate::apply::entry::{LogEntry, blocks_by_table};
+use crate::apply::overlaps::Overlaps;
+use crate::apply::preview::Preview;
+use crate::apply::sums::Sums;
 use crate::config::ShardConfig;
-use crate::copy_on_write::Snapshots;
-use crate::entry::{LogEntry, blocks_by_table};
-use crate::overlaps::Overlaps;
-use crate::preview::Preview;
-use crate::sums::Sums;
+use crate::persist::block::RowBlock;
+use crate::persist::copy_on_write::Snapshots;
+use crate::retention::admission::CANDIDATES;
+use crate::retention::ages::{Ages, Timeline};
 use crate::table::{ApplyContext, ShardTable};
 use crate::tables::Tables;
-use crate::trail::Trail;
+use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
 
 /// One push or round in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
@@ -125,10 +125,10 @@ impl Shard {
     pub fn table_stats(&self, id: TableId) -> Option<TableStats> {
         let table = self.tables.get(&id)?;
         Some(TableStats {
-            rows: table.rows.count().into(),
+            rows: table.row_count().into(),
             versions: table.versions,
             updates: table.push_stats.updates,
-            candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.rows.count().into()),
+            candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.row_count().into()),
             retention: table.push_stats.retention,
             overwrites: table.push_stats.overwrites,
             moment: table.push_stats.moment(),
@@ -297,7 +297,7 @@ impl Shard {
         self.tables
             .values()
             .fold(frame::checksum(&self.header_with(Trail::default())).into(), |hash, table| {
-                mix(hash ^ table.digest(table.rows.iter().map(|row| row.header.id)))
+                mix(hash ^ table.whole_digest())
             })
     }
 

@@ -36,7 +36,7 @@ impl Job {
     fn start_with(seed: u64, servers: u32, adjust: impl Fn(&mut Plan)) -> Self {
         let mut plan =
             Plan { training: Training::Synchronous, workers: 2, ..Plan::calm(seed, servers, 2 * servers) };
-        (plan.think, plan.rows, plan.call_timeout) = (seconds(0.06), 4 * u64::from(servers), seconds(600.0));
+        (plan.think, plan.rows) = (seconds(0.06), 4 * u64::from(servers));
         adjust(&mut plan);
         let mut job = Self { shards: plan.settings.shards, world: World::new(plan), freezing: None };
         job.run(4.0);
@@ -101,6 +101,8 @@ fn relieve(servers: u32, ailment: Ailment, within: f64, culprit: Culprit) {
         let speed = job.run(45.0);
         assert!(speed > 0.9 * calm, "{ailment:?}: {speed} steps a second, from {calm}");
         assert_eq!((job.holds(victim), job.relieved()), ((0, 0), vec![victim]), "{ailment:?}");
+        // Or its back-off would outlast the wait for an even cluster.
+        job.world.inject(Fault::Stop(victim, Stop::Kill));
         job.world.finish();
     });
 }
@@ -161,11 +163,11 @@ fn a_slow_server_that_restarts_is_trusted_at_once() {
 #[test]
 fn no_update_is_lost_if_the_healthy_side_dies_before_the_slow_one_is_replaced() {
     map_seeds(SEEDS, |seed| {
-        let mut job = Job::start_with(seed, 4, |plan| plan.replica.copy_bytes_per_s = 30);
+        let mut job = Job::start_with(seed, 4, |plan| plan.replica.copy_bytes_per_s = 200);
         let [slow, healthy] = job.world.holders(0)[..] else { panic!("no pair") };
         job.afflict(slow, Ailment::Disk(0.3));
         wait(&mut job.world, |world| !world.holders(0).contains(&slow));
-        assert!(job.run(2.0) > 0.0 && !job.world.map().shards[0].fully_replicated);
+        assert!(job.run(1.0) > 0.0 && !job.world.map().shards[0].fully_replicated);
         job.world.inject(Fault::Harm(healthy, embank_sim::DiskFault::Replace));
         job.run(20.0);
         assert!(job.run(10.0) > 0.0);
