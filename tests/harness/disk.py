@@ -90,6 +90,9 @@ class FaultyDisk:
         """Make every sync take `slow_sync_ms`."""
         self._slow.touch()
 
+    def speed_up(self) -> None:
+        self._slow.unlink()
+
     def refuse_new_names(self, part: str) -> None:
         """Have no room for a new file or folder with `part` in its path, as when no block is left for it."""
         self._no_room.symlink_to(part)

@@ -70,7 +70,9 @@ fn server_row(server: &ServerStatus) -> [String; 8] {
     });
     let (id, primaries, copies) =
         (server.id.to_string(), server.primaries.to_string(), server.replicas.to_string());
-    [id, name(server.state), server.address.clone(), server.machine.clone(), primaries, copies, memory, disk]
+    let state =
+        if server.slow && server.state == ServerCondition::Up { "slow".into() } else { name(server.state) };
+    [id, state, server.address.clone(), server.machine.clone(), primaries, copies, memory, disk]
 }
 
 fn shard_row(shard: &ShardStatus) -> [String; 7] {
@@ -100,7 +102,7 @@ fn describe_expiry(shards: &[ShardStatus]) -> Option<String> {
     lags.sort_by_key(|lag| std::cmp::Reverse(lag.lag_ms));
     let mut hosts = BTreeSet::new();
     lags.retain(|lag| hosts.insert(&lag.host));
-    let row = |ExpiryLag { table, lag_ms, host }: &ExpiryLag| {
+    let row = |ExpiryLag { table, lag_ms, host, .. }: &ExpiryLag| {
         let host = match host.is_empty() {
             true => "a host that has not called since a failover or restart".into(),
             false => host.replace(char::is_control, " "),

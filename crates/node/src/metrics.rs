@@ -58,13 +58,26 @@ impl MetricsPage<'_> {
     pub fn family(
         &mut self,
         kind: MetricType,
-        (name, help): (&str, &str),
+        name_and_help: (&str, &str),
         label: &str,
         series: impl IntoIterator<Item = (impl Display, impl MetricValue)>,
     ) -> fmt::Result {
+        self.labelled(
+            kind,
+            name_and_help,
+            series.into_iter().map(|(key, it)| ([(label, key.to_string())], it)),
+        )
+    }
+
+    /// One series for each set of labels.
+    pub fn labelled<'l, const N: usize>(
+        &mut self,
+        kind: MetricType,
+        (name, help): (&str, &str),
+        series: impl Iterator<Item = ([(&'l str, String); N], impl MetricValue)>,
+    ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, kind)?;
-        for (key, value) in series {
-            let labels = [(label, key.to_string())];
+        for (labels, value) in series {
             let one = family.encode_family(&labels)?;
             match kind {
                 MetricType::Counter => ConstCounter::new(value.float()).encode(one)?,

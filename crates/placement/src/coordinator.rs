@@ -544,6 +544,11 @@ impl Coordinator {
         self.map.servers.keys().filter_map(|&server| Some((server, self.monitor.standing(server)?))).collect()
     }
 
+    /// The same, for one server.
+    pub fn standing(&self, server: ServerId) -> Option<Standing> {
+        self.monitor.standing(server)
+    }
+
     /// For how long logs have waited for `server` beyond their usual waits, since this coordinator started.
     pub fn held_up_by(&self, server: ServerId) -> Duration {
         self.monitor.held_up(server)

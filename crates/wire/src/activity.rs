@@ -3,6 +3,9 @@
 //! Workers are many and short-lived, so nobody should have to find and scrape them. The figures are
 //! only for people: they may have gaps, and no decision rests on them.
 
+use std::collections::BTreeMap;
+
+use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
@@ -14,6 +17,43 @@ pub struct WorkerReport {
     pub done: Activity,
     /// What it holds now.
     pub held: Holdings,
+    /// Where its time went meanwhile, if it is a host of a job. A sum has each host that is still connected.
+    pub hosts: Vec<HostSteps>,
+    /// What it did with each table.
+    pub tables: BTreeMap<TableId, TableTraffic>,
+}
+
+/// One host of one job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostSteps {
+    /// The start of the job's name.
+    pub job: String,
+    /// The host's number in it.
+    pub host: u32,
+    /// Those of its slowest trainer.
+    pub times: StepTimes,
+}
+
+/// A trainer's steps, and all of its time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepTimes {
+    /// Steps that it handed over.
+    pub steps: u64,
+    /// From each to the next one's first lookup, which is where a loop waits for its data.
+    pub loading_us: u64,
+    /// From there to the step's end, any all-reduce included.
+    pub computing_us: u64,
+    /// In prefetches, lookups and steps. The other two leave that out.
+    pub waiting_us: u64,
+}
+
+/// One table's share of an [`Activity`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described where they are counted")]
+pub struct TableTraffic {
+    pub lookups: u64,
+    pub rows_pulled: u64,
+    pub rows_pushed: u64,
 }
 
 /// Counts that only rise, for all tables together. `crates/cache/src/stats.rs` says what goes into each.
@@ -45,6 +85,34 @@ pub struct Holdings {
     pub unacknowledged: u64,
     /// Memory in caches.
     pub cache_bytes: u64,
+}
+
+impl WorkerReport {
+    /// What was done after `earlier`, and is held now. Both are one coordinator's sums.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let before = BTreeMap::from_iter(earlier.hosts.iter().map(|it| ((&it.job, it.host), it.times)));
+        let host = |it: &HostSteps| {
+            let times = it.times.since(before.get(&(&it.job, it.host)).copied().unwrap_or_default());
+            HostSteps { times, ..it.clone() }
+        };
+        let table = |(&id, it): (&TableId, &TableTraffic)| {
+            (id, it.since(earlier.tables.get(&id).copied().unwrap_or_default()))
+        };
+        Self {
+            done: self.done.since(&earlier.done),
+            held: self.held,
+            hosts: self.hosts.iter().map(host).collect(),
+            tables: self.tables.iter().map(table).collect(),
+        }
+    }
+
+    /// Both together.
+    pub fn plus(mut self, other: Self) -> Self {
+        (self.done, self.held) = (self.done.plus(&other.done), self.held.plus(other.held));
+        self.hosts.extend(other.hosts);
+        other.tables.into_iter().for_each(|(id, it)| self.tables.entry(id).or_default().add(it));
+        self
+    }
 }
 
 impl Activity {
@@ -79,6 +147,41 @@ impl Activity {
             wait_us: histograms(&self.wait_us, &other.wait_us),
             step_wait_us: histograms(&self.step_wait_us, &other.step_wait_us),
         }
+    }
+}
+
+impl HostSteps {
+    const MAX_NAME_CHARS: usize = 96;
+
+    /// Cuts a long name short.
+    pub fn new(job: &str, host: u32, times: StepTimes) -> Self {
+        Self { job: job.chars().take(Self::MAX_NAME_CHARS).collect(), host, times }
+    }
+}
+
+/// Gives a struct of counts that only rise its `add` and `since`.
+macro_rules! counts {
+    ($counts:ident { $($field:ident),* }) => {
+        impl $counts {
+            /// Adds `other`.
+            pub fn add(&mut self, other: Self) {
+                $(self.$field = self.$field.saturating_add(other.$field);)*
+            }
+
+            /// What was counted after `earlier`.
+            pub fn since(self, earlier: Self) -> Self {
+                Self { $($field: self.$field.saturating_sub(earlier.$field)),* }
+            }
+        }
+    };
+}
+counts!(StepTimes { steps, loading_us, computing_us, waiting_us });
+counts!(TableTraffic { lookups, rows_pulled, rows_pushed });
+
+impl StepTimes {
+    /// All three times together.
+    pub fn total_us(&self) -> u64 {
+        self.loading_us.saturating_add(self.computing_us).saturating_add(self.waiting_us)
     }
 }
 

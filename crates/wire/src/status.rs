@@ -3,6 +3,7 @@
 use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
+use crate::WriterId;
 use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo};
 use crate::retention::RetentionCounts;
 use crate::round_times::RoundTimes;
@@ -61,6 +62,10 @@ pub struct ServerStatus {
     pub round_times: Option<RoundTimes>,
     /// Whether this coordinator last succeeded in dialling its address. `None` if it is dead or has just joined.
     pub reachable: Option<bool>,
+    /// For how long logs have waited for it beyond their usual waits, since this coordinator started.
+    pub held_up_us: u64,
+    /// Whether it has been found much slower than its peers, and is not trusted again yet.
+    pub slow: bool,
 }
 
 /// How full a server is.
@@ -124,8 +129,10 @@ pub struct ExpiryLag {
     pub table: String,
     /// Its rows go this much later than they would without that host.
     pub lag_ms: u64,
-    /// What the host calls itself. It is empty if the primary has not heard from it.
+    /// What the host calls itself. It is empty if no primary has named it to this coordinator.
     pub host: String,
+    /// What the shard calls that host.
+    pub writer: WriterId,
 }
 
 /// How far a backup is with catching up.

@@ -253,6 +253,11 @@ impl Group {
         self.tables.stats()
     }
 
+    /// The same, each with its table's id.
+    pub fn stats_by_table(&self) -> impl Iterator<Item = (embank_rows::TableId, &Stats)> {
+        self.tables.ids().zip(self.all_stats())
+    }
+
     /// How many empty steps it takes until every row lease has ended. Only a synchronous job needs any.
     /// The number is fixed once the job's tables are open.
     pub fn steps_to_drain(&self) -> Option<u32> {

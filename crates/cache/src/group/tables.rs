@@ -228,6 +228,10 @@ impl Tables {
         self.pending
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = embank_rows::TableId> {
+        self.all.iter().map(|it| it.table.info.id)
+    }
+
     pub fn stats(&self) -> impl Iterator<Item = &Stats> {
         self.all.iter().map(|it| &it.stats)
     }

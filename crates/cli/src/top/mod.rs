@@ -1,6 +1,6 @@
 //! `embank top`.
 
-mod rounds;
+mod waits;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -9,18 +9,22 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use console::{Term, style};
 use embank_admin::{Operator, Options};
-use embank_wire::activity::{Activity, Holdings};
+use embank_wire::activity::{TableTraffic, WorkerReport};
 use embank_wire::status::{ServerCondition, ShardCondition, ShardStatus, Status};
-use embank_wire::{RetentionCounts, size};
+use embank_wire::{RetentionCounts, TableInfo, size};
 
+use self::waits::Waits;
 use crate::columns::columns;
 use crate::flags::{ClusterArgs, seconds};
 use crate::print_line;
 
 const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 const TREND_LENGTH: usize = 30;
+/// The busiest tables are listed, in this share of the rows that are left.
+const TABLES_SHARE: usize = 3;
+const MAX_NAME_CHARS: usize = 36;
 
-/// Watch throughput, waits and whom they are for, skew between shards, replica lag and memory, live
+/// Watch each job's steps and whom they wait for, traffic by table and by shard, and memory, live
 ///
 /// Each worker reports to one coordinator, so name them all. Ctrl-C ends it.
 #[derive(clap::Args)]
@@ -49,22 +53,18 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let mut sampled_at = Instant::now();
     loop {
         std::thread::sleep(args.interval);
-        let (done, held) = sources
-            .iter_mut()
-            .filter_map(Source::sample)
-            .fold((Activity::default(), Holdings::default()), |(done, held), (more_done, more_held)| {
-                (done.plus(&more_done), held.plus(more_held))
-            });
+        let workers =
+            sources.iter_mut().filter_map(Source::sample).fold(WorkerReport::default(), WorkerReport::plus);
         let seconds = std::mem::replace(&mut sampled_at, Instant::now()).elapsed().as_secs_f64();
-        trend.push_back(done.lookups as f64 / seconds);
+        trend.push_back(workers.done.lookups as f64 / seconds);
         trend.drain(..trend.len().saturating_sub(TREND_LENGTH));
 
         let (height, width) = terminal.size();
         let mut text = match operator.status() {
             Ok(status) => {
-                let rounds = rounds::describe(&std::mem::replace(&mut earlier, status.clone()), &status);
-                Screen { status, done, held, rounds, seconds, trend: &trend }
-                    .draw(height.into(), width.into())
+                let waits =
+                    Waits::between(&std::mem::replace(&mut earlier, status.clone()), &status, &workers.hosts);
+                Screen { status, workers, waits, seconds, trend: &trend }.draw(height.into(), width.into())
             }
             Err(error) if args.once => return Err(error.into()),
             Err(error) => error.to_string(),
@@ -85,7 +85,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 /// One coordinator's sum of its workers' reports.
 struct Source {
     operator: Operator,
-    last: Option<Activity>,
+    last: Option<WorkerReport>,
 }
 
 impl Source {
@@ -104,19 +104,18 @@ impl Source {
     }
 
     /// What was done since the last sample, and is held now, if the coordinator answered both times.
-    fn sample(&mut self) -> Option<(Activity, Holdings)> {
+    fn sample(&mut self) -> Option<WorkerReport> {
         let earlier = self.last.take();
         let now = self.operator.workers().ok()?;
-        Some((self.last.insert(now.done).since(&earlier?), now.held))
+        Some(self.last.insert(now).since(&earlier?))
     }
 }
 
 struct Screen<'a> {
     status: Status,
     /// In the last so many `seconds`.
-    done: Activity,
-    held: Holdings,
-    rounds: Vec<String>,
+    workers: WorkerReport,
+    waits: Waits,
     seconds: f64,
     trend: &'a VecDeque<f64>,
 }
@@ -124,8 +123,16 @@ struct Screen<'a> {
 impl Screen<'_> {
     fn draw(&self, height: usize, width: usize) -> String {
         let mut lines = self.summary();
-        lines.push(String::new());
-        lines.extend(self.shard_map(width));
+        let add = |lines: &mut Vec<String>, part: Option<String>| {
+            lines.extend(
+                part.iter().flat_map(|part| std::iter::once("").chain(part.lines())).map(String::from),
+            );
+        };
+        add(&mut lines, self.waits.jobs());
+        let shard_map = self.shard_map(width).join("\n");
+        let rows_left = height.saturating_sub(lines.len() + shard_map.lines().count() + 1);
+        add(&mut lines, self.busiest_tables((rows_left / TABLES_SHARE).max(1)));
+        add(&mut lines, Some(shard_map));
         lines.push(String::new());
         let max_rows = height.saturating_sub(lines.len() + 2).max(1);
         lines.push(self.worst_shards(max_rows));
@@ -133,7 +140,7 @@ impl Screen<'_> {
     }
 
     fn summary(&self) -> Vec<String> {
-        let Self { status, done, held, .. } = self;
+        let Self { status, workers: WorkerReport { done, held, .. }, .. } = self;
         let up = status.servers.iter().filter(|it| it.state != ServerCondition::Dead).count();
         let healthy = status.shards.iter().filter(|it| it.state <= ShardCondition::Moving).count();
         let (servers, shards) = (status.servers.len(), status.shards.len());
@@ -170,7 +177,7 @@ impl Screen<'_> {
                 done.wait_us.mean() / 1e3,
             ),
         ];
-        lines.extend(self.rounds.iter().cloned());
+        lines.extend(self.waits.summary());
         lines.extend([
             format!(
                 "network  {}/s from workers, {}/s to them, {} retries",
@@ -217,11 +224,37 @@ impl Screen<'_> {
         })
     }
 
+    /// By their share of the floats that cross the network. A cluster's only table needs no row of its own.
+    fn busiest_tables(&self, max_rows: usize) -> Option<String> {
+        let traffic = |table: &'_ TableInfo| {
+            let it = *self.workers.tables.get(&table.id).filter(|it| **it != TableTraffic::default())?;
+            Some((
+                (it.rows_pulled as f64 + it.rows_pushed as f64) * table.spec.dim as f64,
+                table.name.clone(),
+                it,
+            ))
+        };
+        let mut tables = Vec::from_iter(self.status.tables.iter().filter_map(traffic));
+        tables.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let all: f64 = tables.iter().map(|(floats, ..)| floats).sum();
+        let row = |(floats, name, it): &(f64, String, TableTraffic)| {
+            // The end of a long name tells more than its start.
+            let name = name.chars().skip(name.chars().count().saturating_sub(MAX_NAME_CHARS)).collect();
+            let [lookups, pulled, pushed] =
+                [it.lookups, it.rows_pulled, it.rows_pushed].map(|it| self.rate(it));
+            [name, format!("{:.0}%", 100.0 * floats / all.max(1.0)), lookups, pulled, pushed]
+        };
+        let titles = ["TABLE", "TRAFFIC", "LOOKUPS", "PULLED", "PUSHED"];
+        (!tables.is_empty() && self.status.tables.len() > 1)
+            .then(|| columns(titles, tables.iter().take(max_rows).map(row)))
+    }
+
     /// One character for each shard, so that hundreds fit and an odd one stands out.
     fn shard_map(&self, width: usize) -> Vec<String> {
         let shards = &self.status.shards;
         let busiest = shards.iter().map(|shard| self.moved(shard)).max().unwrap_or(0) as f64;
-        let mean = self.done.rows_moved.iter().map(|&rows| rows as f64).sum::<f64>() / shards.len() as f64;
+        let mean =
+            self.workers.done.rows_moved.iter().map(|&rows| rows as f64).sum::<f64>() / shards.len() as f64;
         let cell = |shard: &ShardStatus| match shard.state {
             ShardCondition::Healthy | ShardCondition::Moving => {
                 style(bar(self.moved(shard) as f64, busiest)).green()
@@ -264,7 +297,7 @@ impl Screen<'_> {
     }
 
     fn moved(&self, shard: &ShardStatus) -> u64 {
-        self.done.rows_moved.get(shard.id.0 as usize).copied().unwrap_or(0)
+        self.workers.done.rows_moved.get(shard.id.0 as usize).copied().unwrap_or(0)
     }
 
     fn rate(&self, count: u64) -> String {
@@ -284,6 +317,7 @@ fn short(number: f64) -> String {
 #[cfg(test)]
 mod tests {
     use embank_rows::ShardId;
+    use embank_wire::activity::Activity;
 
     use super::*;
 
@@ -318,9 +352,9 @@ mod tests {
         };
         let done = Activity { lookups: 156_000_000, rows_moved: (0..120).collect(), ..Activity::default() };
         let trend = VecDeque::from([1.0; TREND_LENGTH]);
-        let held = Holdings::default();
+        let workers = WorkerReport { done, ..WorkerReport::default() };
         let text =
-            Screen { status, done, held, rounds: Vec::new(), seconds: 2.0, trend: &trend }.draw(24, 80);
+            Screen { status, workers, waits: Waits::default(), seconds: 2.0, trend: &trend }.draw(24, 80);
 
         let text = console::strip_ansi_codes(&text);
         assert!(text.lines().count() < 24 && text.lines().all(|line| line.chars().count() <= 80), "{text}");

@@ -12,6 +12,7 @@ mod report;
 mod route_watch;
 mod router;
 mod shared;
+mod step_clocks;
 mod trainer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -1,18 +1,24 @@
 //! Turns the caches' counts into the reports from which coordinators make the workers' metrics.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embank_rows::TableId;
 use embank_wire::Time;
-use embank_wire::activity::{Activity, Holdings, WorkerReport};
+use embank_wire::activity::{Activity, Holdings, HostSteps, TableTraffic, WorkerReport};
 
 use super::shared::Shared;
 
 /// Reports ride on the coordinator's heartbeats, so this makes one for every second heartbeat.
 const REPORT_INTERVAL: Duration = Duration::from_millis(750);
+/// A report has the traffic of so many tables at most. The others' waits until it is among the largest.
+const MAX_TABLES: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Reporter {
     reported: Activity,
+    reported_tables: BTreeMap<TableId, TableTraffic>,
     due: Time,
 }
 
@@ -23,17 +29,40 @@ impl Reporter {
             return None;
         }
         self.due = shared.now() + REPORT_INTERVAL;
-        let mut total = Activity { step_wait_us: shared.step_wait_us.lock().clone(), ..Activity::default() };
+        let (times, step_wait_us) = {
+            let mut clocks = shared.step_clocks.lock();
+            (clocks.take_slowest(shared.now()), clocks.step_wait_us.clone())
+        };
+        let mut total = Activity { step_wait_us, ..Activity::default() };
         shared.traffic.lock().add_to(&mut total);
-        let workers = shared.config.job.as_ref().map_or(1, |job| job.trainers.into());
+        let job = shared.config.job.as_ref();
+        let workers = job.map_or(1, |job| job.trainers.into());
         let mut held = Holdings { workers, caches: 1, ..Holdings::default() };
-        for stats in shared.state.lock().group.all_stats() {
+        let mut tables = BTreeMap::<TableId, TableTraffic>::new();
+        for (table, stats) in shared.state.lock().group.stats_by_table() {
             held.unacknowledged += stats.updates_pending();
             held.cache_bytes += stats.bytes;
             stats.add_to(&mut total);
+            let (lookups, rows_pulled, rows_pushed) = (stats.lookups, stats.rows_pulled, stats.rows_pushed);
+            tables.entry(table).or_default().add(TableTraffic { lookups, rows_pulled, rows_pushed });
         }
         let done = total.since(&self.reported);
         self.reported = total;
-        Some(WorkerReport { done, held })
+        let hosts = Vec::from_iter(job.map(|job| HostSteps::new(&job.name, job.host, times)));
+        Some(WorkerReport { done, held, hosts, tables: self.unreported(tables) })
+    }
+
+    fn unreported(&mut self, totals: BTreeMap<TableId, TableTraffic>) -> BTreeMap<TableId, TableTraffic> {
+        let since = |(table, total): (TableId, TableTraffic)| {
+            (table, total.since(self.reported_tables.get(&table).copied().unwrap_or_default()))
+        };
+        let mut news =
+            Vec::from_iter(totals.into_iter().map(since).filter(|it| it.1 != TableTraffic::default()));
+        news.sort_by_key(|(_, it)| Reverse((it.rows_pulled + it.rows_pushed, it.lookups)));
+        news.truncate(MAX_TABLES);
+        for &(table, traffic) in &news {
+            self.reported_tables.entry(table).or_default().add(traffic);
+        }
+        BTreeMap::from_iter(news)
     }
 }

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
+use embank_wire::{Cause, ClusterId, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::queues::{Message, Partitions};
+use super::step_clocks::StepClocks;
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
 use crate::session::NetworkStats;
@@ -28,8 +29,7 @@ pub(super) struct Shared {
     pub state: Mutex<State>,
     pub partitions: Partitions,
     pub traffic: Mutex<NetworkStats>,
-    /// See `Activity::step_wait_us`.
-    pub step_wait_us: Mutex<Histogram>,
+    pub step_clocks: Mutex<StepClocks>,
     pub stop_router: Notify,
     origin: Instant,
 }
@@ -61,7 +61,7 @@ impl Shared {
             state: Mutex::new(State::new(group, config.shards)),
             partitions,
             traffic: Mutex::default(),
-            step_wait_us: Mutex::default(),
+            step_clocks: Mutex::default(),
             stop_router: Notify::new(),
             origin: Instant::now(),
         }

@@ -1,7 +1,7 @@
 //! One trainer's blocking calls on a cache in this process.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_cache::{Arena, Call, FetchedRows, Gradients, Handle, Rank};
@@ -10,6 +10,7 @@ use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::step_clocks::StepClocks;
 use super::{ONLY_RANK, RunningHost};
 use crate::error::{Error, Result, worse};
 use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Session};
@@ -25,8 +26,6 @@ pub(crate) struct Trainer {
     /// See [`crate::Job::confirm`].
     is_confirmed: Arc<AtomicBool>,
     is_closed: AtomicBool,
-    /// Its time in the calls of its current step.
-    waited_us: AtomicU64,
 }
 
 impl Trainer {
@@ -39,15 +38,7 @@ impl Trainer {
         is_confirmed: Arc<AtomicBool>,
     ) -> Self {
         host.shared.state.lock().group.set_arena(rank, arena.clone());
-        Self {
-            host,
-            rank,
-            arena,
-            consent,
-            is_confirmed,
-            is_closed: AtomicBool::new(false),
-            waited_us: AtomicU64::new(0),
-        }
+        Self { host, rank, arena, consent, is_confirmed, is_closed: AtomicBool::new(false) }
     }
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
@@ -72,15 +63,16 @@ impl Trainer {
         Counts { table, traffic: *shared.traffic.lock(), agent, claim, heard }
     }
 
-    fn count_wait(&self, operation: &Operation, wait: Duration) {
-        let wait_us = wait.as_micros() as u64;
-        match operation {
-            Operation::Prefetch { .. } | Operation::Lookup => _ = self.waited_us.fetch_add(wait_us, Relaxed),
-            Operation::Step => {
-                self.host.shared.step_wait_us.lock().record(self.waited_us.swap(0, Relaxed) + wait_us)
-            }
-            _ => {}
+    /// Makes a call, and counts its time if it belongs to a step.
+    fn timed<T>(&self, operation: &Operation, call: impl FnOnce() -> Result<T>) -> Result<T> {
+        if !StepClocks::times(operation) {
+            return call();
         }
+        let shared = &self.host.shared;
+        shared.step_clocks.lock().begin_call(self.rank, shared.now());
+        let outcome = call();
+        shared.step_clocks.lock().end_call(self.rank, shared.now(), operation, outcome.is_ok());
+        outcome
     }
 
     fn close(&self, timeout: Duration) -> Result<()> {
@@ -114,7 +106,7 @@ impl Calls for Trainer {
         given: Given,
         timeout: Duration,
     ) -> Result<(Answer, Vec<FetchedRows>)> {
-        let (shared, began) = (&self.host.shared, self.host.shared.now());
+        let shared = &self.host.shared;
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
             Operation::Close if self.is_closed.swap(true, Relaxed) => {
@@ -129,8 +121,9 @@ impl Calls for Trainer {
             _ => match operation.to_call(given)? {
                 None => Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()),
                 Some(call) => {
-                    let outcome = shared.call_with_consent(self.rank, call, timeout, self.consent)?;
-                    self.count_wait(operation, shared.now() - began);
+                    let outcome = self.timed(operation, || {
+                        shared.call_with_consent(self.rank, call, timeout, self.consent)
+                    })?;
                     if let Operation::Settle = operation {
                         // A trainer that loses its agent after a drain must know that nothing is in doubt.
                         let pending =

@@ -22,7 +22,7 @@ use crate::seats::Seat;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The largest that a worker has to send is a report with a count for each of 4,096 shards.
+/// The largest that a worker has to send is a report with counts for 4,096 shards and 1,024 tables.
 const MAX_WORKER_FRAME_BYTES: usize = 64 << 10;
 /// A caller that does not take its answer in this time is disconnected, which frees the answer.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,7 +53,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                 Answer::Status(Box::new(status))
             }
             Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
-            Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
+            Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
                 if !call.is_open_to_workers() && call != Call::Catalog {
                     tracing::info!(peer = %link.peer, ?call, "an operator asks");
@@ -133,7 +133,7 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
         let changed = tokio::select! {
             changed = tokio::time::timeout(KEEPALIVE_INTERVAL, routes.changed()) => changed,
             report = link.receiver.receive_at_most(MAX_WORKER_FRAME_BYTES) => {
-                reporting.add(report?, coordinator.map().settings.shards);
+                reporting.add(report?, &coordinator.map());
                 continue;
             }
         };

@@ -191,6 +191,12 @@ impl Gateway {
         if about_us.iter().any(|sign| message.contains(sign)) {
             bail!("etcd refused this coordinator ({message}): check --etcd-user and its password");
         }
+        if message.contains("CommonName") {
+            bail!(
+                "etcd has users, so its JSON gateway refuses a client certificate that has a common name: give \
+                 --etcd-cert one without, as deploy/make-credentials does, and log in with --etcd-user"
+            );
+        }
         bail!(Unreachable(url.into(), format!("{}: {message}", response.status())))
     }
 }

@@ -6,6 +6,7 @@
 mod callers;
 mod dialling;
 pub(crate) mod etcd;
+mod expiry_hosts;
 pub(crate) mod map_store;
 mod map_sync;
 mod neighbours;
@@ -89,6 +90,7 @@ struct Coordinator {
     write_trouble: Mutex<Option<String>>,
     registrations: Mutex<HashMap<ServerId, servers::Registration>>,
     refusals: servers::Refusals,
+    expiry_hosts: Mutex<expiry_hosts::ExpiryHosts>,
     workers: workers::Workers,
     security: Security,
     trained: removal::Trained,
@@ -142,6 +144,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         write_trouble: Mutex::default(),
         registrations: Mutex::default(),
         refusals: servers::Refusals::default(),
+        expiry_hosts: Mutex::default(),
         workers: workers::Workers::default(),
         security: settings.security,
         trained: removal::Trained::default(),

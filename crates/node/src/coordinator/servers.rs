@@ -142,7 +142,7 @@ async fn exchange_messages(
             _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
             Some(failure) = dialled.recv() => note_dialled(coordinator, member, failure),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
-                let (report, usage, round_times, expiry_lags) = match received?? {
+                let (report, usage, round_times, mut expiry_lags) = match received?? {
                     ServerMessage::Heartbeat(report, usage, times, lags) => (*report, usage, times, lags),
                     ServerMessage::OwnMap(map) => {
                         compare_maps(coordinator, &coordinator.map(), &map)?;
@@ -155,6 +155,7 @@ async fn exchange_messages(
                     let (address, security) = (report.contact.address.clone(), coordinator.security.clone());
                     tokio::spawn(keep_dialling(identity, address, security, tell));
                 }
+                expiry_lags.iter_mut().for_each(|(shard, lag)| coordinator.expiry_hosts.lock().name(*shard, lag));
                 if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
                     (registration.usage, registration.round_times) = (usage, round_times);
                     registration.expiry_lags = expiry_lags;

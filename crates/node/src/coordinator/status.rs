@@ -9,7 +9,7 @@ use embank_placement::{
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 use embank_wire::status::{ExpiryLag, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
-use prometheus_client::metrics::MetricType::Gauge;
+use prometheus_client::metrics::MetricType::{Counter, Gauge};
 
 use super::{Coordinator, map_store};
 use crate::metrics::{MetricsPage, Observable};
@@ -162,6 +162,10 @@ impl Coordinator {
                 || !self.placement.lock().has_only_spare_copies(id)
         };
         let contact = entry.contact.clone();
+        let (held_up, standing) = {
+            let placement = self.placement.lock();
+            (placement.held_up_by(id), placement.standing(id))
+        };
         let (usage, round_times) =
             self.registrations.lock().get(&id).map(|it| (it.usage, it.round_times.clone())).unzip();
         ServerStatus {
@@ -183,6 +187,8 @@ impl Coordinator {
             usage: usage.filter(|usage| entry.state != ServerState::Dead && usage.memory_budget_bytes > 0),
             round_times: round_times.flatten(),
             reachable: self.dialled(id, entry).map(|outcome| outcome.is_ok()),
+            held_up_us: held_up.as_micros() as u64,
+            slow: standing.is_some(),
         }
     }
 
@@ -271,7 +277,12 @@ impl Observable for Coordinator {
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
         describe_expiry(&status, page)?;
-        self.workers.describe(page)
+        let held_up = status.servers.iter().map(|it| (it.id, it.held_up_us as f64 / 1e6));
+        let help = "How long logs have waited for a server beyond their usual waits.";
+        page.family(Counter, ("embank_server_held_up_seconds", help), "server", held_up)?;
+        let slow = status.servers.iter().filter(|it| it.slow).count();
+        page.gauge("embank_slow_servers", "Servers that were found much slower than their peers.", slow)?;
+        self.workers.describe(&self.map(), page)
     }
 
     fn readiness(&self) -> Result<(), String> {

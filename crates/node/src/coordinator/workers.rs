@@ -1,19 +1,26 @@
 //! The sum of the workers' reports, and the metrics made of it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::net::SocketAddr;
 
-use embank_wire::activity::{Activity, Holdings, WorkerReport};
+use embank_placement::ClusterMap;
+use embank_rows::TableId;
+use embank_wire::activity::{Activity, Holdings, HostSteps, StepTimes, TableTraffic, WorkerReport};
 use parking_lot::Mutex;
+use prometheus_client::metrics::MetricType::Counter;
 
 use crate::metrics::MetricsPage;
 
 /// What the workers that follow this coordinator have reported.
 #[derive(Default)]
-pub(super) struct Workers {
-    done: Mutex<Activity>,
-    held: Mutex<HashMap<SocketAddr, Holdings>>,
+pub(super) struct Workers(Mutex<Sums>);
+
+#[derive(Default)]
+struct Sums {
+    done: Activity,
+    tables: BTreeMap<TableId, TableTraffic>,
+    connected: HashMap<SocketAddr, (Holdings, Option<HostSteps>)>,
 }
 
 /// One worker's place in the sum. What it holds stops counting when this is dropped.
@@ -27,13 +34,26 @@ impl Workers {
         Reporting { workers: self, peer }
     }
 
-    pub fn sum(&self) -> WorkerReport {
-        let held = self.held.lock().values().copied().fold(Holdings::default(), Holdings::plus);
-        WorkerReport { done: self.done.lock().clone(), held }
+    pub fn sum(&self, map: &ClusterMap) -> WorkerReport {
+        let mut sums = self.0.lock();
+        sums.tables.retain(|&id, _| map.catalog.table(id).is_some());
+        // A host that has dialled again may have two connections for a moment.
+        let mut hosts = BTreeMap::<(&str, u32), StepTimes>::new();
+        for HostSteps { job, host, times } in sums.connected.values().flat_map(|(_, host)| host) {
+            hosts.entry((job, *host)).or_default().add(*times);
+        }
+        WorkerReport {
+            done: sums.done.clone(),
+            held: sums.connected.values().map(|(held, _)| *held).fold(Holdings::default(), Holdings::plus),
+            hosts: hosts.into_iter().map(|((job, host), times)| HostSteps::new(job, host, times)).collect(),
+            tables: sums.tables.clone(),
+        }
     }
 
-    pub fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
-        let WorkerReport { done, held } = self.sum();
+    pub fn describe(&self, map: &ClusterMap, page: &mut MetricsPage) -> fmt::Result {
+        let WorkerReport { done, held, hosts, tables } = self.sum(map);
+        describe_hosts(&hosts, page)?;
+        describe_tables(&tables, page)?;
         page.gauge("embank_workers", "Workers that report to this coordinator.", held.workers)?;
         page.gauge("embank_worker_caches", "Their caches: one for each host that shares.", held.caches)?;
         page.gauge("embank_worker_updates_unacknowledged", "Updates not yet saved.", held.unacknowledged)?;
@@ -50,17 +70,49 @@ impl Workers {
     }
 }
 
+/// Prometheus keeps the label `job` for itself.
+fn describe_hosts(hosts: &[HostSteps], page: &mut MetricsPage) -> fmt::Result {
+    let mut family = |name, help, value: fn(&StepTimes) -> f64| {
+        let labels = |it: &HostSteps| [("name", it.job.clone()), ("host", it.host.to_string())];
+        page.labelled(Counter, (name, help), hosts.iter().map(|it| (labels(it), value(&it.times))))
+    };
+    family("embank_job_steps", "Steps of each host of each job.", |it| it.steps as f64)?;
+    family("embank_job_loading_seconds", "From a step to the next lookup.", |it| it.loading_us as f64 / 1e6)?;
+    family("embank_job_computing_seconds", "From there to the step.", |it| it.computing_us as f64 / 1e6)?;
+    family("embank_job_waiting_seconds", "In embank's calls.", |it| it.waiting_us as f64 / 1e6)
+}
+
+/// Tables go by their ids, since anyone may read the metrics.
+fn describe_tables(tables: &BTreeMap<TableId, TableTraffic>, page: &mut MetricsPage) -> fmt::Result {
+    let mut family = |name, help, value: fn(&TableTraffic) -> u64| {
+        page.family(Counter, (name, help), "table", tables.iter().map(|(id, it)| (id, value(it))))
+    };
+    family("embank_table_lookups", "Ids looked up in each table.", |it| it.lookups)?;
+    family("embank_table_rows_pulled", "Its rows that came from shards.", |it| it.rows_pulled)?;
+    family("embank_table_rows_pushed", "Its gradients sent, after merging.", |it| it.rows_pushed)
+}
+
 impl Reporting<'_> {
-    pub fn add(&self, mut report: WorkerReport, shards: u32) {
-        report.done.rows_moved.truncate(shards as usize);
-        self.workers.held.lock().insert(self.peer, report.held);
-        let mut done = self.workers.done.lock();
-        *done = done.plus(&report.done);
+    pub fn add(&self, WorkerReport { mut done, held, hosts, tables }: WorkerReport, map: &ClusterMap) {
+        done.rows_moved.truncate(map.shards.len());
+        let mut sums = self.workers.0.lock();
+        sums.done = sums.done.plus(&done);
+        for (id, traffic) in tables.into_iter().filter(|&(id, _)| map.catalog.table(id).is_some()) {
+            sums.tables.entry(id).or_default().add(traffic);
+        }
+        let (its_held, its_host) = sums.connected.entry(self.peer).or_default();
+        *its_held = held;
+        if let Some(HostSteps { job, host, times }) = hosts.first() {
+            its_host
+                .get_or_insert_with(|| HostSteps::new(job, *host, StepTimes::default()))
+                .times
+                .add(*times);
+        }
     }
 }
 
 impl Drop for Reporting<'_> {
     fn drop(&mut self) {
-        self.workers.held.lock().remove(&self.peer);
+        self.workers.0.lock().connected.remove(&self.peer);
     }
 }

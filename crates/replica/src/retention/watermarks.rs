@@ -124,15 +124,16 @@ impl Watermarks {
     /// The table whose expiry is held back the most.
     pub fn longest_lag(&self, shard: &Shard) -> Option<ExpiryLag> {
         let lags = shard.expiring_tables().iter().filter_map(|&table| {
-            let (watermark, report) = self.slowest(shard, table)?;
+            let (watermark, writer) = self.slowest(shard, table)?;
             let lag = shard.time_since(watermark).saturating_sub(shard.time_since(shard.latest_cut(table)));
-            (!lag.is_zero()).then_some((lag, table, report))
+            (!lag.is_zero()).then_some((lag, table, writer))
         });
-        let (lag, table, report) = lags.max_by_key(|&(lag, ..)| lag)?;
+        let (lag, table, writer) = lags.max_by_key(|&(lag, ..)| lag)?;
         Some(ExpiryLag {
             table: shard.catalog().table(table)?.name.clone(),
             lag_ms: lag.as_millis() as u64,
-            host: report.progress.name.clone(),
+            host: self.reports[&writer].progress.name.clone(),
+            writer,
         })
     }
 
@@ -144,10 +145,10 @@ impl Watermarks {
     }
 
     /// The lowest watermark among the writers that a table's expiry waits for.
-    fn slowest(&self, shard: &Shard, table: TableId) -> Option<(LogIndex, &Report)> {
+    fn slowest(&self, shard: &Shard, table: TableId) -> Option<(LogIndex, WriterId)> {
         shard.time_to_live(table)?;
         let awaited =
-            self.reports.values().filter_map(|it| Some((self.awaited(it, shard, table.owner())?, it)));
+            self.reports.iter().filter_map(|(&id, it)| Some((self.awaited(it, shard, table.owner())?, id)));
         awaited.min_by_key(|&(watermark, _)| watermark)
     }
 

@@ -1,0 +1,88 @@
+//! Splits each trainer's time into loading, computing and waiting in embank, for `embank top`.
+
+use std::collections::BTreeMap;
+
+use embank_cache::Rank;
+use embank_wire::activity::StepTimes;
+use embank_wire::{Histogram, Time};
+
+use crate::session::Operation;
+
+/// One clock for each of a cache's trainers.
+#[derive(Default)]
+pub(super) struct StepClocks {
+    clocks: BTreeMap<Rank, Clock>,
+    /// See `Activity::step_wait_us`.
+    pub step_wait_us: Histogram,
+}
+
+struct Clock {
+    /// Since the last report.
+    times: StepTimes,
+    counted_until: Time,
+    /// Several threads may be in calls at once.
+    calls: u32,
+    has_looked_up: bool,
+    /// In the calls of its current step.
+    waited_us: u64,
+}
+
+impl StepClocks {
+    /// Whether a call belongs to a step.
+    pub fn times(operation: &Operation) -> bool {
+        matches!(operation, Operation::Prefetch { .. } | Operation::Lookup | Operation::Step)
+    }
+
+    pub fn begin_call(&mut self, rank: Rank, now: Time) {
+        let new = Clock {
+            times: StepTimes::default(),
+            counted_until: now,
+            calls: 0,
+            has_looked_up: false,
+            waited_us: 0,
+        };
+        let clock = self.clocks.entry(rank).or_insert(new);
+        clock.count_until(now);
+        clock.calls += 1;
+    }
+
+    pub fn end_call(&mut self, rank: Rank, now: Time, operation: &Operation, has_succeeded: bool) {
+        let clock = self.clocks.get_mut(&rank).expect("the call has begun");
+        clock.count_until(now);
+        clock.calls -= 1;
+        match operation {
+            Operation::Lookup => clock.has_looked_up = true,
+            Operation::Step if has_succeeded => {
+                (clock.times.steps, clock.has_looked_up) = (clock.times.steps + 1, false);
+                self.step_wait_us.record(std::mem::take(&mut clock.waited_us));
+            }
+            _ => {}
+        }
+    }
+
+    /// The times since the last call, of the trainer that the others are likeliest to have waited for.
+    pub fn take_slowest(&mut self, now: Time) -> StepTimes {
+        let take = |clock: &mut Clock| {
+            clock.count_until(now);
+            std::mem::take(&mut clock.times)
+        };
+        // Under DDP the others wait in the all-reduce, which passes for computing. So loading counts twice.
+        let weight = |times: &StepTimes| 2 * times.loading_us + times.computing_us;
+        self.clocks.values_mut().map(take).max_by_key(weight).unwrap_or_default()
+    }
+}
+
+impl Clock {
+    fn count_until(&mut self, now: Time) {
+        let us = (now - self.counted_until).as_micros() as u64;
+        self.counted_until = self.counted_until.max(now);
+        if self.calls > 0 {
+            self.times.waiting_us += us;
+            self.waited_us += us;
+        } else if self.has_looked_up {
+            self.times.computing_us += us;
+        } else {
+            self.times.loading_us += us;
+        }
+    }
+}
