@@ -14,9 +14,15 @@ CASES = {
         "step": "Where one worker's step spends its time",
         "convert": "A converted DLRM of 26 tables against the original",
     },
+    "one_process": {
+        "thread": "The CPU of the trainer's own thread, on 26 modules and on a collection of 400 tables",
+        "ordinary": "Converted models that are unlike DLRM, against PyTorch's sparse tables",
+    },
+    "step_cost": {"cost": "A step's CPU with up to 480 shards, 800 tables or 250 hosts"},
     "speed": {
         "native": "64 native workers on capped links, against PyTorch RPC and with each part turned off",
         "host": "The wait between two steps, and the CPU of a host, a lone worker and the servers",
+        "waits": "The same in jobs of several hosts: on 480 shards, a mature table, and with more threads",
         "uncapped": "The data path alone, where the network is no limit",
         "wire": "What `compact` saves and costs against `int8`",
         "tls": "What TLS costs",

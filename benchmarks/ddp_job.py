@@ -5,20 +5,24 @@ a vector for each sample and field, and its `read` gives the same exactly, once 
 All read the same batches from memory, and start from the same weights.
 """
 
+import gc
 import os
 import sys
 import time
 import warnings
+from collections import Counter
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-import compat
+import many_tables
 import numpy as np
 import torch
 import torch.distributed as dist
 from all_reduce import direct_hook
-from all_to_all import EPS, AllToAll, expand, unique
+from all_to_all import EPS, AllToAll
+from gpu_pace import GpuPace
+from lookups import Pooled, lookup_of
 from runner import ROOT
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
@@ -28,10 +32,17 @@ import embank.torch
 from embank.workloads import Stream
 
 sys.path.append(str(ROOT / "examples"))
-from clicks import NUMBERS, WORKLOADS
-from models import MODELS, Bags
+import clicks
+import models
+from clicks import NUMBERS
+from models import Bags
 
 DENSE_LR = 1e-3
+MODELS = models.MODELS | {"gpu-pace": GpuPace, "wide-and-deep": many_tables.WideAndDeep}
+# The shape of a sample's ids.
+WORKLOADS = clicks.WORKLOADS | {"ragged": (200,)}
+# The parts of a rank's step. `backward` ends with the dense all-reduce.
+PHASES = "loader", "rows", "forward", "backward", "step"
 
 
 @dataclass(frozen=True)
@@ -55,8 +66,20 @@ class Job:
     def all_ranks(self):
         return self.hosts * self.ranks
 
+    @property
+    def is_ragged(self):
+        return self.workload == "ragged"
+
+    @property
+    def widths(self):
+        return list(many_tables.TABLES_OF_WIDTH) if self.is_ragged else [self.dim]
+
     def load(self, name):
         return np.load(self.folder / f"{name}.npy", mmap_mode="r")
+
+    def weights(self):
+        """The first values of the rows of each width."""
+        return [self.load(f"weights-{it}") for it in self.widths]
 
 
 @dataclass(frozen=True)
@@ -76,36 +99,55 @@ class Contender:
 def prepare(job):
     """Writes the batches, by rank and step with the held-out ones last, and the rows' first values.
 
-    `ids` are as the workload has them. `numbers` are the same, renumbered from 0 in a random order, which
-    spreads the hot rows over their owners.
+    `ids` are as the workload has them. `numbers` are the same, renumbered from 0 for each width. Their order
+    is random, which spreads the hot rows over their owners.
     """
-    heldout = Stream(job.workload, seed=job.seed, worker=None)
-    parts = []
+    workload = "longtail" if job.is_ragged else job.workload
+    heldout, parts = Stream(workload, seed=job.seed, worker=None), []
     for rank in range(job.all_ranks):
-        parts.append(Stream(job.workload, seed=job.seed, worker=rank).take(job.steps * job.batch))
+        parts.append(Stream(workload, seed=job.seed, worker=rank).take(job.steps * job.batch))
         parts.append(heldout.take(job.heldout_steps * job.batch))
     ids, labels = map(np.concatenate, zip(*parts, strict=True))
     vocabulary = embank.Batch(ids)
-    rows = -(-len(vocabulary.distinct) // job.all_ranks) * job.all_ranks
-    numbers = np.random.default_rng(job.seed).permutation(rows).astype(np.int32)[: len(vocabulary.distinct)]
-    weights = np.lib.format.open_memmap(job.folder / "weights.npy", "w+", np.float32, (rows, job.dim))
+    distinct, numbers = vocabulary.distinct, np.empty(len(vocabulary), np.int32)
+    widths = many_tables.WIDTHS[many_tables.table_of(distinct)] if job.is_ragged else None
     with embank.local() as client:  # A table that nobody has trained has the first values.
-        table = open_table(client, job)
-        for first in range(0, len(numbers), chunk := 1 << 20):
-            weights[numbers[first:][:chunk]] = table.read(vocabulary.distinct[first:][:chunk])[0]
+        for width in job.widths:
+            chosen = slice(None) if widths is None else widths == width
+            numbers[chosen] = write_weights(
+                job, open_table(client, job, f"w{width}", width), distinct[chosen]
+            )
     shape = job.all_ranks, -1, job.batch
     np.save(job.folder / "labels.npy", labels.reshape(shape))
     for name, values in {"ids": ids.view(np.int64), "numbers": numbers[vocabulary.inverse]}.items():
         np.save(job.folder / f"{name}.npy", values.reshape(*shape, *WORKLOADS[job.workload]))
 
 
-def open_table(client, job, slack=None):
+def write_weights(job, table, ids):
+    """Returns the number of each id's row."""
+    rows, path = -(-len(ids) // job.all_ranks) * job.all_ranks, job.folder / f"weights-{table.dim}.npy"
+    numbers = np.random.default_rng(job.seed).permutation(rows).astype(np.int32)[: len(ids)]
+    weights = np.lib.format.open_memmap(path, "w+", np.float32, (rows, table.dim))
+    for first in range(0, len(numbers), chunk := 1 << 20):
+        weights[numbers[first:][:chunk]] = table.read(ids[first:][:chunk])[0]
+    return numbers
+
+
+def load_batches(job, rank, is_renumbered):
+    ids = job.load("numbers" if is_renumbered else "ids")[rank]
+    if not job.is_ragged:
+        return list(torch.tensor(ids))
+    lay_out = many_tables.by_width if is_renumbered else many_tables.by_table
+    return list(map(lay_out, ids, many_tables.table_of(job.load("ids")[rank])))
+
+
+def open_table(client, job, name, width, slack=None):
     return client.table(
-        "clicks",
-        dim=job.dim,
+        name,
+        dim=int(width),
         optimizer=embank.RowwiseAdagrad(lr=job.lr, eps=EPS, initial_accumulator=0.0),
         init=embank.Uniform(-0.01, 0.01, seed=job.seed),
-        staleness=compat.staleness(slack),
+        staleness=embank.Staleness(slack=slack),
     )
 
 
@@ -130,7 +172,7 @@ class EmbankRows(nn.Module):
 
     def __init__(self, job, table):
         super().__init__()
-        self.table = table
+        self.tables = [table]
         if len(WORKLOADS[job.workload]) > 1:
             self.rows = Bags(embank.torch.EmbeddingBag(table, mode="mean"))
         else:
@@ -145,34 +187,70 @@ class EmbankRows(nn.Module):
         return self.rows(ids)
 
     def read(self, ids):
-        distinct, inverse = unique(ids)
-        return expand(torch.from_numpy(self.table.read(distinct.numpy())[0]), inverse)
+        return read_exactly(self.tables[0], lookup_of(ids)).view(*ids.shape[:2], -1)
 
 
-def check_exactly_once(client, table, batches):
+class EmbankCollection(nn.Module):
+    """embank with many tables, as a user of TorchRec has them."""
+
+    def __init__(self, tables):
+        super().__init__()
+        self.tables, self.rows = tables, embank.torch.EmbeddingBagCollection({it.name: it for it in tables})
+
+    def batches(self, batches):
+        return embank.torch.prefetch(batches, {self.rows: lambda batch: batch})
+
+    def forward(self, batch):
+        return self.rows(batch).values()
+
+    def read(self, batch):
+        lengths = batch.lengths().view(len(self.tables), -1)
+        lookups = map(Pooled, batch.values().split(lengths.sum(1).tolist()), lengths)
+        return torch.cat(list(map(read_exactly, self.tables, lookups)), dim=1)
+
+
+def read_exactly(table, lookup):
+    return lookup.expand(torch.from_numpy(table.read(lookup.distinct.numpy())[0]))
+
+
+def check_exactly_once(client, tables, batches):
     """Raises unless the servers have applied one update for each distinct id of each rank's batches."""
-    made = torch.tensor(sum(len(np.unique(ids.numpy())) for ids in batches))
+    made = torch.tensor(sum(len(np.unique(ids)) for ids in batches))
     dist.all_reduce(made)
-    if (applied := compat.updates_applied(client, table)) != made:
+    if dist.get_rank() == 0 and (applied := sum(client.table_stats(it.name)[1] for it in tables)) != made:
         raise AssertionError(f"the ranks made {made:,} updates, but the servers applied {applied:,}")
+
+
+class Laps:
+    """Charges the time since the last lap to a phase, on the clock and on this thread's processor."""
+
+    def __init__(self):
+        self.totals, self.last = Counter(), (time.monotonic(), time.thread_time())
+
+    def end(self, phase):
+        now = time.monotonic(), time.thread_time()
+        self.totals.update({phase: now[0] - self.last[0], f"{phase}_cpu": now[1] - self.last[1]})
+        self.last = now
 
 
 def train(job, contender, address=None, counters=dict):
     """Runs one rank of an initialised process group. `address` is embank's.
 
-    Returns its held-out logits and labels, and readings of the clock and of `counters()`: at the `start`,
-    `halfway`, at the `end` of the last step, and once all gradients are `drained`.
+    Returns its held-out logits and labels, and readings of the clock, of the `PHASES` and of `counters()`: at
+    the `start`, `halfway`, at the `end` of the last step, and once all gradients are `drained`.
     """
     rank, fields = dist.get_rank(), WORKLOADS[job.workload][0]
-    ids = torch.tensor(job.load("ids" if contender.kind == "embank" else "numbers")[rank])
+    batches = load_batches(job, rank, is_renumbered=contender.kind != "embank")
     labels, numbers = torch.tensor(job.load("labels")[rank]), torch.zeros(job.batch, NUMBERS)
-    batches, readings = list(ids[: job.steps]), {}
+    readings, laps = {}, Laps()
 
     def note(moment):
-        readings[moment] = {"seconds": time.monotonic(), **counters()}
+        readings[moment] = {"seconds": time.monotonic(), **laps.totals, **counters()}
 
     with ExitStack() as stack:
         rows = make_rows(job, contender, address, stack)
+        rows.register_forward_pre_hook(lambda *_: laps.end("forward"))
+        rows.register_forward_hook(lambda *_: laps.end("rows"))
         torch.manual_seed(job.seed)
         model = MODELS[job.model](rows, job.dim, fields)
         towers = [it for name, it in model.named_parameters() if not name.startswith("embedding.")]
@@ -180,46 +258,58 @@ def train(job, contender, address=None, counters=dict):
         sparse = embank.torch.Optimizer(model, in_backward=True) if contender.kind == "embank" else None
         parallel = distribute(job, model)
 
+        # Importing PyTorch leaves a full collection nearly due, which would stop one rank in one early step.
+        gc.collect()
+        dist.barrier()
         note("start")
-        for step, batch in enumerate(rows.batches(batches)):
+        for step, batch in enumerate(rows.batches(batches[: job.steps])):
+            laps.end("loader")
             if step == job.steps // 2:
                 note("halfway")
             loss = nn.functional.binary_cross_entropy_with_logits(parallel(numbers, batch), labels[step])
             dense.zero_grad()
+            laps.end("forward")
             loss.backward()
+            laps.end("backward")
             dense.step()
             if sparse:
-                compat.step(sparse, loss)
+                sparse.step()
+            laps.end("step")
         note("end")
         if sparse:
-            compat.drain(sparse)
+            sparse.drain()
         dist.barrier()
         note("drained")
 
         if sparse:
-            check_exactly_once(rows.table.client, rows.table, batches)
+            check_exactly_once(rows.tables[0].client, rows.tables, job.load("ids")[rank, : job.steps])
         del model.embedding
         model.embedding = nn.Identity()
         with torch.no_grad():
-            logits = torch.stack([model(numbers, rows.read(batch)) for batch in ids[job.steps :]])
+            logits = torch.stack([model(numbers, rows.read(batch)) for batch in batches[job.steps :]])
         dist.barrier()
     return logits, labels[job.steps :], readings
 
 
 def make_rows(job, contender, address, stack):
     match contender.kind:
+        case "free" if job.is_ragged:
+            return FreeRows(job.batch, many_tables.WIDTHS.sum())
         case "free":
             return FreeRows(job.batch, WORKLOADS[job.workload][0], job.dim)
         case "all-to-all":
-            return AllToAll(job, job.load("weights"), contender.wire, contender.hops)
+            return AllToAll(job, job.weights(), contender.wire, contender.hops)
         case "torchrec":
             from torchrec_rows import TorchRecRows
 
             return TorchRecRows(job, contender.wire)
     host = f"scoreboard-{os.getppid()}-{dist.get_rank() // job.ranks}"
     cache = embank.CacheConfig(wire=contender.wire, shared=host)
-    client = stack.enter_context(embank.connect(address, cache=cache))
-    return EmbankRows(job, open_table(client, job, contender.slack))
+    client = stack.enter_context(embank.connect(address, cache=cache, timeout=300))
+    if job.is_ragged:
+        tables = zip(many_tables.NAMES, many_tables.WIDTHS, strict=True)
+        return EmbankCollection([open_table(client, job, *it, contender.slack) for it in tables])
+    return EmbankRows(job, open_table(client, job, "clicks", job.dim, contender.slack))
 
 
 def distribute(job, model):

@@ -3,6 +3,7 @@
 import copy
 import ctypes
 import functools
+import json
 import multiprocessing
 import multiprocessing.connection
 import os
@@ -16,13 +17,12 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
 
-import compat
 import ddp_job
 import numpy as np
 import torch
 import torch.distributed as dist
-from ddp_job import Contender, FreeRows, Job
-from runner import EMBANK, ROOT, Options, median, print_table, save, spread
+from ddp_job import PHASES, Contender, FreeRows, Job
+from runner import EMBANK, ROOT, Options, init_commands, median, print_table, save, spread
 from torch import Tensor, nn
 
 import embank
@@ -48,6 +48,7 @@ class Line(NamedTuple):
     ranks: int = 4  # On each host.
     ours: Contender = EMBANK_DEFAULTS
     rival_wire: str = "int8"
+    job: str = "usual"
 
 
 LINES = {
@@ -58,9 +59,17 @@ LINES = {
     "equal-250": Line(250, None, ranks=2),
     "equal-1000": Line(1000, None, ranks=2),
     "exact": Line(1000, 1000, ours=Contender("embank", "f32", slack=0), rival_wire="f32"),
+    "many-tables": Line(1000, None, ranks=2, job="many-tables"),
+    "gpu-pace": Line(1000, None, ranks=2, job="gpu-pace"),
+}
+# What the command line does not choose. Each rate is the best for synchronous training.
+JOBS = {
+    "usual": {"workload": "clicks", "model": "deepfm", "batch": 512, "lr": 0.02},
+    "many-tables": {"workload": "ragged", "model": "wide-and-deep", "batch": 512, "lr": 0.005},
+    "gpu-pace": {"workload": "clicks", "model": "gpu-pace", "batch": 2048, "lr": 0.02},
 }
 # Steps, and held-out samples. A sample of 200 ids has many new rows, so fewer of them fit in memory.
-LENGTHS = {"clicks": (400, 1 << 18), "longtail": (32, 1 << 14)}
+LENGTHS = {"clicks": (400, 1 << 18), "longtail": (32, 1 << 14), "ragged": (48, 1 << 15)}
 
 
 def scoreboard():
@@ -73,6 +82,8 @@ def scoreboard():
     250, 1000, uncapped  All links of so many Mbit/s
     equal-250, -1000     Equal hardware: the servers run on the hosts, which have two ranks each
     exact                slack=0 against all-to-all, both with 32-bit rows, at 1 Gbit/s
+    many-tables          As equal-1000, with 200 ids in the ragged bags of 150 tables of four widths
+    gpu-pace             As equal-1000, at batch 2,048 and with a sleep of 10 ms in place of the dense layers
 
     All-to-all runs in one hop and in two, and the quicker is shown. Speeds are of the second half of the
     steps. A loss is held out, comes from the same run, and is given over that of synchronous training. Bytes
@@ -80,14 +91,15 @@ def scoreboard():
     """
     parser = Options(scoreboard)
     parser.add("--seeds", [0], "one run of each contender for each")
-    parser.add("--model", "deepfm", choices=MODELS)
-    parser.add("--workload", "clicks", "26 ids, or 200 in bags", choices=LENGTHS)
+    parser.add("--model", None, "in place of deepfm", choices=MODELS)
+    parser.add("--workload", None, "26 ids (the default), or 200 in bags", choices=["clicks", "longtail"])
     parser.add("--rivals", ["free", "all-to-all"], choices=["free", "all-to-all", "torchrec", "none"])
     parser.add("--all-reduce", "direct", "of the dense gradients, in 16 bits", choices=["direct", "ring"])
-    parser.add("--lr", 0.02, "of the rows; the default is the best for synchronous DeepFM")
-    for name, default in {"--hosts": 4, "--servers": 4, "--batch": 512, "--dim": 64}.items():
+    parser.add("--lr", None, "of the rows, in place of the best for synchronous training", type=float)
+    parser.add("--why", False, "also show how full the links are, and the parts of a rank's step")
+    for name, default in {"--hosts": 4, "--servers": 4, "--dim": 64}.items():
         parser.add(name, default)
-    for name in "--ranks", "--steps", "--heldout", "--shards":
+    for name in "--ranks", "--batch", "--steps", "--heldout", "--shards":
         parser.add(name, None, "in place of the default", type=int)
     parser.add("--data", None, "where the servers keep their files (default: $TMPDIR)")
     options = parser.parse(LINES)
@@ -101,24 +113,25 @@ def scoreboard():
     lines = {name: LINES[name]._replace(ranks=options.ranks or LINES[name].ranks) for name in options.names}
     testbed, results = Testbed(options), defaultdict(list)
     for seed in options.seeds:
-        for ranks in sorted({line.ranks for line in lines.values()}):
+        for kind, ranks in sorted({(line.job, line.ranks) for line in lines.values()}):
             with tempfile.TemporaryDirectory(dir="/run") as folder:  # The sandbox's /run is in memory.
-                ddp_job.prepare(job := make_job(options, Path(folder), ranks, seed))
+                ddp_job.prepare(job := make_job(options, kind, Path(folder), ranks, seed))
                 for name, line in lines.items():
-                    if line.ranks == ranks and (compat.HAS_SLACK or line.ours.slack is None):
+                    if (line.job, line.ranks) == (kind, ranks):
                         results[name].append(measure_line(testbed, job, line, options.rivals))
+    if options.why:
+        print_table([row for name in lines for row in explain_line(name, lines[name], results[name])])
     print(f"\n{job.model} on {job.workload}, {job.hosts} hosts, {job.steps} steps, seeds {options.seeds}.")
     print_table([describe_line(name, results[name]) for name in lines])
 
 
-def make_job(options, folder, ranks, seed):
-    steps, heldout = LENGTHS[options.workload]
-    heldout_steps = max(1, (options.heldout or heldout) // (options.hosts * ranks * options.batch))
-    same = {
-        it: vars(options)[it] for it in ("workload", "model", "hosts", "batch", "dim", "lr", "all_reduce")
-    }
+def make_job(options, kind, folder, ranks, seed):
+    chosen = ["batch", "lr", *["workload", "model"] * (kind == "usual"), "hosts", "dim", "all_reduce"]
+    settings = JOBS[kind] | {it: vars(options)[it] for it in chosen if vars(options)[it] is not None}
+    steps, heldout = LENGTHS[settings["workload"]]
+    heldout_steps = max(1, (options.heldout or heldout) // (options.hosts * ranks * settings["batch"]))
     return Job(
-        folder, ranks=ranks, steps=options.steps or steps, heldout_steps=heldout_steps, seed=seed, **same
+        folder, ranks=ranks, steps=options.steps or steps, heldout_steps=heldout_steps, seed=seed, **settings
     )
 
 
@@ -151,7 +164,7 @@ def describe_line(name, seeds):
 
     forms = [runs["all-to-all"].contender for runs in seeds if "all-to-all" in runs]
     return {
-        "Line": name if seeds else f"{name}: this build has no `slack`",
+        "Line": name,
         "k samples/s": cell("embank", lambda run, _: run.k_samples_per_s, "{:.0f}"),
         "Step, ms": cell("embank", lambda run, _: run.ms, "{:.1f}"),
         "Over free": cell("free", lead, "{:.2f}", spread),
@@ -165,6 +178,23 @@ def describe_line(name, seeds):
     }
 
 
+def explain_line(name, line, seeds):
+    """For each contender, the milliseconds of a step: on the links at their caps, and in each phase."""
+    for contender in (it for it in seeds[0] if it != "synchronous"):
+        runs = [it[contender] for it in seeds]
+
+        def cell(figure, scale=1.0, runs=runs):
+            return median([run.details[figure] * scale for run in runs], "{:.1f}")
+
+        row = {"Line": name, "Rows": contender, "Step": median([it.ms for it in runs], "{:.1f}")}
+        for role, mbit in ("host", line.host_mbit), ("server", line.server_mbit):
+            if mbit and runs[0].details[f"{role}_in_kb"]:
+                row[f"A {role}'s link: in/out"] = "/".join(
+                    cell(f"{role}_{it}_kb", 8 / mbit) for it in ("in", "out")
+                )
+        yield row | {f"{it}: all/CPU": f"{cell(f'{it}_ms')}/{cell(f'{it}_cpu_ms')}" for it in PHASES}
+
+
 class Run(NamedTuple):
     contender: Contender
     ms: float  # For each step.
@@ -172,6 +202,7 @@ class Run(NamedTuple):
     log_loss: float | None
     bytes_per_sample: int
     busy_cores: float  # Of the whole machine.
+    details: dict[str, float]  # Of a step: kilobytes on the busiest links, and a rank's phases.
 
 
 class Machine(NamedTuple):
@@ -200,19 +231,30 @@ class Testbed:
         return machines
 
     def run(self, job, contender, host_mbit, server_mbit=None):
-        hosts, address = self.machines("host", job.hosts, host_mbit), None
+        hosts, servers, address = self.machines("host", job.hosts, host_mbit), [], None
         with tempfile.TemporaryDirectory(dir=self.options.data) as data, ExitStack() as stack:
             if contender.kind == "embank":
                 is_apart = server_mbit is not None
-                servers = self.machines("server", self.options.servers, server_mbit) if is_apart else hosts
-                address = self.start_cluster(servers, data, stack)
+                servers = self.machines("server", self.options.servers, server_mbit) if is_apart else []
+                address = self.start_cluster(servers or hosts, data, stack)
             log_loss, readings = run_ranks(job, contender, address, hosts)
 
         def rise(counter, first, last):
-            return readings[last][counter] - readings[first][counter]
+            return readings[0][last][counter] - readings[0][first][counter]
+
+        def per_step(counter, its=readings[0]):
+            return (its["end"][counter] - its["halfway"].get(counter, 0)) / (job.steps - job.steps // 2)
+
+        details = {}
+        for role, machines in ("host", hosts), ("server", servers):
+            for way in "in", "out":
+                ports = (f"port{it.host.address.rpartition('.')[2]}_{way}" for it in machines)
+                details[f"{role}_{way}_kb"] = round(max(map(per_step, ports), default=0) / 1e3)
+        for phase in (it + suffix for it in PHASES for suffix in ("", "_cpu")):
+            details[f"{phase}_ms"] = round(1e3 * statistics.mean(per_step(phase, it) for it in readings), 2)
 
         samples, seconds = job.batch * job.all_ranks, rise("seconds", "halfway", "end")
-        ms = 1e3 * seconds / (job.steps - job.steps // 2)
+        ms = 1e3 * per_step("seconds")
         run = Run(
             contender,
             ms=round(ms, 2),
@@ -220,9 +262,11 @@ class Testbed:
             log_loss=None if contender == FREE else log_loss,
             bytes_per_sample=round(rise("bytes", "start", "drained") / samples / job.steps),
             busy_cores=round(rise("busy_seconds", "halfway", "end") / seconds, 1),
+            details=details,
         )
         setting = {it: vars(job)[it] for it in ("model", "workload", "hosts", "ranks", "steps", "seed")}
-        save("scoreboard", setting | {"host_mbit": host_mbit, "server_mbit": server_mbit} | run._asdict())
+        row = setting | {"host_mbit": host_mbit, "server_mbit": server_mbit} | run._asdict()
+        save("scoreboard", {key: it for key, it in row.items() if key != "details"} | details)
         return run
 
     def start_cluster(self, machines, data, stack):
@@ -242,19 +286,18 @@ class Testbed:
         for it in machines:
             place = f"--listen={it.host.address}:7401", f"--machine={it.host.name}"
             start(it, "server", *place, f"--coordinator={address}", "--threads=2")
-        init = machines[0].host.command([*EMBANK, "init", address])
-        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        for init in init_commands(address):
+            subprocess.run(machines[0].host.command(init), check=True, stdout=subprocess.DEVNULL)
         return address
 
 
 def run_ranks(job, contender, address, hosts):
-    """Returns the held-out log loss, and rank 0's readings."""
+    """Returns the held-out log loss, and each rank's readings."""
     context = multiprocessing.get_context("forkserver")
-    results = context.SimpleQueue()
     with tempfile.TemporaryDirectory(dir=job.folder) as meeting_place:
         running = {}
         for rank in range(job.all_ranks):
-            arguments = job, contender, address, hosts[rank // job.ranks], rank, meeting_place, results
+            arguments = job, contender, address, hosts[rank // job.ranks], rank, meeting_place
             (process := context.Process(target=run_rank, args=arguments, daemon=True)).start()
             running[process.sentinel] = process
         while running:
@@ -262,28 +305,31 @@ def run_ranks(job, contender, address, hosts):
             process.join()
             if process.exitcode:
                 sys.exit(f"a rank failed: {contender}")
-    return results.get()
+        return json.loads((Path(meeting_place) / "results").read_text())
 
 
-def run_rank(job, contender, address, machine, rank, meeting_place, results):
+def run_rank(job, contender, address, machine, rank, meeting_place):
     assert ctypes.CDLL(None).setns(os.open(f"/run/netns/{machine.host.name}", os.O_RDONLY), 0) == 0
     os.sched_setaffinity(0, machine.cores)
     dist.init_process_group("gloo", f"file://{meeting_place}/ranks", rank=rank, world_size=job.all_ranks)
     logits, labels, readings = ddp_job.train(job, contender, address, read_counters)
     loss = nn.functional.binary_cross_entropy_with_logits(logits.double(), labels.double())
     dist.all_reduce(loss)
+    dist.all_gather_object(of_ranks := [None] * job.all_ranks, readings)
     if rank == 0:
-        results.put((loss.item() / job.all_ranks, readings))
+        (Path(meeting_place) / "results").write_text(json.dumps([loss.item() / job.all_ranks, of_ranks]))
     dist.barrier()
 
 
 def read_counters():
-    """The bytes that the switch has delivered, and the time for which the machine's cores have been busy."""
+    """The bytes that the switch has carried, and the time for which the machine's cores have been busy."""
     # The switch is in the network namespace of the sandbox's first process.
     interfaces = (line.replace(":", " ").split() for line in Path("/proc/1/net/dev").read_text().splitlines())
+    ports = [it for it in interfaces if it[0].startswith("port")]
     user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {
-        "bytes": sum(int(it[9]) for it in interfaces if it[0].startswith("port")),
+        "bytes": sum(int(it[9]) for it in ports),
+        **{f"{it[0]}_{way}": int(it[column]) for it in ports for way, column in (("in", 9), ("out", 1))},
         "busy_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
     }
 
@@ -349,7 +395,7 @@ def time_steps(options, embedding, batches):
                 if device.type == "cuda":
                     torch.cuda.synchronize()  # step() is about to, and this time is the model's.
                 watch.lap("model")
-                compat.step(sparse, loss)
+                sparse.step()
             watch.lap("push")
             watch.end_step()
     return watch

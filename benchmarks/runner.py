@@ -65,6 +65,12 @@ def bench(flags, *, cores=None, planted=None):
     )
 
 
+def init_commands(address):
+    """What creates a cluster once its nodes run. Under ab2880d4 the coordinator does that by itself."""
+    has_init = subprocess.run([*EMBANK, "init", "--help"], capture_output=True).returncode == 0
+    return [[*EMBANK, "init", address]] * has_init
+
+
 def unknown_flags(flags):
     """Those of `flags` that this build's `embank bench` does not have."""
     return [it for it in flags.split() if it.startswith("--") and it not in known_flags()]

@@ -64,6 +64,64 @@ def host():
     compare(host, jobs, {"embank": ""}, seeds=1, cores=defaultdict(lambda: 12, lone=2))
 
 
+def waits():
+    """A host's CPU and its wait between two steps, in synchronous jobs with no cap on the network.
+
+    480-shards-3, -16    Two hosts of 8 workers on 120 servers, with so many threads in a cache
+    clicks, standin, longtail  The same hosts on 2 servers
+    mature               `clicks` with a slack that leaves as few urgent rows as an hour-old table has
+    100-billion          `standin`, with its ids drawn from so many keys
+    quick-clicks, ...    Two hosts of 4 workers with a model of 10 ms, mostly at batch 2,048
+    threads-3, -16       As fast as caches of so many threads can go, at batch 2,048 on 16 servers
+    solo-3, -16          The same with one host, which leaves its cache more cores
+    lone                 One worker at batch 128
+    failover             A server is killed: see the longest wait
+    """
+    common = f"--barrier --warmup 50% --seed 12 --no-memory-check {IN_MEMORY}"
+    hosts = f"{common} --workers 16 --hosts 2 --threads 2"
+    base = f"{hosts} --heldout 2k --cache-threads 3 --servers 2 --shards 8"
+    wide = f"{base} --workload clicks --servers 120 --shards 480 --steps 40 --step-ms 400 --write-bound 4"
+    quick = f"{common} --servers 4 --workers 8 --hosts 2 --no-labels --step-ms 10"
+    flat_out = (
+        f"{hosts} --workload clicks --no-labels --batch 2048 --servers 16 --shards 64 --steps 80 --slack 0.75"
+    )
+    threads = 3, 16
+    jobs = {
+        **{f"480-shards-{it}": f"{wide} --cache-threads {it}" for it in threads},
+        "clicks": f"{base} --workload clicks --steps 300 --step-ms 40",
+        "standin": f"{base} --workload standin --steps 160 --step-ms 60",
+        "longtail": f"{base} --workload longtail --steps 18 --step-ms 500",
+        "mature": f"{base} --workload clicks --steps 200 --step-ms 70 --slack 0.75",
+        "100-billion": f"{base} --workload standin --rows 100000000000 --steps 100 --step-ms 60",
+        "quick-clicks": f"{quick} --workload clicks --batch 2048 --steps 120",
+        "quick-standin": f"{quick} --workload standin --batch 2048 --steps 80",
+        "quick-longtail": f"{quick} --workload longtail --steps 30",
+        **{f"threads-{it}": f"{flat_out} --cache-threads {it}" for it in threads},
+        **{f"solo-{it}": f"{flat_out} --workers 8 --hosts 1 --cache-threads {it}" for it in threads},
+        "lone": f"{common} --workers 1 --threads 2 --workload clicks --batch 128 --steps 3000 --heldout 2k",
+        "failover": f"{quick} --workload clicks --steps 200 --kill-server --faults-at 0.7",
+    }
+    parser = Options(waits)
+    parser.add("--flags", "", "more for every run, as in --flags='--steps 20'")
+    options, rows = parser.parse(jobs), []
+    for job in options.names:
+        report = bench(f"{jobs[job]} {options.flags}")
+        run, setting = figures(report), report["setting"]
+        row = {
+            "step_ms": setting["workers"] * setting["batch"] / run["k_samples_per_s"],
+            "wait_p50_ms": run["handover_p50_ms"],
+            "wait_p99_ms": run["handover_p99_ms"],
+            "longest_ms": report["handover_ms"]["max"],
+            **{it: run[it] for it in ("host_ns_per_id", "server_ns_per_row")},
+        }
+        save("waits", {"job": job, **row, "log_loss": run["log_loss"], "digest": report["digest"]})
+        rows.append(
+            {"Job": job}
+            | {key: f"{it:.{2 if it < 10 else 1 if it < 100 else 0}f}" for key, it in row.items()}
+        )
+    print_table(rows)
+
+
 def uncapped():
     """The data path alone, with no model and so no loss, on 10 cores and with no cap on the network."""
     job = "--workload standin --no-labels --servers 2 --workers 4 --warmup 50% --steps 2000"
@@ -173,7 +231,7 @@ def compare(case, jobs, arms, seeds, cores=None):
 def figures(report):
     """Bytes and CPU are for each sample, and rows moved for each id looked up."""
     samples, loss = report["samples"], report.get("heldout_log_loss")
-    moved = report["rows_pulled"] + report["rows_pushed"]
+    moved = report["rows_pulled"] + report["rows_pushed"] - report["rows_flushed"]
     return {
         "k_samples_per_s": report["samples_per_s"] / 1e3,
         # JSON has no number for the loss of a run that diverged.

@@ -22,7 +22,7 @@ WIRES = {"f32": codecs.CommType.FP32, "f16": codecs.CommType.FP16}
 class TorchRecRows(nn.Module):
     def __init__(self, job, wire):
         super().__init__()
-        weights, numbers = job.load("weights"), job.load("numbers")
+        weights, numbers = job.weights()[0], job.load("numbers")
         field_of = np.full(len(weights), -1, np.int8)
         field_of[numbers] = np.arange(numbers.shape[-1])
         members = {f"field{it}": np.flatnonzero(field_of == it) for it in range(numbers.shape[-1])}

@@ -112,6 +112,22 @@ def test_a_killed_server_does_not_change_a_synchronous_job_s_bits():
     assert disturbed["digest"] == calm["digest"]
 
 
+def test_frames_and_bytes_leave_out_the_drain():
+    flags = f"--workload clicks {SMALL} --hosts 2 --barrier --steps 6 --no-adaptive --link-mbit 10000"
+    short, long = (report(f"{flags} --write-bound {it} --read-bound {it}") for it in (34, 514))
+    assert long["drain_bytes"] > 2 * short["drain_bytes"]
+    assert long["counters"]["frames_sent"] < 1.5 * short["counters"]["frames_sent"]
+    assert long["bytes_per_sample"] < 1.5 * short["bytes_per_sample"]
+
+
+def test_a_table_of_the_same_name_is_left_alone(tmp_path):
+    with Cluster(tmp_path, servers=2) as cluster, embank.connect(cluster.address) as client:
+        names = [client.table(it, dim=1).name for it in ("embank-bench", "embank-bench-2")]
+        report(f"--workload shop --cluster {cluster.address} --workers 2 --steps 3 --heldout 1k")
+        assert [it.name for it in client.tables()] == names
+        assert [client.table_stats(it) for it in names] == [(0, 0), (0, 0)]
+
+
 def test_more_slack_moves_fewer_rows():
     flags = f"--workload clicks {SMALL} --barrier --steps 200"
     default, loose = report(flags), report(f"{flags} --slack 1")

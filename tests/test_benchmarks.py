@@ -1,5 +1,6 @@
 """The scripts in benchmarks/: the rival is exact, the scoreboard runs, and its checks can fail."""
 
+import csv
 import os
 import subprocess
 import sys
@@ -7,6 +8,8 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import ddp_job
+import gpu_pace
+import many_tables
 import pytest
 import quality
 import torch
@@ -28,7 +31,7 @@ def plain_pytorch(job):
         torch.tensor(job.load(name)).transpose(0, 1).flatten(1, 2) for name in ("numbers", "labels")
     )
     kind = nn.EmbeddingBag if job.workload == "longtail" else nn.Embedding
-    table = kind.from_pretrained(torch.tensor(job.load("weights")), freeze=False)
+    table = kind.from_pretrained(torch.tensor(job.weights()[0]), freeze=False)
     torch.manual_seed(job.seed)
     model = MODELS[job.model](Bags(table) if kind is nn.EmbeddingBag else table, job.dim, ids.shape[2])
     dense = torch.optim.Adam([it for it in model.parameters() if it is not table.weight], ddp_job.DENSE_LR)
@@ -62,6 +65,55 @@ def test_embank_runs_the_same_job_as_its_rivals(tmp_path, workload):
     assert (logits - expected).norm() < 1e-4 * expected.norm()
 
 
+def plain_pytorch_on_many_tables(job):
+    """The same with a table of its own for each field, and ragged bags."""
+    ids, numbers, labels = (
+        torch.tensor(job.load(name)).transpose(0, 1).flatten(1, 2) for name in ("ids", "numbers", "labels")
+    )
+    weights = dict(zip(job.widths, map(torch.tensor, job.weights()), strict=True))
+    squares = {width: torch.zeros(len(it.requires_grad_()), 1) for width, it in weights.items()}
+
+    def pool(step):
+        tables, pooled = torch.tensor(many_tables.table_of(ids[step].numpy())), []
+        for table, width in enumerate(many_tables.WIDTHS):
+            samples, places = (tables == table).nonzero().T
+            rows = nn.functional.embedding(numbers[step, samples, places], weights[width], sparse=True)
+            pooled.append(torch.zeros(len(tables), width).index_add(0, samples, rows))
+        return torch.cat(pooled, dim=1)
+
+    torch.manual_seed(job.seed)
+    model = many_tables.WideAndDeep(pool, None, None)
+    dense = torch.optim.Adam(model.parameters(), ddp_job.DENSE_LR)
+    for step in range(job.steps):
+        model.zero_grad()
+        nn.functional.binary_cross_entropy_with_logits(model(None, step), labels[step]).backward()
+        dense.step()
+        for width, table in weights.items():
+            gradient, table.grad = table.grad.to_dense(), None
+            squares[width] += gradient.square().mean(1, keepdim=True)
+            table.data -= job.lr * gradient / (squares[width].sqrt() + ddp_job.EPS)
+    with torch.no_grad():
+        return torch.stack([model(None, step) for step in range(job.steps, len(ids))])
+
+
+def test_all_contenders_train_many_tables_as_plain_pytorch_does(tmp_path):
+    job = small_job(tmp_path, "ragged", hosts=2, ranks=2, model="wide-and-deep", lr=0.002)
+    expected = plain_pytorch_on_many_tables(job)
+    contenders = [
+        Contender("all-to-all", hops=1),
+        Contender("all-to-all", hops=2),
+        Contender("embank", slack=0),
+    ]
+    with Cluster(tmp_path / "cluster", servers=2, shards=2) as cluster:
+        for logits in logits_of(job, contenders, cluster.address):
+            assert (logits - expected).norm() < 1e-4 * expected.norm()
+
+
+def test_the_model_at_a_gpus_pace_has_the_gradient_of_its_logits():
+    rows, directions = torch.randn(3, 4, 2, dtype=torch.float64), torch.randn(4, 2, dtype=torch.float64)
+    assert torch.autograd.gradcheck(gpu_pace.Paced.apply, (rows.requires_grad_(), directions))
+
+
 def test_the_scoreboard_prints_a_line_for_each_layout(tmp_path):
     command = [sys.executable, ROOT / "benchmarks", "scoreboard", "slow-servers", "equal-1000"]
     command += [
@@ -82,6 +134,22 @@ def test_the_scoreboard_prints_a_line_for_each_layout(tmp_path):
         assert all(abs(float(cells[it].rstrip("%"))) < 2 for it in ("Loss", "Its loss"))
 
 
+@pytest.mark.parametrize(
+    ("case", "column"),
+    [
+        ("cost --shape 2 4 3 10 200 --mixed --seconds=0.1", "cache_cpu_ms"),
+        ("thread modules-26 --batch=4 --prefetch=2", "alone_ms"),
+        ("ordinary attention accumulated --batch=16 --steps=2 --threads=1 --rules=adagrad", "ratio"),
+        ("waits quick-clicks --flags=--batch=16", "wait_p50_ms"),
+    ],
+)
+def test_a_case_passes_its_own_checks_and_saves_its_figures(tmp_path, case, column):
+    command = [sys.executable, ROOT / "benchmarks", *case.split()]
+    subprocess.run(command, check=True, env=os.environ | {"BENCH_RESULTS": str(tmp_path)})
+    rows = list(csv.DictReader((tmp_path / f"{case.split()[0]}.csv").read_text().splitlines()))
+    assert rows and all(float(it[column]) > 0 for it in rows)
+
+
 def test_the_serving_case_runs_to_its_end(tmp_path):
     command = [sys.executable, ROOT / "benchmarks", "serving", "--rows=50000", "--hosts=2", "--rounds=1"]
     # Its exit status judges speed. It saves a row only if the reader ended with the cluster's rows.
@@ -99,7 +167,7 @@ def test_the_scoreboard_notices_a_lost_update_and_a_repeated_one():
                 table.update(ids, [[1.0]] * len(ids))
                 table.flush()
                 with pytest.raises(AssertionError, match=complaint) if complaint else nullcontext():
-                    ddp_job.check_exactly_once(client, table, batches)
+                    ddp_job.check_exactly_once(client, [table], batches)
     finally:
         dist.destroy_process_group()
 

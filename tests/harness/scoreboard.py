@@ -5,11 +5,9 @@ import torch
 import torch.distributed as dist
 
 
-def small_job(folder, workload, hosts, ranks):
+def small_job(folder, workload, hosts, ranks, model="deepfm", lr=0.02):
     sizes = {"steps": 8, "heldout_steps": 2, "batch": 32, "dim": 8}
-    job = ddp_job.Job(
-        folder, workload, "deepfm", hosts, ranks, **sizes, lr=0.02, seed=1, all_reduce="direct-f32"
-    )
+    job = ddp_job.Job(folder, workload, model, hosts, ranks, **sizes, lr=lr, seed=1, all_reduce="direct-f32")
     ddp_job.prepare(job)
     return job
 

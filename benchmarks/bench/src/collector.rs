@@ -27,6 +27,7 @@ struct Member {
     steps: Option<u64>,
     share_done: f64,
     is_warm: bool,
+    is_stepping: bool,
     is_done: bool,
     /// The share of its part that the worker will have done once it is let through.
     waiting: Option<f64>,
@@ -68,6 +69,7 @@ impl<'a> Collector<'a> {
                 steps: None,
                 share_done: 0.0,
                 is_warm: false,
+                is_stepping: true,
                 is_done: false,
                 waiting: None,
             });
@@ -109,7 +111,10 @@ impl<'a> Collector<'a> {
         while running > 0 {
             let (index, message) = self.next_message().await?;
             let worker = &mut self.workers[index];
+            let stops_stepping = matches!(message, FromWorker::Draining | FromWorker::Done(_))
+                && std::mem::take(&mut worker.is_stepping);
             match message {
+                FromWorker::Draining => {}
                 FromWorker::Progress(Progress { steps, share_done, is_warm, cpu }) => {
                     (worker.share_done, worker.is_warm) = (share_done, is_warm);
                     record.add_steps(index, worker.fault == WorkerFault::Healthy, &steps, cpu);
@@ -122,6 +127,9 @@ impl<'a> Collector<'a> {
                 message => bail!("worker {index} sent {message:?} in the middle of the run"),
             }
 
+            if stops_stepping && !self.workers.iter().any(|worker| worker.is_stepping) {
+                record.close_window(Totals::of(cluster)?);
+            }
             self.release_waiting(index).await?;
             if has_warmup
                 && 2 * self.workers.iter().filter(|worker| worker.is_warm).count() >= self.workers.len()
@@ -140,7 +148,7 @@ impl<'a> Collector<'a> {
                 shown = Instant::now();
             }
         }
-        record.close_window(Totals::of(cluster)?);
+        record.end_drain(Totals::of(cluster)?);
         if let Some(cluster) = cluster {
             cluster.network.lift_caps()?;
         }

@@ -69,6 +69,8 @@ pub(crate) enum FromWorker {
     Progress(Progress),
     /// At a barrier, or slow and ahead of its time. The share of its part done, this step included.
     Waiting(f64),
+    /// The worker has taken its last step, and is about to drain.
+    Draining,
     /// The worker has finished, or is about to be killed.
     Done(Outcome),
     Examined(Examination),

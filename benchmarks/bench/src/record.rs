@@ -3,7 +3,8 @@
 //! There are two measuring windows, which differ only as much as the workers' paces do. Rows and waits
 //! are counted by each worker from the end of its own warm-up. Time, bytes and CPU belong to no one
 //! worker, so they and their samples are counted from the moment when half of the workers are warm.
-//! Both windows close after the last drain.
+//! That window closes with the last step, since a drain is paid for once in a job however long. Rows include
+//! those that the drain sends.
 
 use std::time::Instant;
 
@@ -20,6 +21,7 @@ pub(crate) struct Record {
     started: Instant,
     pub opening: Totals,
     pub closing: Totals,
+    pub drained: Totals,
     /// In the whole run.
     pub samples: u64,
     cpu: Vec<Cpu>,
@@ -82,6 +84,7 @@ impl Record {
             started: Instant::now(),
             opening,
             closing: opening,
+            drained: opening,
             samples: 0,
             cpu: vec![Cpu::default(); workers],
             steps_done: vec![0; workers],
@@ -146,6 +149,11 @@ impl Record {
 
     pub(crate) fn close_window(&mut self, totals: Totals) {
         self.closing = self.completed(totals);
+        self.drained = self.closing;
+    }
+
+    pub(crate) fn end_drain(&mut self, totals: Totals) {
+        self.drained = self.completed(totals);
     }
 
     pub(crate) fn mark_server_killed(&mut self) {

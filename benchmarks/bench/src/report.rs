@@ -20,6 +20,9 @@ pub(crate) struct Report {
     pub samples: u64,
     pub seconds: f64,
     pub warmup_s: f64,
+    /// The final drain, which the time, CPU, frames and bytes leave out.
+    pub drain_s: f64,
+    pub drain_bytes: Option<u64>,
     pub wait_ms: Percentiles,
     pub lookup_ms: Percentiles,
     /// From when a host's last worker starts to hand over its gradients until all have their next rows.
@@ -139,6 +142,12 @@ impl Report {
             samples,
             seconds,
             warmup_s: opening.seconds,
+            drain_s: record.drained.seconds - closing.seconds,
+            drain_bytes: record
+                .drained
+                .bytes
+                .zip(closing.bytes)
+                .map(|(after, before)| after.all - before.all),
             wait_ms: Percentiles::of(&record.waits_us),
             lookup_ms: Percentiles::of(&record.lookups_us),
             handover_ms: Percentiles::of(&record.handovers_us),

@@ -66,8 +66,10 @@ impl EmbankStore {
     pub(crate) fn create(job: &mut Job, security: &Security) -> Result<Self> {
         let options = Options { security: security.clone(), ..Options::default() };
         let tables = Operator::new(&job.address, options)?.status()?.tables;
+        let (usual, mut number) = (job.table_name.clone(), 1);
         while tables.iter().any(|table| table.name == job.table_name) {
-            job.table_name.push('+');
+            number += 1;
+            job.table_name = format!("{usual}-{number}");
         }
         Self::open(job, security)
     }

@@ -25,6 +25,8 @@ use crate::workload::{Reader, Samples, Stream};
 use crate::{processes, usage, verify};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The counters that leave out the drain, as time and CPU do.
+const TRAFFIC: [&str; 5] = ["requests", "frames_sent", "frames_received", "bytes_sent", "bytes_received"];
 const FILL_BATCH_ROWS: usize = 16_384;
 
 /// Plays one worker's part in the run of the collector at `address`, against the store that `open`
@@ -154,12 +156,18 @@ impl<'a> Worker<'a> {
         }
 
         (done..all_steps.unwrap_or(done)).try_for_each(|_| store.skip_step())?;
-        let pushed = |counters: Counters| counters.get("rows_pushed").copied().unwrap_or_default();
-        let before = pushed(store.counters()?);
-        store.drain()?;
-        self.counters.insert("rows_flushed".to_owned(), pushed(store.counters()?) - before);
-        let cpu = Cpu { process_s: cpu_seconds(store) - first_cpu_s, model_s: self.model_cpu_s };
+        // The peer's queue of pushes belongs to the steps that were measured.
+        if self.job.peer.is_some() {
+            store.drain()?;
+        }
+        let (before, process_s) = (store.counters()?, cpu_seconds(store) - first_cpu_s);
+        let cpu = Cpu { process_s, model_s: self.model_cpu_s };
         self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
+        self.link.send(&FromWorker::Draining)?;
+        store.drain()?;
+        let pushed = |counters: &Counters| counters.get("rows_pushed").copied().unwrap_or_default();
+        self.counters.insert("rows_flushed".to_owned(), pushed(&store.counters()?) - pushed(&before));
+        self.counters.extend(before.into_iter().filter(|(name, _)| TRAFFIC.contains(&name.as_str())));
         self.report(store, at_warmup.as_ref(), true)
     }
 
