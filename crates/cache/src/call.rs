@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
 use embank_wire::{Claim, Error, History, TableInfo, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::arena::{BatchRows, Buffer, Values};
 use crate::batch::{Piece, SplitBatch};
@@ -15,11 +16,12 @@ use crate::config::{Handle, Rank};
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Call {
-    /// Opens a table as a coordinator has just described it, or takes up its new bounds: [`Outcome::Opened`].
-    Open { table: TableInfo, history: History },
     /// Announces batches. In a job they are for the step that is `steps_ahead` of the trainer's current one, and go
     /// out with its next [`Call::Step`]. Otherwise they are for the next lookups, and go out at once.
-    Prefetch { batches: Vec<(Handle, Arc<Batch>)>, steps_ahead: u32 },
+    Prefetch {
+        batches: Vec<(Handle, Arc<Batch>)>,
+        steps_ahead: u32,
+    },
     /// For rows to train on, within the read bound: [`Outcome::Rows`].
     Lookup(Vec<(Handle, Arc<Batch>)>),
     /// For rows exactly as their shards have them: [`Outcome::Rows`].
@@ -30,6 +32,17 @@ pub enum Call {
     /// Sends what is held of a table, gives these rows the "gradients" as their values, and waits until that is
     /// acknowledged. Each row counts as an update. Once begun, it goes on even if it is cancelled.
     Overwrite(Gradients),
+    Control(Control),
+    /// Gives up on all that is unacknowledged, for this reason, and waits until the shards know that the host has gone.
+    Stop(Error),
+}
+
+/// A call that has no rows or ids, and so reaches the group as its trainer has made it, even from another process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Control {
+    /// Opens a table as a coordinator has just described it, or takes up its new bounds: [`Outcome::Opened`].
+    Open { table: TableInfo, history: History },
     /// Sends all that is held of these tables, or else of all, and waits until it is acknowledged.
     Flush(Option<Vec<Handle>>),
     /// Drops the copies of these tables, which another cache is about to train.
@@ -47,8 +60,12 @@ pub enum Call {
     Abandon { table: TableId, successor: Option<Handle> },
     /// Ends the trainer's part in its job, and so the job, and then flushes. No more of its updates are accepted.
     Leave,
-    /// Gives up on all that is unacknowledged, for this reason, and waits until the shards know that the host has gone.
-    Stop(Error),
+}
+
+impl From<Control> for Call {
+    fn from(control: Control) -> Self {
+        Self::Control(control)
+    }
 }
 
 /// What a [`Call`] returns.

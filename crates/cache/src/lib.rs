@@ -29,7 +29,7 @@ mod stats;
 mod stream;
 
 pub use arena::{Arena, Buffer};
-pub use call::{Call, FetchedRows, Gradients, Outcome, PendingCall};
+pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
 pub use group::Group;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_cache::{CacheConfig, Count, Handle};
+use embank_cache::{CacheConfig, Control, Count, Handle};
 use embank_rows::TableId;
 use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
 use parking_lot::Mutex;
@@ -181,8 +181,8 @@ impl Caches {
             (state.own.clone(), Vec::from_iter(keys.iter().filter_map(|key| state.tables[key].own)));
         drop(state);
         if let Some(own) = own {
-            own.call(&Operation::Flush(Some(used.clone())), &mut [], self.timeout())?;
-            own.call(&Operation::Evict(used), &mut [], self.timeout())?;
+            own.call(&Operation::Control(Control::Flush(Some(used.clone()))), &mut [], self.timeout())?;
+            own.call(&Operation::Control(Control::Evict(used)), &mut [], self.timeout())?;
         }
         let claims = Vec::from_iter(keys.iter().map(|&key| self.claim(key)));
         let session = start()?;
@@ -234,7 +234,9 @@ impl Caches {
         drop(state);
         sessions.iter().try_for_each(|session| {
             let successor = spared.iter().find(|route| Arc::ptr_eq(&route.0, session)).map(|route| route.1);
-            session.call(&Operation::Abandon { table, successor }, &mut [], self.timeout()).map(drop)
+            session
+                .call(&Operation::Control(Control::Abandon { table, successor }), &mut [], self.timeout())
+                .map(drop)
         })
     }
 
@@ -244,7 +246,7 @@ impl Caches {
         drop(state);
         let (began, mut left) = (Instant::now(), self.timeout());
         for session in sessions {
-            session.call(&Operation::Flush(None), &mut [], left)?;
+            session.call(&Operation::Control(Control::Flush(None)), &mut [], left)?;
             left = self.timeout().saturating_sub(began.elapsed());
         }
         Ok(())
@@ -285,11 +287,15 @@ impl Caches {
     }
 
     fn give_claims(&self, session: &dyn Session, claims: Vec<(Handle, Claim)>) -> Result<()> {
-        session.call(&Operation::Claim(claims), &mut [], self.timeout()).map(drop)
+        session.call(&Operation::Control(Control::Claim(claims)), &mut [], self.timeout()).map(drop)
     }
 
     fn open_in(&self, session: &dyn Session, info: &TableInfo, (_, history): TableKey) -> Result<Handle> {
-        match session.call(&Operation::Open { table: info.clone(), history }, &mut [], self.timeout())? {
+        match session.call(
+            &Operation::Control(Control::Open { table: info.clone(), history }),
+            &mut [],
+            self.timeout(),
+        )? {
             Answer::Opened(handle) => Ok(handle),
             other => Err(Cause::Internal(format!("the cache's answer makes no sense: {other:?}")).into()),
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{HostConfig, JobSpec, check_dense_step};
+use embank_cache::{Control, HostConfig, JobSpec, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -75,7 +75,7 @@ impl Job {
     /// Has [`Self::step`] make that check, for those of these `tables` that any of the host's trainers steps.
     pub fn steps_all_rows(&self, tables: &[(&Table, u64)]) -> Result<()> {
         let handles = tables.iter().map(|(table, rows)| Ok((table.route()?.0.1, *rows)));
-        let operation = Operation::StepsAllRows(handles.collect::<Result<_>>()?);
+        let operation = Operation::Control(Control::StepsAllRows(handles.collect::<Result<_>>()?));
         self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
 
@@ -117,14 +117,14 @@ impl Job {
     pub fn drain(&self) -> Result<()> {
         let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
-            return call(Operation::Flush(None)).map(drop);
+            return call(Operation::Control(Control::Flush(None))).map(drop);
         };
         while self.progress.lock().drained < steps {
             call(Operation::Step)?;
             let mut progress = self.progress.lock();
             (progress.next_step, progress.drained) = (progress.next_step.next(), progress.drained + 1);
         }
-        call(Operation::Settle).map(drop)
+        call(Operation::Control(Control::Settle)).map(drop)
     }
 
     /// Leaves the job, which then takes no more steps on this host, and flushes. Its tables go back to the client's

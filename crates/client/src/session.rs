@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
-use embank_rows::{Batch, TableId, Version};
+use embank_cache::{Call, Control, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
+use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
-use embank_wire::{Claim, Generation, History, TableInfo};
+use embank_wire::{Claim, Generation};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -49,10 +49,6 @@ pub struct Given {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "those without a comment are described in `embank_cache::Call`")]
 pub enum Operation {
-    Open {
-        table: TableInfo,
-        history: History,
-    },
     Prefetch {
         steps_ahead: u32,
     },
@@ -60,36 +56,29 @@ pub enum Operation {
     Read,
     Step,
     Overwrite,
-    Flush(Option<Vec<Handle>>),
-    Evict(Vec<Handle>),
-    Settle,
-    Abandon {
-        table: TableId,
-        successor: Option<Handle>,
-    },
+    Control(Control),
     /// For [`Answer::StepsToDrain`].
     StepsToDrain,
     /// For the [`Answer::Counts`] of the cache, and of one table if one is given. They can be had after closing too.
     Counts(Option<Handle>),
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
-    Claim(Vec<(Handle, Claim)>),
-    StepsAllRows(Vec<(Handle, u64)>),
 }
 
 impl Operation {
     /// Whether a trainer that asks for it has taken its place in the job, and is no longer only declaring it.
     pub(crate) fn takes_part(&self) -> bool {
-        !matches!(self, Self::Open { .. } | Self::Counts(_) | Self::Claim(_) | Self::StepsAllRows(_))
+        let is_declaring =
+            |it: &Control| matches!(it, Control::Open { .. } | Control::Claim(_) | Control::StepsAllRows(_));
+        match self {
+            Self::Control(control) => !is_declaring(control),
+            other => !matches!(other, Self::Counts(_)),
+        }
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.
     pub fn to_call(&self, Given { batches, mut gradients }: Given) -> Result<Option<Call>> {
         Ok(Some(match self.clone() {
-            Self::Open { table, history } => {
-                table.spec.check().and_then(|()| table.staleness.check())?;
-                Call::Open { table, history }
-            }
             Self::Prefetch { steps_ahead } => Call::Prefetch { batches, steps_ahead },
             Self::Lookup => Call::Lookup(batches),
             Self::Read => Call::Read(batches),
@@ -97,13 +86,8 @@ impl Operation {
             Self::Step => return Err(Error::Invalid("a step's batches need gradients".into())),
             Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
-            Self::Flush(tables) => Call::Flush(tables),
-            Self::Evict(tables) => Call::Evict(tables),
-            Self::Claim(claims) => Call::Claim(claims),
-            Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
-            Self::Settle => Call::Settle,
-            Self::Abandon { table, successor } => Call::Abandon { table, successor },
-            Self::Close => Call::Leave,
+            Self::Control(control) => control.into(),
+            Self::Close => Control::Leave.into(),
             Self::StepsToDrain | Self::Counts(_) => return Ok(None),
         }))
     }

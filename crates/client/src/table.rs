@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Handle, Stats};
+use embank_cache::{Control, Handle, Stats};
 use embank_rows::{Batch, MAX_GRADIENT, Version, largest_magnitude, require};
 use embank_wire::{Cause, Claim, Generation, TableInfo};
 
@@ -77,7 +77,9 @@ impl Table {
     /// the rows that it reads next.
     pub fn evict(&self) -> Result<()> {
         let ((session, table), _) = self.route()?;
-        session.call(&Operation::Evict(vec![table]), &mut [], self.caches.timeout()).map(drop)
+        session
+            .call(&Operation::Control(Control::Evict(vec![table])), &mut [], self.caches.timeout())
+            .map(drop)
     }
 
     /// The generation that this trainer's updates go under, from its first one on. It outlasts jobs. In a synchronous
@@ -193,11 +195,15 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
     for (first, session, parts) in by_cache(tables.iter().map(|&table| (table, ())), |it| Ok(it.route()?.0))?
     {
         let handles = parts.into_iter().map(|(handle, ())| handle).collect();
-        session.call(&Operation::Flush(Some(handles)), &mut [], first.caches.timeout())?;
+        session.call(&Operation::Control(Control::Flush(Some(handles))), &mut [], first.caches.timeout())?;
     }
     for table in tables {
         if let Some((own, handle)) = table.caches.former_route(table.key) {
-            own.call(&Operation::Flush(Some(vec![handle])), &mut [], table.caches.timeout())?;
+            own.call(
+                &Operation::Control(Control::Flush(Some(vec![handle]))),
+                &mut [],
+                table.caches.timeout(),
+            )?;
         }
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, FetchedRows, Handle, PendingCall, Rank};
+use embank_cache::{Arena, Control, FetchedRows, Handle, PendingCall, Rank};
 use embank_client::agent::protocol::{Hello, Part, Payload, Request};
 use embank_client::agent::service::Service;
 use embank_client::session::{Answer, Calls, Given, Operation};
@@ -72,7 +72,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let mut lent = service.connect();
         service.serve(&Request::Resize(1024), &mut lent).unwrap().answer.unwrap();
         for table in catalog().tables.drain(..2) {
-            let open = call(Operation::Open { table, history: History(0) }, Vec::new());
+            let open = call(Operation::Control(Control::Open { table, history: History(0) }), Vec::new());
             service.serve(&open, &mut lent).unwrap().answer.unwrap();
         }
         (service, lent, memory)

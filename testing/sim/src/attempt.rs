@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats};
+use embank_cache::{Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats};
 use embank_rows::{Batch, TableId};
 use embank_wire::{Catalog, Cause, Claim, Error, Step, TableInfo, Time};
 use rand::Rng;
@@ -95,7 +95,7 @@ impl Attempt {
                 *open = None;
                 continue;
             };
-            let call = Call::Open { table: info.clone(), history: catalog.history };
+            let call = Call::Control(Control::Open { table: info.clone(), history: catalog.history });
             match self.cache.group.poll(now, &mut PendingCall::new(now, Rank(0), call)) {
                 Poll::Ready(Ok(Outcome::Opened(handle))) => {
                     self.handles.extend((handle.0 as usize == self.handles.len()).then_some(info.id));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, FetchedRows, Gradients, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall, Rank};
 use embank_rows::{Batch, Version};
 use embank_wire::{Cause, Claim, Error, Lost, Time};
 
@@ -175,18 +175,20 @@ impl Trainer {
                 });
                 Call::Step(checked.collect())
             }
-            Action::Flush(tables) => Call::Flush(
+            Action::Flush(tables) => Call::Control(Control::Flush(
                 tables
                     .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
-            ),
-            Action::Evict(table) => Call::Evict(attempt.tables[table].1.iter().map(|it| it.handle).collect()),
-            Action::Reopen => Call::Claim(
+            )),
+            Action::Evict(table) => {
+                Call::Control(Control::Evict(attempt.tables[table].1.iter().map(|it| it.handle).collect()))
+            }
+            Action::Reopen => Call::Control(Control::Claim(
                 attempt.tables.iter().flat_map(|it| &it.1).map(|it| (it.handle, Claim::None)).collect(),
-            ),
-            Action::Settle(_) => Call::Settle,
+            )),
+            Action::Settle(_) => Call::Control(Control::Settle),
             Action::Leave => {
                 attempt.end_job(env);
-                Call::Leave
+                Call::Control(Control::Leave)
             }
             Action::Stop => Call::Stop(Error::Closed),
             Action::Think => {
@@ -204,7 +206,7 @@ impl Trainer {
         };
         self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
         self.waits_since.get_or_insert(env.now);
-        let may_leave_now = matches!(call, Call::Leave);
+        let may_leave_now = matches!(call, Call::Control(Control::Leave));
         Some(Calling {
             is_first_update: matches!(call, Call::Step(_)) && !attempt.has_taken_generations(self.rank),
             pending: PendingCall::new(now, self.rank, call),

@@ -29,7 +29,7 @@ use self::tables::Tables;
 use self::turns::Turns;
 use crate::arena::Arena;
 use crate::batch::SplitBatch;
-use crate::call::{Call, Gradients, Outcome, PendingCall, Progress};
+use crate::call::{Call, Control, Gradients, Outcome, PendingCall, Progress};
 use crate::command::{Command, Event, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank};
 use crate::stats::Stats;
@@ -39,7 +39,7 @@ pub struct Group {
     config: HostConfig,
     tables: Tables,
     steps: Steps,
-    /// See [`Call::StepsAllRows`].
+    /// See [`Control::StepsAllRows`].
     all_rows: BTreeMap<Handle, u64>,
     dates: Dates,
     generations: Generations,
@@ -263,7 +263,37 @@ impl Group {
         let PendingCall { rank, call, began, progress, consent, earlier_reports } = pending;
         let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
         match call {
-            Call::Open { table, history } => {
+            Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
+            Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
+            Call::Read(batches) => return self.read(rank, batches, progress),
+            Call::Step(gradients) => return self.hand_over(now, rank, *began, gradients, progress, *consent),
+            Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
+            Call::Control(control) => return self.control(now, rank, control, progress, earlier_reports),
+            Call::Stop(reason) => {
+                self.end_job(now, reason.to_string());
+                self.steps.end(Error::Closed);
+                ready!(
+                    self.await_shards(rank, progress, |ticket| Order::Stop {
+                        ticket,
+                        reason: reason.clone()
+                    })
+                );
+            }
+        }
+        Poll::Ready(Ok(Outcome::Done))
+    }
+
+    fn control(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        control: &mut Control,
+        progress: &mut Progress,
+        earlier_reports: u64,
+    ) -> Poll<Result<Outcome>> {
+        match control {
+            Control::Open { table, history } => {
+                table.spec.check().and_then(|()| table.staleness.check())?;
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
                 if let Some(table) = opened {
@@ -274,11 +304,7 @@ impl Group {
                 self.discard_early_rows(handle);
                 return Poll::Ready(Ok(Outcome::Opened(handle)));
             }
-            Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
-            Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
-            Call::Read(batches) => return self.read(rank, batches, progress),
-            Call::Step(gradients) => return self.hand_over(now, rank, *began, gradients, progress, *consent),
-            Call::Flush(named) => {
+            Control::Flush(named) => {
                 let tables = named.clone().unwrap_or_else(|| self.tables.handles());
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 ready!(
@@ -292,48 +318,37 @@ impl Group {
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
                 self.tables.check_flushed(rank, &tables, earlier_reports)?;
             }
-            Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
-            Call::Evict(tables) => {
+            Control::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 tables.iter().for_each(|&table| self.forget_batches(table));
                 self.out.send(Order::Evict(tables.clone()));
             }
             // What the trainer has handed over was accepted under its old claims.
-            Call::Claim(_) if self.steps.is_waiting(rank) => return Poll::Pending,
-            Call::Claim(claims) => {
+            Control::Claim(_) if self.steps.is_waiting(rank) => return Poll::Pending,
+            Control::Claim(claims) => {
                 claims.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
                 let step = self.steps.current(rank);
                 claims.iter().for_each(|&(table, claim)| self.generations.replace(rank, table, claim, step));
             }
-            Call::StepsAllRows(tables) => {
+            Control::StepsAllRows(tables) => {
                 tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
                 self.all_rows.extend(tables.iter().copied());
             }
-            Call::Settle => {
+            Control::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
             }
-            Call::Abandon { table, successor } => {
+            Control::Abandon { table, successor } => {
                 for handle in self.tables.abandon(*table, *successor) {
                     self.drop_table(handle);
                 }
             }
-            Call::Leave => {
+            Control::Leave => {
                 self.handle_departure(now, rank);
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
-            }
-            Call::Stop(reason) => {
-                self.end_job(now, reason.to_string());
-                self.steps.end(Error::Closed);
-                ready!(
-                    self.await_shards(rank, progress, |ticket| Order::Stop {
-                        ticket,
-                        reason: reason.clone()
-                    })
-                );
             }
         }
         Poll::Ready(Ok(Outcome::Done))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Gradients};
+use embank_cache::{CacheConfig, Call, Control, Gradients};
 use embank_rows::{Batch, Format, Optimizer, RowId, ShardId};
 use embank_shard::LogEntry;
 use embank_wire::{RemovalCause, Staleness};
@@ -102,7 +102,7 @@ fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked()
                 8 => rig.wait(Duration::from_secs(rng.random_range(0..40))),
                 9 => drop(unblocked(&mut rig, |rig| rig.try_read(0, &new))),
                 10 => rig.workers[0].partition.handle_link(ShardId(rng.random_range(0..SHARDS)), true),
-                11..14 => drop(rig.call(0, Call::Evict(vec![TABLE]))),
+                11..14 => drop(rig.call(0, Call::Control(Control::Evict(vec![TABLE])))),
                 14..30 if prefetched.len() < 3 => {
                     rig.prefetch(0, &new);
                     prefetched.push_back(new);
@@ -235,7 +235,7 @@ fn adams_moments_go_with_their_own_rows_removal_alone_though_no_push_is_acknowle
         rig.flush(0);
 
         let before = rig.truth(id).0;
-        rig.call(0, Call::Evict(vec![TABLE]));
+        rig.call(0, Call::Control(Control::Evict(vec![TABLE])));
         update(&mut rig, plain, &row, &[0.0; DIM], 0.05);
         rig.flush(0);
         match removed == id {

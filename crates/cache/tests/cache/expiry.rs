@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, JobSpec, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, JobSpec, PendingCall, Rank};
 use embank_rows::{RowId, ShardId};
 use embank_shard::LogEntry;
 use embank_wire::{Catalog, Error, LogIndex, RemovalCause, RequestBody, Retention, Staleness, Step};
@@ -261,7 +261,7 @@ fn the_watermark_stays_before_an_update_and_an_expiry_up_to_there_raises_nothing
             update.pass(50);
             assert!(update.rig.watermark() <= made_at, "{delay}");
             update.rig.remove(RemovalCause::Expired, update.rig.watermark());
-            assert_eq!(update.deliver(Call::Flush(None)), Told::Nothing, "{delay}");
+            assert_eq!(update.deliver(Call::Control(Control::Flush(None))), Told::Nothing, "{delay}");
         }
     }
 }
@@ -277,7 +277,7 @@ fn an_overtaken_update_is_an_error_unless_it_is_under_a_minute_old_or_older_than
         (200.0, 250, Told::Warning),
     ];
     for (ttl, seconds, told) in cases {
-        for last in [|| Call::Flush(None), || Call::Leave] {
+        for last in [|| Call::Control(Control::Flush(None)), || Call::Control(Control::Leave)] {
             for (delay, update) in every_delay(ttl) {
                 assert_eq!(update.overtaken_after(seconds).deliver(last()), told, "{delay} of {seconds} s");
             }
@@ -295,7 +295,7 @@ fn a_new_connection_before_or_after_the_expiry_does_not_hide_it() {
         update.pass(20);
         update.rig.link(true);
         update.pass(20);
-        assert_eq!(update.deliver(Call::Flush(None)), Told::Error, "{delay}");
+        assert_eq!(update.deliver(Call::Control(Control::Flush(None))), Told::Error, "{delay}");
     }
 }
 
@@ -316,7 +316,7 @@ fn a_synchronous_host_that_leaves_is_told_though_it_never_heard_that_its_first_r
     rig.link(false);
     let mut rig = Delayed::new(rig).overtaken_after(130).rig;
 
-    let mut leaving = PendingCall::new(rig.now, Rank(0), Call::Leave);
+    let mut leaving = PendingCall::new(rig.now, Rank(0), Call::Control(Control::Leave));
     assert!(rig.workers[0].group.poll(rig.now, &mut leaving).is_pending());
     rig.pass(2);
     rig.stalled.clear();
@@ -344,7 +344,11 @@ fn an_update_is_dated_by_its_own_step_and_not_by_the_last_before_its_push() {
             rig.update(0, &batch([neighbour()]));
         }
         rig.remove(RemovalCause::Expired, cut);
-        assert_eq!(Delayed::new(rig).deliver(Call::Flush(None)), Told::Warning, "phase {phase}");
+        assert_eq!(
+            Delayed::new(rig).deliver(Call::Control(Control::Flush(None))),
+            Told::Warning,
+            "phase {phase}"
+        );
     }
 }
 
@@ -360,7 +364,7 @@ fn a_worker_is_told_that_has_never_heard_from_the_shard_whatever_outage_follows(
     for (outage_s, told) in [(0, Told::Error), (1000, Told::Warning)] {
         let mut update = cut_off(worker_without_news()).overtaken_after(100);
         update.rig.wait(Duration::from_secs(outage_s));
-        assert_eq!(update.deliver(Call::Flush(None)), told);
+        assert_eq!(update.deliver(Call::Control(Control::Flush(None))), told);
     }
 }
 
@@ -372,7 +376,7 @@ fn a_first_update_is_not_blamed_for_earlier_expiries_however_long_it_then_waits(
     rig.holds_pushes = true;
     rig.update(0, &batch([ROW.0]));
     rig.pass(100);
-    assert_eq!(Delayed::new(rig).deliver(Call::Flush(None)), Told::Nothing);
+    assert_eq!(Delayed::new(rig).deliver(Call::Control(Control::Flush(None))), Told::Nothing);
 }
 
 #[test]
@@ -383,7 +387,7 @@ fn nor_is_one_whose_worker_has_looked_the_row_up_however_long_an_outage_follows(
     rig.lookup(0, &batch([ROW.0]));
     let mut update = cut_off(rig);
     update.rig.wait(Duration::from_secs(1000));
-    assert_eq!(update.deliver(Call::Flush(None)), Told::Nothing);
+    assert_eq!(update.deliver(Call::Control(Control::Flush(None))), Told::Nothing);
 }
 
 #[test]
@@ -395,7 +399,7 @@ fn an_expiry_is_judged_by_the_ttl_of_its_time_though_the_worker_never_heard_of_t
         update.rig.set_ttl(Some(200.0));
         let mut update = update.overtaken_after(100);
         update.rig.set_ttl(later);
-        assert_eq!(update.deliver(Call::Flush(None)), Told::Error);
+        assert_eq!(update.deliver(Call::Control(Control::Flush(None))), Told::Error);
     }
 }
 
@@ -405,7 +409,7 @@ fn a_deletion_or_an_eviction_overtakes_no_update() {
         for (delay, mut update) in every_delay(200.0) {
             update.pass(180);
             update.rig.remove(cause, LogIndex(0));
-            assert_eq!(update.deliver(Call::Flush(None)), Told::Nothing, "{delay}");
+            assert_eq!(update.deliver(Call::Control(Control::Flush(None))), Told::Nothing, "{delay}");
         }
     }
 }

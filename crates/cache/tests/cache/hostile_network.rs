@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Outcome, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, Outcome, PendingCall, Rank};
 use embank_planted::Bug;
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_wire::{Error, Full, Refusal, RequestBody, Staleness, Time};
@@ -190,7 +190,7 @@ impl World {
         let (trainer, now) = (&mut self.trainers[worker], self.rig.now);
         let call = match self.rng.random_range(0..40) {
             0 => Call::Read(vec![(TABLE, rows.clone())]),
-            1 => Call::Flush(None),
+            1 => Call::Control(Control::Flush(None)),
             2..10 if trainer.prefetched.len() < 3 => {
                 trainer.prefetched.push_back(rows.clone());
                 Call::Prefetch { batches: vec![(TABLE, rows.clone())], steps_ahead: 1 }
@@ -280,7 +280,7 @@ impl World {
         }
         self.rig.wait(Duration::from_secs(3600));
         for (worker, trainer) in self.trainers.iter().enumerate() {
-            let reported = match self.rig.call(worker, Call::Leave) {
+            let reported = match self.rig.call(worker, Call::Control(Control::Leave)) {
                 Some(Ok(_)) => trainer.reported,
                 Some(Err(Error::UpdatesLost(lost))) => trainer.reported + lost.refused + lost.unknown,
                 other => return Err(format!("worker {worker} cannot leave: {other:?}")),

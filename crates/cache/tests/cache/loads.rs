@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Gradients, JobSpec, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, Gradients, JobSpec, PendingCall, Rank};
 use embank_rows::{RowId, ShardId, Version};
 use embank_shard::LogEntry;
 use embank_wire::{Claim, Fence, FenceStage, Generation, History, Refusal, Step};
@@ -54,7 +54,7 @@ fn updates_while_cut_off(rig: &mut Rig, seconds: u64) -> bool {
 
 fn reopen(rig: &mut Rig, rank: u32) {
     rig.workers[0].group.take_lost(Rank(rank));
-    rig.call_as(0, Rank(rank), Call::Claim(vec![(TABLE, Claim::None)])).unwrap().unwrap();
+    rig.call_as(0, Rank(rank), Call::Control(Control::Claim(vec![(TABLE, Claim::None)]))).unwrap().unwrap();
 }
 
 #[test]
@@ -152,7 +152,9 @@ fn an_overwrite_takes_no_generation_for_good_and_goes_under_one_that_is_given() 
         load(&mut rig);
         rig.call(0, overwrite()).unwrap().unwrap();
     }
-    rig.call(0, Call::Claim(vec![(TABLE, Claim::Settled(Generation(1)))])).unwrap().unwrap();
+    rig.call(0, Call::Control(Control::Claim(vec![(TABLE, Claim::Settled(Generation(1)))])))
+        .unwrap()
+        .unwrap();
     assert!(rig.call(0, overwrite()).is_none_or(|outcome| outcome.is_err()));
     rig.wait(Duration::from_secs(5));
     assert_eq!((rig.truth(RowId(7)).1, rig.workers[0].stats().updates_acknowledged), (Version(2), 2));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
+use embank_cache::{Arena, CacheConfig, Call, Control, Gradients, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::LogEntry;
 use embank_wire::{Error, Full, History, Lost, Mark, Refusal, ServerId, Staleness};
@@ -144,7 +144,7 @@ fn large_requests_on_a_slow_link_are_not_sent_again_while_small_ones_that_were_l
 fn closing_sends_everything_and_frees_the_writers() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     (0..50).for_each(|step| drop(rig.step(0, &batch(step * 1000..(step + 1) * 1000))));
-    rig.call(0, Call::Leave).unwrap().unwrap();
+    rig.call(0, Call::Control(Control::Leave)).unwrap().unwrap();
     assert_eq!(rig.stop(0), (0, 0));
     assert_eq!(applied(&rig, 0..50_000), 50_000);
     assert!(rig.shards.iter().all(|shard| shard.writers().next().is_none()));
@@ -326,7 +326,7 @@ fn an_update_that_is_still_waiting_when_its_trainer_leaves_is_not_accepted() {
     rig.update(0, &batch([1]));
     let rows = Gradients::new(TABLE, batch([2]), vec![1.0; DIM], 0.0).unwrap();
     let [mut update, mut leave, mut overwrite] =
-        [rig.tally_step(0, &batch([1])), Call::Leave, Call::Overwrite(rows)]
+        [rig.tally_step(0, &batch([1])), Call::Control(Control::Leave), Call::Overwrite(rows)]
             .map(|call| PendingCall::new(rig.now, Rank(0), call));
     let group = &mut rig.workers[0].group;
     assert!(group.poll(rig.now, &mut update).is_pending() && group.poll(rig.now, &mut leave).is_pending());
@@ -481,7 +481,12 @@ fn a_loss_is_noticed_even_if_the_shard_has_never_heard_of_the_writer() {
 
 #[test]
 fn a_call_that_waits_for_lost_updates_fails_though_another_call_has_reported_them() {
-    for call in [Call::Flush(None), Call::Flush(Some(vec![TABLE])), Call::Settle, Call::Leave] {
+    for call in [
+        Call::Control(Control::Flush(None)),
+        Call::Control(Control::Flush(Some(vec![TABLE]))),
+        Call::Control(Control::Settle),
+        Call::Control(Control::Leave),
+    ] {
         let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
         rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
         rig.update(0, &batch(0..50));

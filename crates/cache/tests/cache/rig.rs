@@ -8,8 +8,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{
-    CacheConfig, Call, Gradients, Group, Handle, HostConfig, JobSpec, Outcome, Partition, PendingCall, Rank,
-    Stats,
+    CacheConfig, Call, Control, Gradients, Group, Handle, HostConfig, JobSpec, Outcome, Partition,
+    PendingCall, Rank, Stats,
 };
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
@@ -158,7 +158,9 @@ impl Rig {
         };
         (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone()))));
         for worker in 0..workers.len() {
-            rig.call(worker, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();
+            rig.call(worker, Call::Control(Control::Open { table: rig.table.clone(), history: History(0) }))
+                .unwrap()
+                .unwrap();
         }
         rig
     }
@@ -184,7 +186,9 @@ impl Rig {
     pub fn add_worker(&mut self, cache: CacheConfig, job: Option<JobSpec>) {
         let worker = self.workers.len();
         self.workers.push(Worker::new(cache, job, worker as u64));
-        self.call(worker, Call::Open { table: self.table.clone(), history: History(0) }).unwrap().unwrap();
+        self.call(worker, Call::Control(Control::Open { table: self.table.clone(), history: History(0) }))
+            .unwrap()
+            .unwrap();
     }
 
     /// Makes a call, delivering messages meanwhile. Returns `None` if it needs those that are held back.
@@ -253,7 +257,7 @@ impl Rig {
     }
 
     pub fn try_flush(&mut self, worker: usize) -> Option<Result<(), Error>> {
-        Some(self.call(worker, Call::Flush(None))?.map(drop))
+        Some(self.call(worker, Call::Control(Control::Flush(None)))?.map(drop))
     }
 
     /// Has a worker give up on all that is unacknowledged. Returns how many of its updates are refused and unknown.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, JobSpec, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, JobSpec, PendingCall, Rank};
 use embank_rows::ShardId;
 use embank_wire::{Error, Full, Refusal, Reply, ReplyBody, RequestBody, ServerId, Step};
 
@@ -10,7 +10,8 @@ use crate::rig::{Rig, SHARDS, TABLE, batch, fixed};
 
 /// What a timeout would say of a wait for the open round.
 fn explain_wait(rig: &mut Rig) -> String {
-    let (mut pending, group) = (PendingCall::new(rig.now, Rank(0), Call::Settle), &mut rig.workers[0].group);
+    let (mut pending, group) =
+        (PendingCall::new(rig.now, Rank(0), Call::Control(Control::Settle)), &mut rig.workers[0].group);
     assert!(group.poll(rig.now, &mut pending).is_pending());
     group.cancel(pending).detail
 }
@@ -81,7 +82,7 @@ fn a_round_without_rows_waits_out_a_full_disk() {
     rig.refusal = None;
     rig.wait(Duration::from_secs(1));
     rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
-    rig.call(0, Call::Settle).unwrap().unwrap();
+    rig.call(0, Call::Control(Control::Settle)).unwrap().unwrap();
     rig.holds_pushes = true;
     rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
     assert_eq!(explain_wait(&mut rig), "");
@@ -101,5 +102,5 @@ fn a_host_can_leave_while_its_round_waits_out_a_full_disk() {
     let mut rig = step_onto_full_disk(0);
     rig.workers[0].group.leave_now(rig.now, Rank(0));
     rig.wait(Duration::from_millis(100));
-    rig.call(0, Call::Leave).unwrap().unwrap();
+    rig.call(0, Call::Control(Control::Leave)).unwrap().unwrap();
 }

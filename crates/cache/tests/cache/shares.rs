@@ -1,6 +1,6 @@
 //! One host of a large job keeps within its share of a round, as the shard counts it.
 
-use embank_cache::{CacheConfig, Call, Gradients, Outcome};
+use embank_cache::{CacheConfig, Call, Control, Gradients, Outcome};
 use embank_rows::{Format, TableId};
 use embank_wire::{Claim, Error, Generation, History, MAX_ROUND_ENTRY_BYTES, RequestBody, TableInfo};
 
@@ -17,7 +17,7 @@ fn host_of(hosts: u32) -> Rig {
 
 fn open(rig: &mut Rig, id: u32) -> Result<Outcome, Error> {
     let table = TableInfo { id: TableId(id), ..rig.table.clone() };
-    rig.call(0, Call::Open { table, history: History(0) }).unwrap()
+    rig.call(0, Call::Control(Control::Open { table, history: History(0) })).unwrap()
 }
 
 #[test]
@@ -27,7 +27,9 @@ fn what_surrounds_the_rows_of_many_tables_counts_against_a_hosts_share() {
     let gradients = (2..2000).map(|id| {
         let Ok(Outcome::Opened(handle)) = open(&mut rig, id) else { panic!("not opened") };
         // The shards do not know these tables, and could not name their generations.
-        rig.call(0, Call::Claim(vec![(handle, Claim::Settled(Generation(0)))])).unwrap().unwrap();
+        rig.call(0, Call::Control(Control::Claim(vec![(handle, Claim::Settled(Generation(0)))])))
+            .unwrap()
+            .unwrap();
         Gradients::new(handle, ids.clone(), tally(0, &ids), 1.0).unwrap()
     });
     let step = Call::Step(gradients.collect());

@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Outcome, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, Outcome, PendingCall, Rank};
 use embank_rows::{RowId, ShardId};
 use embank_shard::LogEntry;
 use embank_wire::{Catalog, History};
@@ -79,7 +79,7 @@ fn a_read_ends_though_its_table_is_opened_with_other_bounds_while_it_waits() {
             rig.settle();
         }
         rig.workers[0].group.take_news();
-        let open = Call::Open { table: rig.table.clone(), history: History(0) };
+        let open = Call::Control(Control::Open { table: rig.table.clone(), history: History(0) });
         let mut open = PendingCall::new(rig.now, Rank(0), open);
         assert!(poll(&mut rig, &mut open).is_some() && rig.workers[0].group.take_news());
         let outcome = (0..3).find_map(|_| {

@@ -11,7 +11,7 @@ use std::io::ErrorKind::{
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Handle, JobSpec, Rank};
+use embank_cache::{Control, Handle, JobSpec, Rank};
 use embank_rows::copy_gradients;
 use embank_wire::{Cause, Claim, Lost};
 use parking_lot::Mutex;
@@ -115,7 +115,7 @@ impl Session for AgentSession {
         match operation {
             Operation::Counts(table) => Ok(Answer::Counts(self.last_counts(*table, timeout).into())),
             Operation::Close => self.close(timeout).map(|()| Answer::Done),
-            Operation::Flush(_) => match self.exchange(operation, operands, timeout) {
+            Operation::Control(Control::Flush(_)) => match self.exchange(operation, operands, timeout) {
                 Err(Error::Refused(Cause::AgentLost { .. })) if self.state.lock().has_receipt() => {
                     Ok(Answer::Done)
                 }
@@ -165,7 +165,7 @@ impl AgentSession {
             state.is_confirmed |= operation.takes_part();
             match operation {
                 Operation::Step => state.stepped.extend(operands.iter().map(|it| it.table)),
-                Operation::Claim(claims) => {
+                Operation::Control(Control::Claim(claims)) => {
                     claims.iter().for_each(|(table, _)| _ = state.stepped.remove(table))
                 }
                 _ => {}
@@ -178,7 +178,7 @@ impl AgentSession {
         };
         let mut state = self.state.lock();
         match (operation, &answer) {
-            (Operation::Open { table, .. }, &Ok(Answer::Opened(handle))) => {
+            (Operation::Control(Control::Open { table, .. }), &Ok(Answer::Opened(handle))) => {
                 _ = state.dims.insert(handle, table.spec.dim)
             }
             (_, &Ok(Answer::Accepted { pending })) => {
@@ -189,7 +189,7 @@ impl AgentSession {
                 state.steps += u64::from(matches!(operation, Operation::Step));
                 state.settled = state.settled.max((earlier + updates).saturating_sub(pending));
             }
-            (Operation::Flush(named), Ok(_))
+            (Operation::Control(Control::Flush(named)), Ok(_))
                 if named.as_ref().is_none_or(|named| state.dims.keys().all(|it| named.contains(it))) =>
             {
                 state.settled = state.settled.max(earlier)
@@ -254,9 +254,10 @@ impl AgentSession {
         match operation {
             Operation::Close => Ok(()),
             _ if wait.is_cancelled() => Err(wait.error()),
-            Operation::Step | Operation::Overwrite | Operation::Flush(_) | Operation::Settle => {
-                self.state.lock().untold.take().map_or(Ok(()), Err)
-            }
+            Operation::Step
+            | Operation::Overwrite
+            | Operation::Control(Control::Flush(_))
+            | Operation::Control(Control::Settle) => self.state.lock().untold.take().map_or(Ok(()), Err),
             _ => Ok(()),
         }
     }

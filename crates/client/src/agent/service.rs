@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Arena, Buffer, FetchedRows, Gradients, Handle};
+use embank_cache::{Arena, Buffer, Control, FetchedRows, Gradients, Handle};
 use embank_rows::Batch;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -67,7 +67,9 @@ impl<C: Calls> Service<C> {
         let dims = self.dims_of(parts)?;
         let given = self.take_arrays(operation, parts, &dims, &mut lent.area)?;
         let (answer, rows) = self.calls.make(operation, given, timeout)?;
-        if let (Operation::Open { table, .. }, Answer::Opened(handle)) = (operation, &answer) {
+        if let (Operation::Control(Control::Open { table, .. }), Answer::Opened(handle)) =
+            (operation, &answer)
+        {
             self.dims.lock().entry(*handle).or_insert(table.spec.dim);
         }
         let mut memory = lent.area.as_mut_bytes();

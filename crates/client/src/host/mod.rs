@@ -19,7 +19,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Group, HostConfig, JobSpec, Partition, Rank};
+use embank_cache::{CacheConfig, Call, Control, Group, HostConfig, JobSpec, Partition, Rank};
 use embank_rows::ShardId;
 use embank_wire::Routes;
 use parking_lot::Mutex;
@@ -90,7 +90,7 @@ impl RunningHost {
         for rank in (0..trainers).map(embank_cache::Rank) {
             shared.change(|state| state.group.handle_departure(shared.now(), rank));
         }
-        match self.shared.call(ONLY_RANK, Call::Leave, timeout) {
+        match self.shared.call(ONLY_RANK, Call::Control(Control::Leave), timeout) {
             Err(Error::UpdatesLost(lost)) => Ok(lost.refused + lost.unknown),
             ended => ended.map(|_| 0),
         }

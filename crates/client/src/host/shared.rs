@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_rows::ShardId;
 use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
@@ -95,7 +95,7 @@ impl Shared {
         let mut state = self.state.lock();
         let began = self.now();
         // A trainer that leaves keeps half of its own time for delivering what the others have held up.
-        let mut stops_waiting_at = matches!(call, Call::Leave).then(|| began + timeout / 2);
+        let mut stops_waiting_at = matches!(call, Call::Control(Control::Leave)).then(|| began + timeout / 2);
         let (mut pending, mut next_check) =
             (PendingCall::new(began, rank, call).with_consent(consent), began + INTERRUPT_CHECK_INTERVAL);
         loop {

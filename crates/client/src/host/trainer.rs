@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Arena, Call, FetchedRows, Gradients, Handle, Rank};
+use embank_cache::{Arena, Call, Control, FetchedRows, Gradients, Handle, Rank};
 use embank_rows::copy_gradients;
 use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
@@ -85,7 +85,7 @@ impl Trainer {
 
     fn close(&self, timeout: Duration) -> Result<()> {
         let (shared, is_alone) = (&self.host.shared, self.trainers() == 1);
-        let failure = shared.call(self.rank, Call::Leave, timeout).err();
+        let failure = shared.call(self.rank, Call::Control(Control::Leave), timeout).err();
         if is_alone {
             self.host.stop(failure.clone().unwrap_or(Error::Closed));
         }
@@ -119,7 +119,7 @@ impl Calls for Trainer {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
             Operation::Close if self.is_closed.swap(true, Relaxed) => {
                 // The first close may still be flushing, as when a signal handler makes this one.
-                match shared.call(self.rank, Call::Leave, timeout) {
+                match shared.call(self.rank, Call::Control(Control::Leave), timeout) {
                     Ok(_) | Err(Error::Closed) => Answer::Done,
                     Err(error) => return Err(error),
                 }
@@ -131,7 +131,7 @@ impl Calls for Trainer {
                 Some(call) => {
                     let outcome = shared.call_with_consent(self.rank, call, timeout, self.consent)?;
                     self.count_wait(operation, shared.now() - began);
-                    if let Operation::Settle = operation {
+                    if let Operation::Control(Control::Settle) = operation {
                         // A trainer that loses its agent after a drain must know that nothing is in doubt.
                         let pending =
                             shared.state.lock().group.all_stats().map(|it| it.updates_pending()).sum();
