@@ -65,11 +65,16 @@ LINES = {
 # What the command line does not choose. Each rate is the best for synchronous training.
 JOBS = {
     "usual": {"workload": "clicks", "model": "deepfm", "batch": 512, "lr": 0.02},
-    "many-tables": {"workload": "ragged", "model": "wide-and-deep", "batch": 512, "lr": 0.005},
-    "gpu-pace": {"workload": "clicks", "model": "gpu-pace", "batch": 2048, "lr": 0.02},
+    "many-tables": {"workload": "ragged", "model": "wide-and-deep", "batch": 512, "lr": 0.0025},
+    "gpu-pace": {"workload": "clicks", "model": "gpu-pace", "batch": 2048, "lr": 0.01},
 }
 # Steps, and held-out samples. A sample of 200 ids has many new rows, so fewer of them fit in memory.
-LENGTHS = {"clicks": (400, 1 << 18), "longtail": (32, 1 << 14), "ragged": (48, 1 << 15)}
+LENGTHS = {
+    "clicks": (400, 1 << 18),
+    "longtail": (32, 1 << 14),
+    "many-tables": (48, 1 << 15),
+    "gpu-pace": (100, 1 << 16),
+}
 
 
 def scoreboard():
@@ -128,7 +133,7 @@ def scoreboard():
 def make_job(options, kind, folder, ranks, seed):
     chosen = ["batch", "lr", *["workload", "model"] * (kind == "usual"), "hosts", "dim", "all_reduce"]
     settings = JOBS[kind] | {it: vars(options)[it] for it in chosen if vars(options)[it] is not None}
-    steps, heldout = LENGTHS[settings["workload"]]
+    steps, heldout = LENGTHS[settings["workload"] if kind == "usual" else kind]
     heldout_steps = max(1, (options.heldout or heldout) // (options.hosts * ranks * settings["batch"]))
     return Job(
         folder, ranks=ranks, steps=options.steps or steps, heldout_steps=heldout_steps, seed=seed, **settings
