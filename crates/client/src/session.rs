@@ -78,6 +78,9 @@ impl Operation {
 
     /// What the cache's group is asked, if the operation is for the group to carry out.
     pub fn to_call(&self, Given { batches, mut gradients }: Given) -> Result<Option<Call>> {
+        if let Self::Control(Control::Open { table, .. }) = self {
+            table.spec.check().and_then(|()| table.staleness.check())?;
+        }
         Ok(Some(match self.clone() {
             Self::Prefetch { steps_ahead } => Call::Prefetch { batches, steps_ahead },
             Self::Lookup => Call::Lookup(batches),

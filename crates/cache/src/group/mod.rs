@@ -293,7 +293,6 @@ impl Group {
     ) -> Poll<Result<Outcome>> {
         match control {
             Control::Open { table, history } => {
-                table.spec.check().and_then(|()| table.staleness.check())?;
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
                 if let Some(table) = opened {
