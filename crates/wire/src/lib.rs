@@ -5,6 +5,7 @@
 //! shards and tables there, and gets lists of [`Reply`]s.
 
 pub mod activity;
+mod catalog_change;
 mod cluster;
 mod columns;
 pub mod control;
@@ -35,6 +36,7 @@ mod watermark;
 mod worker;
 pub mod zero_copy;
 
+pub use catalog_change::CatalogChange;
 pub use cluster::{
     Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
