@@ -3,6 +3,7 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: embank
 resources: [service.yaml, coordinators.yaml, servers.yaml]
+# components: [zones] # To outlive a whole zone.
 
 images:
   - name: embank

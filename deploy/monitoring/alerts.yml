@@ -91,6 +91,14 @@ groups:
           summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile."
           runbook: docs/operate/runbook.md#training-is-stalled-or-slow
 
+      - alert: EmbankSlowServer
+        expr: max(embank_slow_servers) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} servers have been found much slower than their peers. The status names them."
+          runbook: docs/operate/runbook.md#a-server-is-slow
+
       - alert: EmbankDamagedFile
         expr: increase(embank_damaged_files_total[1h]) > 0
         labels: {severity: ticket}

@@ -7,7 +7,7 @@ from pathlib import Path
 import yaml
 
 import embank
-from harness import Cluster, run_embank
+from harness import Cluster, Etcd, Node, run_embank
 
 ROOT = Path(__file__).parents[2]
 
@@ -42,6 +42,29 @@ def test_nodes_run_on_the_credentials_that_the_script_makes(tmp_path):
         table.update([7], [[1.0]])
         table.flush()
         assert table.read([7])[1] == [1]
+
+
+def test_an_etcd_with_users_takes_the_scripts_certificate_and_a_common_name_is_explained(tmp_path):
+    subprocess.run([ROOT / "deploy/make-credentials", tmp_path, "127.0.0.1"], check=True)
+    ca, cert, key, named = (tmp_path / it for it in ("ca.pem", "node.pem", "node.key", "named.pem"))
+    issue = ["openssl", "req", "-x509", "-CA", ca, "-CAkey", tmp_path / "ca.key", "-key", key, "-out", named]
+    subprocess.run([*issue, "-subj", "/CN=embank", "-addext", "extendedKeyUsage=clientAuth"], check=True)
+    serving = [f"--cert-file={cert}", f"--key-file={key}", f"--trusted-ca-file={ca}", "--client-cert-auth"]
+    with Etcd(tmp_path / "etcd", serving, [f"--cacert={ca}", f"--cert={cert}", f"--key={key}"]) as etcd:
+        etcd.ctl("user", "add", "root:for-a-test")
+        etcd.ctl("user", "grant-role", "root", "root")
+        etcd.ctl("auth", "enable")
+        flags = ["coordinator", "--etcd", etcd.url, "--etcd-ca", ca, "--etcd-key", key, "--etcd-user", "root"]
+        env = {"EMBANK_ETCD_PASSWORD": "for-a-test"}
+        Node(tmp_path / "coordinator", [*flags, "--etcd-cert", cert], env).start().kill()
+        refused = run_embank(*flags, "--etcd-cert", named, env=env)
+    assert refused.returncode == 1 and "common name" in refused.stderr
+
+
+def test_a_zone_that_the_pod_was_not_told_is_refused(tmp_path):
+    flags = ["--data", tmp_path, "--coordinator", "127.0.0.1:1"]
+    refused = run_embank("server", *flags, env={"EMBANK_MACHINE": ""})
+    assert refused.returncode == 2 and "--machine" in refused.stderr
 
 
 def test_a_renewal_needs_the_authoritys_own_key_and_changes_nothing_without_it(tmp_path):

@@ -3,6 +3,7 @@
 import re
 import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 from harness import Cluster, free_port, wait_until
@@ -49,3 +50,19 @@ def test_a_paused_host_is_named_until_it_goes_on(tmp_path: Path) -> None:
         wait_until(lambda: not lags(), "expiry has caught up")
         assert "EXPIRY LAG" not in cluster.run("status")
         assert seconds("embank_expiry_lag_seconds") == 0
+
+
+def test_a_host_that_is_still_silent_is_named_after_a_failover(tmp_path: Path) -> None:
+    script = PAUSING_HOST.replace("ttl=32", "ttl=600")
+    with Cluster(tmp_path, 3, 1) as cluster, running(sys.executable, "-c", script, cluster.address):
+
+        def lag_under(primary: Callable[[int], bool]) -> dict | None:
+            [shard] = cluster.status()["shards"]
+            return shard["expiry_lag"] if primary(shard["primary"]) else None
+
+        name = wait_until(lambda: lag_under(lambda _: True), "expiry lags")["host"]
+        first = cluster.holders()[0]
+        its_id = cluster.id_of(first)
+        first.kill()
+        lag = wait_until(lambda: lag_under(lambda it: it != its_id), "it lags under the next primary")
+        assert 'the "slow" one' in name and lag["host"] == name

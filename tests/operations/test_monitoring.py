@@ -10,6 +10,7 @@ from urllib.parse import urlencode, urlparse
 import pytest
 import yaml
 
+import embank
 from harness import Cluster, Load, embank_command, free_port, wait_until
 from harness.cluster import http_get
 
@@ -65,8 +66,10 @@ def test_every_query_finds_its_metrics_and_a_dead_server_raises_its_alert(tmp_pa
             def alerts():
                 return {alert["labels"]["alertname"] for alert in call("alerts")["alerts"]}
 
-            for query in QUERIES:
-                wait_until(lambda query=query: ask(query), f"{query} has a value")
+            with embank.connect(cluster.address) as client:
+                job = client.job("job", [client.table("t", dim=1)])
+                for query in QUERIES:
+                    wait_until(lambda query=query: job.step([]) or ask(query), f"{query} has a value")
             for rule in RULES:
                 selectors = SELECTOR.findall(rule["expr"])
                 assert selectors and all(map(ask, selectors)), rule["alert"]

@@ -11,7 +11,8 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, wait_until
+from harness import Cluster, free_port, wait_until
+from harness.cluster import http_get
 from harness.disk import FaultyDisk
 
 HOSTS = 3
@@ -19,8 +20,12 @@ DELAY_MS = 400
 
 
 @contextmanager
-def training(cluster: Cluster, compute: Callable[[int], object] = lambda host: None) -> Iterator[None]:
-    """Runs a synchronous job, whose hosts call `compute` between each lookup and its gradients."""
+def training(
+    cluster: Cluster,
+    compute: Callable[[int], object] = lambda host: None,
+    load: Callable[[int], object] = lambda host: None,
+) -> Iterator[None]:
+    """Runs a synchronous job, whose hosts call `load` before each lookup, and `compute` after it."""
     ids, is_over, goes_on = np.arange(1000), threading.Event(), []
     has_stepped = threading.Event()
     # The hosts agree on the last step, and meet nowhere else, so all their waiting is in embank's calls.
@@ -37,6 +42,7 @@ def training(cluster: Cluster, compute: Callable[[int], object] = lambda host: N
             table = client.table("t", dim=4, optimizer=embank.Sgd(lr=0.1), init=embank.Zeros())
             job, number = client.job("job", [table], host=host, hosts=HOSTS), 0
             while takes_step(number):
+                load(host)
                 rows = table.lookup(ids)
                 compute(host)
                 job.step([(table, ids, np.ones_like(rows))])
@@ -82,6 +88,45 @@ def test_a_slow_host_is_named(tmp_path, slow):
     assert step_wait_ms > DELAY_MS / 3, "two of the three hosts wait for it"
 
 
+def test_a_slow_loader_is_named_though_an_all_reduce_makes_all_hosts_equally_late(tmp_path):
+    all_reduce, metrics = threading.Barrier(HOSTS), f"127.0.0.1:{free_port()}"
+    with (
+        Cluster(tmp_path, coordinator_flags=["--metrics-listen", metrics]) as cluster,
+        training(cluster, lambda _: all_reduce.wait(), lambda host: time.sleep((host == 1) * DELAY_MS / 1e3)),
+    ):
+        screen = cluster.run("top", "--once", "--interval", 5)
+        page = http_get(f"http://{metrics}/metrics")[1]
+    step_ms, its_ms = re.search(r"^job +3 +([\d.]+) .* host 1's loader \((\d+)\)$", screen, re.M).groups()
+    assert float(step_ms) > DELAY_MS * 0.8 and int(its_ms) > DELAY_MS / 2
+    assert re.search(r"^slowest +host 1 ", screen, re.M)
+    loading = dict(re.findall(r'^embank_job_loading_seconds_total{name="job",host="(\d)"} (\S+)', page, re.M))
+    assert len(loading) == HOSTS and max(loading, key=lambda host: float(loading[host])) == "1"
+
+
+def test_traffic_is_shown_by_table(tmp_path):
+    ids, metrics = np.arange(1000), f"127.0.0.1:{free_port()}"
+    with (
+        Cluster(tmp_path, coordinator_flags=["--metrics-listen", metrics]) as cluster,
+        embank.connect(cluster.address, cache=embank.CacheConfig(bytes=0)) as client,
+        ThreadPoolExecutor(1) as background,
+    ):
+        tables = [client.table(name, dim=dim) for name, dim in [("narrow", 4), ("wide", 12), ("idle", 4)]]
+        screen, steps = background.submit(cluster.run, "top", "--once", "--interval", 5), 0
+        while not screen.done():
+            for table in tables[:2]:
+                table.update(ids, np.ones_like(table.lookup(ids)))
+            client.flush()
+            steps += 1
+
+        def pushed() -> list[float]:
+            page = http_get(f"http://{metrics}/metrics")[1]
+            return list(map(float, re.findall(r"^embank_table_rows_pushed_total\S+ (\S+)", page, re.M)))
+
+        wait_until(lambda: pushed() == [steps * len(ids)] * 2, "every row is counted, once")
+    shares = re.findall(r"^(\w+) +(\d+)% +\d", screen.result().partition("TABLE")[2], re.M)
+    assert [(name, round(int(share) / 25)) for name, share in shares] == [("wide", 3), ("narrow", 1)]
+
+
 def test_a_host_that_hangs_is_named_though_no_round_ends(tmp_path):
     may_run = threading.Event()
     may_run.set()
@@ -96,7 +141,8 @@ def test_a_host_that_hangs_is_named_though_no_round_ends(tmp_path):
 
 
 def test_a_server_with_a_slow_disk_is_named_and_not_its_partners(tmp_path):
-    cluster = Cluster(tmp_path)
+    # With a third server, its shards would move away before the last screen.
+    cluster = Cluster(tmp_path, servers=2)
     disk = FaultyDisk(cluster.servers[1], slow_sync_ms=DELAY_MS)
     with cluster, training(cluster), ThreadPoolExecutor(1) as background:
         slow = cluster.id_of(cluster.servers[1])
