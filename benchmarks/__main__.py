@@ -39,7 +39,9 @@ CASES = {
         "rebuild": "How long a rebuild takes, and what it costs training",
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
-    "half_broken": {"ailing": "How soon a job is back at its speed when one server has a bad link, disk or CPU"},
+    "half_broken": {
+        "ailing": "How soon a job is back at its speed when one server has a bad link, disk or CPU"
+    },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",

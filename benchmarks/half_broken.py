@@ -256,7 +256,8 @@ class Job:
 
         with embank.connect(self.address, timeout=PATIENCE_S) as client:
             table = client.table("ads", dim=DIM, optimizer=embank.RowwiseAdagrad(lr=0.02))
-            counts = client.table("counts", dim=hosts, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            exact = {"init": embank.Zeros(), "staleness": embank.Staleness(slack=0)}
+            counts = client.table("counts", dim=hosts, optimizer=embank.Sgd(lr=1.0), **exact)
             for first in range(host * FILL_BATCH, self.rows, hosts * FILL_BATCH):
                 ids = np.arange(first, min(first + FILL_BATCH, self.rows))
                 table.overwrite(ids, gradients[: len(ids)])
