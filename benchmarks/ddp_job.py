@@ -177,7 +177,8 @@ def train(job, contender, address=None, counters=dict):
         model = MODELS[job.model](rows, job.dim, fields)
         towers = [it for name, it in model.named_parameters() if not name.startswith("embedding.")]
         dense = torch.optim.Adam(towers, lr=DENSE_LR, fused=True)
-        sparse = embank.torch.Optimizer(model, in_backward=True) if contender.kind == "embank" else None
+        is_ours = contender.kind == "embank"
+        sparse = embank.torch.Optimizer(model, average=True, in_backward=True) if is_ours else None
         parallel = distribute(job, model)
 
         note("start")

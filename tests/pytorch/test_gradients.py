@@ -167,10 +167,8 @@ def test_a_dense_step_raises_if_no_optimizer_trains_the_rows_that_it_holds(table
     assert model[1].weight == 1
 
 
-@pytest.mark.parametrize("mistake", ["no step", "another model's only"])
-def test_rows_that_are_never_stepped_bring_a_warning(table, model, mistake):
-    sparse = Optimizer(model if mistake == "no step" else Embedding(table))
-    optimizer = torch.optim.SGD(model.parameters(), lr=0) if mistake == "no step" else sparse
+def test_rows_that_are_never_stepped_bring_a_warning(table, model):
+    optimizer = Optimizer(Embedding(table))  # Another model's.
     with pytest.warns(RuntimeWarning, match=f"{table.name}.* not being trained") as caught:
         for _ in range(5):
             model.zero_grad()

@@ -559,22 +559,6 @@ def set_gradients_aside_in_a_callback(client):
     return weights
 
 
-def zero_grad_before_ddp_fills_the_gradients(client):
-    """DDP does not fill a table's again, as for any parameter that it ignores."""
-
-    def wrap(model):
-        if not client:
-            model._ddp_params_and_buffers_to_ignore = [f"{it}.weight" for it in ("users", "items", "biases")]
-        return DistributedDataParallel(model)
-
-    job, queue = Job(client, wrap), torch.autograd.Variable._execution_engine.queue_callback
-    loss = job.loss()
-    loss.register_hook(lambda _: queue(lambda: job.model.zero_grad(set_to_none=False)))
-    loss.backward()
-    job.optimizer.step()
-    return job.weights()
-
-
 def keep_gradients_in_a_callback(client):
     def keep(gradient):
         kept.append(gradient.detach())
@@ -643,7 +627,6 @@ SCRIPTS = [
     scale_an_alias_in_a_callback,
     zero_grad_in_a_callback,
     set_gradients_aside_in_a_callback,
-    zero_grad_before_ddp_fills_the_gradients,
     keep_gradients_in_a_callback,
     scale_a_view_in_a_hook,
     clip_in_a_callback,

@@ -138,6 +138,7 @@ def train(client: embank.Client, name: str, case: Case) -> embank.Stats:
     model, some_ids = inner if case.wraps_last else wrap(inner, case, group), torch.arange(ROWS).view(-1, 2)
     dense = torch.optim.SGD(model.parameters(), lr=0.1)
     options = {"group": group, "in_backward": case.in_backward, "dense": dense if case.holds_dense else None}
+    options["average"] = True if case.wrapper == "subgroups" else None
     parts = inner.bags if case.has_two_optimizers else [model]
     sparse = [embank.torch.Optimizer(it, **options) for it in parts]
     model = wrap(inner, case, group) if case.wraps_last else model

@@ -15,11 +15,13 @@ from embank.torch._errors import WeightError
 from embank.torch._job import Membership, flush_before_read
 from embank.torch._record import BankRecord
 from embank.torch._snapshot import Snapshot
+from embank.torch._tracing import backward_pass
 
 if TYPE_CHECKING:
     from torch import Tensor
 
     from embank.torch._gradient import Sparse
+    from embank.torch._reducer import Reducer
     from embank.torch._table_module import TableModule
     from embank.torch._trainer import Trainer
 
@@ -71,6 +73,9 @@ class Bank:
 
         self.signal: Tensor | None = None
         """The parameter that DDP averages in place of the weight: see ``_ddp.py``."""
+        self.reducer: Reducer | None = None
+        self.latest_pass = -1
+        """The backward pass that has last computed a gradient for it."""
         self.is_under_fsdp = False
 
     @property
@@ -124,6 +129,13 @@ class Bank:
         for module in self.modules:
             module._calls.ready.clear()
             module._follow_padding()
+
+    def before_gradient_changes(self, source: Sparse | None) -> None:
+        """Raises if ``source`` is the weight's own gradient, and DDP is busy with the dense ones."""
+        if self.reducer is None or (now := backward_pass()) is None or (weight := self.weight()) is None:
+            return
+        if source is getattr(weight.grad, "source", None):
+            self.reducer.refuse_change(weight, has_arrived=now == self.latest_pass)
 
     def drop_signal(self) -> None:
         """What an unsynchronised pass has left for DDP goes with the gradient that it was about."""

@@ -20,12 +20,15 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
 from embank.torch._errors import WeightError, is_accepting
-from embank.torch._gradient import Rows
+from embank.torch._gradient import Reduction, Rows, Stage
+from embank.torch._reducer import REDUCERS, Reducer
 from embank.torch._tracing import after_backward
 from embank.torch._weight import Weight
 
 SIGNAL_SCALE = 2.0**-30
 """So that the largest gradient that a table accepts survives an all-reduce in half precision."""
+
+_OVER = Stage.SET_ASIDE, Stage.PUSHED, Stage.USED_UP
 
 
 class _Ignored(set[str]):
@@ -54,10 +57,11 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
     ignored |= ignored.tables
     has_others = any(it.requires_grad and name not in parallel.parameters_to_ignore for name, it in named)
     banks, signals = list(dict.fromkeys(it.source.bank for it in weights.values())), {}
+    reducer = Reducer(parallel)
     for number, bank in enumerate(banks):
         # A signal gets its gradient last, and holds back its bucket. Under `in_backward` the ranks vote.
         is_voted_on = has_others and bank.trainer and bank.trainer.in_backward
-        weight, bank.signal = bank.weight(), None
+        weight, bank.signal, bank.reducer = bank.weight(), None, reducer
         if weight.requires_grad and not is_voted_on:
             signal = nn.Parameter(torch.zeros(1, dtype=torch.float32, device=weight.device))
             bank.signal = signals[f"embank_signal_{number}"] = signal
@@ -97,10 +101,43 @@ def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
         raise WeightError(
             "DDP has wrapped this model before revert, and leaves its tables out. Wrap it again."
         )
-    when_reduced = partial(_note_reduction, parallel._embank_banks)
-    for it in _find_tensors(output) if parallel.require_backward_grad_sync else ():  # type: ignore[no-untyped-call]
-        if it.grad_fn:  # Twice queued, it runs after the callback in which DDP waits for its all-reduce.
-            it.register_hook(lambda _: after_backward(lambda: after_backward(when_reduced)))
+    banks, is_synchronised = parallel._embank_banks, parallel.require_backward_grad_sync
+    reducer = REDUCERS.get(parallel)
+
+    def before_pass(_gradient: Tensor) -> None:
+        scaled = _follow_second_reduction(reducer, banks) if reducer else {}
+        if is_synchronised:  # Twice queued, it runs after the callback in which DDP waits for its all-reduce.
+            after_backward(lambda: after_backward(partial(_note_reduction, banks, scaled)))
+
+    for it in _find_tensors(output):  # type: ignore[no-untyped-call]
+        if it.grad_fn:
+            it.register_hook(before_pass)
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _follow_second_reduction(reducer: Reducer, banks: Iterable[Any]) -> dict[Any, float]:
+    """Without ``no_sync``, DDP reduces the earlier passes' gradient again. Returns the factors of that.
+
+    That shrinks it if some ranks have run out of data and add zeros, and a hook that sums multiplies it.
+    """
+    factors: dict[Any, float] = {}
+    if reducer.roll_call is None and not reducer.own_hook():
+        return factors
+    for bank in banks:
+        source = getattr(getattr(bank.weight(), "grad", None), "source", None)
+        if not (source and source.reduction and bank.trainer) or source.stage in _OVER:
+            continue
+        if (ranks := reducer.ranks_in(reducer.roll_call)) < reducer.ranks_in(source.reduction.roll_call):
+            raise WeightError(
+                f"a rank has run out of data with its part of the gradient of the rows of {bank.names}, "
+                "which DDP has averaged and this pass would add to. Under Join, make all but the last pass "
+                "of a step inside no_sync(), and call zero_grad() after the step."
+            )
+        sums = reducer.own_hook() and not bank.trainer.average
+        if (factor := ranks / (1 if sums else reducer.size())) != 1 and not source.reduction.is_followed:
+            source.values, factors[bank] = source.values * factor, factor
+            source.reduction = source.reduction._replace(is_followed=True)
+    return factors
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -112,17 +149,20 @@ def _follow_signal(banks: Iterable[Any], signal: Any) -> None:
 
     def look() -> None:
         if signal.grad is not None and (signal.grad is not own or own._version != version):
-            _note_reduction(banks)
+            _note_reduction(banks, {})
 
     after_backward(lambda: after_backward(look))
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _note_reduction(banks: Iterable[Any]) -> None:
+def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
     """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
     for bank in banks:
         if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
             bank.trainer.drop_used_gradients()  # This rank's pass has used no table.
+        if bank in scaled and bank.signal.grad is None and type(unused := bank.weight().grad) is Rows:
+            unused.source.values /= scaled[bank]  # DDP leaves a gradient alone that no rank has added to.
+            unused.source.reduction = Reduction(bank.reducer.roll_call)
         if bank.signal is None or bank.signal.grad is None or (weight := bank.weight()) is None:
             continue
         largest: Tensor = bank.signal.grad.detach()[0] / SIGNAL_SCALE
@@ -132,7 +172,7 @@ def _note_reduction(banks: Iterable[Any]) -> None:
             weight.grad.source.is_placeholder = True
         if type(gradient := weight.grad) is Rows:
             source = gradient.source
-            source.is_reduced = True
+            source.is_reduced, source.reduction = True, Reduction(bank.reducer.roll_call)
             source.largest = largest if source.largest is None else largest + source.largest.abs()
 
 

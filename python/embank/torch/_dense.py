@@ -173,6 +173,12 @@ def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any]
                 "optimizer has now. Step the dense optimizer first, or give it to embank.torch.Optimizer as "
                 f"`dense`. {LEAVE_IT_OUT}"
             )
+        if source and source.stage is Stage.FRESH and bank.due and len(bank.due.values):
+            raise WeightError(
+                f"this optimizer holds the rows of {bank.names}, which have not taken its last step. Call "
+                "step() on their embank.torch.Optimizer in every step. To step the rows less often, make "
+                "this one from embank.torch.dense_parameters(model)."
+            )
         if source and len(source.values):
             if not (ours := bank.trainer and bank.trainer.optimizer()):
                 raise WeightError(

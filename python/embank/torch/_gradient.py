@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import reduce
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import torch
@@ -45,6 +45,15 @@ class Stage(Enum):
     """The rows' step is over, and no dense optimizer would clear it. The next pass drops it."""
 
 
+class Reduction(NamedTuple):
+    """The latest all-reduce of DDP that a gradient, or a term of it, has been through."""
+
+    roll_call: Any
+    """See ``Reducer``."""
+    is_followed: bool = False
+    """Whether the gradient has been scaled for the next one."""
+
+
 class Sparse:
     """The value of ``Rows``: ``values`` in the rows of each table's batch, and elsewhere ``fill``."""
 
@@ -53,6 +62,7 @@ class Sparse:
     """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
     """Whether DDP has averaged the dense gradients beside it, so that all ranks will ask for its norm."""
+    reduction: Reduction | None = None
     largest: Tensor | None = None
     """From DDP: the mean over all ranks of the largest number in their parts."""
     found_inf: Tensor | None = None
@@ -90,6 +100,7 @@ class Sparse:
             )
 
     def before_write(self) -> None:
+        self.bank.before_gradient_changes(self)
         if self.stage in (Stage.SET_ASIDE, Stage.PUSHED):
             is_early = self.bank.trainer and self.bank.trainer.in_backward
             advice = "Turn in_backward off" if is_early else "Do that between backward() and the first step()"
@@ -121,6 +132,7 @@ class Sparse:
         sizes = [it.largest.abs() for it in terms if it.largest is not None]
         self.stage, self.is_placeholder = Stage.FRESH, all(it.is_placeholder for it in terms)
         self.is_reduced = all(it.is_reduced for it in terms)
+        self.reduction = next((it.reduction for it in terms if it.reduction), None)
         self.is_unscaled = all(it.is_unscaled for it in terms)
         self.found_inf = terms[0].found_inf if is_checked else None
         self.largest = reduce(torch.add, sizes) if sizes else None
@@ -183,6 +195,8 @@ class Rows(Hollow):
     def clear(self) -> Rows:
         """The rule for ``zero_``, which is never too late."""
         source = self.source
+        source.bank.before_gradient_changes(source)
+        source.reduction = None
         source.batches, source.fill = (_NO_IDS,) * len(source.batches), 0
         source.values = source.values.new_empty(0, source.values.shape[1])
         source.largest, source.found_inf, source.is_unscaled = None, None, False

@@ -26,7 +26,7 @@ from embank.torch._join import EmptySteps
 from embank.torch._loading import add_load_hooks
 from embank.torch._push import Pusher
 from embank.torch._ranks import Ranks
-from embank.torch._retry import FailedStep
+from embank.torch._retry import FailedStep, LastStep
 from embank.torch._rows_state import RowsState
 from embank.torch._settings import Settings
 from embank.torch._sharded import refuse_unsupported
@@ -57,8 +57,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             both. Give schedulers the result. It may hold the tables only if its step ends in one of
             PyTorch's own rules. Make any other from :func:`dense_parameters`.
         lr: Replaces the rates that the tables were created with.
-        average: Divides gradients by the number of ranks, as DDP does with the dense ones, or by FSDP2's
-            own factor. Turn it off if the loss is already divided by the global batch size.
+        average: Whether to divide gradients by the number of ranks, as DDP does with the dense ones, or by
+            FSDP2's own factor. That is the default. Turn it off if the loss is already divided by the global
+            batch size. With a communication hook other than PyTorch's own averaging ones, you must say
+            whether that averages.
         group: The ranks that train together. By default, all of ``torch.distributed``.
         synchronous: Turn it off for ranks that never wait for each other, and so do not use DDP. Each then
             has a cache of its own and may take any number of steps. Training is neither exact nor repeatable.
@@ -81,7 +83,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         *,
         dense: torch.optim.Optimizer | None = None,
         lr: float | None = None,
-        average: bool = True,
+        average: bool | None = None,
         group: dist.ProcessGroup | None = None,
         # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
         synchronous: bool = True,
@@ -129,6 +131,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._settings = Settings(self.tables, self._groups.tables, {it.names[0] for it in all_rows})
         self._pushed_rates = self._rates()
         self._failed: FailedStep | None = None
+        self._last_step = LastStep(model)
         self._membership: Membership | None = None
         if self._ranks.size > 1:
             self._join_job(synchronous, all_rows)
@@ -168,7 +171,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """The job that the ranks are in, if there are several. A save or a restore begins a new one."""
         return self._membership.job if self._membership else None
 
-    @torch.no_grad()
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
         """Hands the pending gradients to their tables, which send them in the background.
 
@@ -177,7 +179,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
         With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
         weight moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any
-        other is pushed once, and needs no :meth:`zero_grad`.
+        other needs no :meth:`zero_grad`: it goes when the model's other gradients are cleared or added to.
 
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
         :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
@@ -193,6 +195,15 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             ValueError: A gradient of the rows is not finite, or is above 1e12. Under DDP or FSDP2 every rank
                 raises.
         """
+        result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
+        self._last_step.has_returned = True  # No signal handler can run between this and the return.
+        return result
+
+    vars(step)["hooked"] = True  # Or PyTorch would wrap it.
+
+    @torch.optim.Optimizer.profile_hook_step
+    @torch.no_grad()
+    def _step_with_hooks(self, closure: Callable[[], Any] | None = None) -> Any:
         return self._step_eagerly(closure)
 
     def zero_grad(self, set_to_none: bool = True) -> None:
@@ -313,6 +324,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             self._release_gradients(dense)
         if self._early:
             self._early.has_agreed = False
+        self._last_step.note()
         return result
 
     def _step_rows(self, failed: FailedStep | None) -> None:
@@ -333,6 +345,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
                 "Make it afterwards."
             )
+        if self._last_step.is_being_repeated():
+            self._step_again()
+        self._last_step.has_returned = False
         pending, present = self._pusher.pending(skipped)
         unscale_as_asked(self, pending)
         if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
@@ -340,6 +355,25 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         banks = [it.bank for it in pending if it is not it.bank.due and len(it.values)]
         self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
         self._pusher.push(pending, present, self._rates())
+
+    def _step_again(self) -> None:
+        """The rows have used their gradient up, but the other weights still have theirs, as in PyTorch."""
+        if self._pusher.job_on(self._pusher.client) and not any(
+            it.reducer or it.is_under_fsdp for it in self._banks
+        ):
+            return  # This is how a trainer that has no batch takes its job's step.
+        sources = [it for it in map(gradient_of, self._weights) if it and not it.found_inf]
+        if any(it.stage in (Stage.FRESH, Stage.SET_ASIDE) for it in sources):
+            return
+        used = [it for it in sources if it.stage in (Stage.PUSHED, Stage.USED_UP)]
+        if used and not (self.dense or self._last_step.has_another_stepped()):
+            raise WeightError(
+                f"the rows of {used[0].names} have already taken a step on their gradient, and there has "
+                "been no backward pass since. For a step without gradients, call zero_grad() first. To step "
+                "on one gradient twice, assign each `.grad` its clone() in between."
+            )
+        for source in used:
+            source.stage = Stage.FRESH
 
     def _release_gradients(self, dense: torch.optim.Optimizer) -> None:
         """Both steps are over, also for the tables that the rule of ``dense`` has not seen on this rank."""
@@ -398,6 +432,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _check_settings(self, banks: list[Bank], holders: Iterable[torch.optim.Optimizer | None]) -> None:
         """Raises if the user has set something for the rows of these banks that they would not get."""
         self._settings.check_tables(self._groups.tables)
+        for bank in banks:
+            self._trainer.check_hook(bank)
         for dense in filter(None, holders):
             groups = self._rate_groups()
             tables = {id(it.weight()): [groups[number] for number in self._numbers[it]] for it in banks}

@@ -199,7 +199,7 @@ class TableModule(nn.Module):
         self._before_lookup(training)
         unit, calls = self._follow_fsdp(), self._calls
         if with_grad:  # A compiled lookup has no graph here, but gets one.
-            self._refuse_smaller_group(unit)
+            self._refuse_other_reductions(unit)
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
         call = calls.find_earlier(key) if is_in_backward() else None
@@ -223,8 +223,10 @@ class TableModule(nn.Module):
             bank.before_use()
             bank.saved.before_lookup(bank)
 
-    def _refuse_smaller_group(self, unit: Unit | None) -> None:
+    def _refuse_other_reductions(self, unit: Unit | None) -> None:
         """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
+        if (trainer := self._banks[0].trainer) and self._banks[0].weight().requires_grad:
+            trainer.check_hook(self._banks[0])
         membership = self._banks[0].membership
         if not membership or not membership.assumes_all_ranks:
             return

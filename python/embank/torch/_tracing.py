@@ -17,6 +17,11 @@ def is_in_backward() -> bool:
     return bool(torch._C._current_graph_task_id() != -1)
 
 
+def backward_pass() -> int | None:
+    """The number of the one that is running."""
+    return None if (number := torch._C._current_graph_task_id()) == -1 else number
+
+
 def after_backward(callback: Callable[[], object]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)  # type: ignore[arg-type]
 

@@ -15,6 +15,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from embank.torch._bank import Bank
+from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
 from embank.torch._fsdp import Unit, divisor_of
 from embank.torch._gradient import Rows, Sparse, Stage
@@ -33,14 +34,15 @@ class Trainer:
     """How many steps the optimizers of this process have begun, of whatever kind."""
 
     def __init__(
-        self, optimizer: Any, banks: Sequence[Bank], ranks: Ranks, *, average: bool, in_backward: bool
+        self, optimizer: Any, banks: Sequence[Bank], ranks: Ranks, *, average: bool | None, in_backward: bool
     ) -> None:
         self.optimizer, self.ranks, self.average, self.in_backward = (
             ref(optimizer),
             ranks,
-            average,
+            average is not False,
             in_backward,
         )
+        self._is_told = average is not None
         self.has_dense = optimizer.dense is not None
         self.membership: Membership | None = None
         self.exchange: Exchange | None = None
@@ -64,6 +66,14 @@ class Trainer:
     def divisor(self) -> float:
         """What the sum of the ranks' parts is divided by."""
         return divisor_of(self.fsdp_units, self.ranks.size) if self.average else 1
+
+    def check_hook(self, bank: Bank) -> None:
+        if not self._is_told and self.ranks.size > 1 and bank.reducer and (hook := bank.reducer.own_hook()):
+            raise WeightError(
+                f"DDP's communication hook {hook} never sees the gradient of the rows of {bank.names}. Give "
+                "embank.torch.Optimizer average=True if that hook averages the ranks' gradients, or "
+                "average=False if it sums them."
+            )
 
     def other_parts(self, bank: Bank) -> str | None:
         if self.ranks.size > 1:
@@ -122,6 +132,7 @@ def note_gradient(bank: Bank) -> None:
     """Hears that a backward pass is about to hand autograd a gradient for the bank."""
     if bank.trainer and bank.trainer.has_stepped:
         bank.trainer.drop_used_gradients()
+    bank.latest_pass = torch._C._current_graph_task_id()
     if type(earlier := bank.weight().grad) is Rows:
         earlier.source.check_origin(will_change=True)
     if type(earlier) is not Rows or not len(earlier.source.values):

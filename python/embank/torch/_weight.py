@@ -158,6 +158,8 @@ class Weight(Hollow):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:
         """``.grad`` is always ``Rows``, so that whatever is done to it comes to the dispatcher."""
+        if self.source.bank.weight() is self and self.grad is not None and self.grad is not value:
+            self.source.bank.before_gradient_changes(getattr(self.grad, "source", None))
         if isinstance(value, Tensor) and value.shape == self.shape:
             bank = value.source.bank if type(value) is Rows else self.source.bank
             if bank is not self.source.bank and getattr(bank.weight(), "grad", None) is value:

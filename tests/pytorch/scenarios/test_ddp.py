@@ -9,6 +9,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed._composable import replicate
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook, fp16_compress_wrapper
 from torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook import PowerSGDState, powerSGD_hook
 from torch.distributed.algorithms.join import Join
 from torch.distributed.optim import ZeroRedundancyOptimizer
@@ -29,7 +30,7 @@ from scenarios.actions import (
     train_with,
     train_with_an_overflow,
 )
-from scenarios.outcomes import differs, each_of, needs_rows_in_the_state_dict, needs_small_tables, refused
+from scenarios.outcomes import each_of, needs_rows_in_the_state_dict, needs_small_tables, refused
 from scenarios.run import LR, Model, only_tables
 
 pytestmark = pytest.mark.several_ranks
@@ -175,12 +176,65 @@ def test_a_penalty_over_parameters(run):
     run.step()
 
 
-@each_of("average", [False, True], {True: differs})
-def test_a_communication_hook_that_sums(run, average):
-    def add_up(_state, bucket):
-        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(lambda it: it.value()[0])
+def add_up(_state, bucket):
+    return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(lambda it: it.value()[0])
 
-    run.start(wrap=DDP, average=average).call.register_comm_hook(None, add_up)
+
+@each_of("average", [False, None], {None: refused})
+@each_of("is_wrapped", [False, True])
+def test_a_communication_hook_that_sums(run, average, is_wrapped):
+    run.tolerance = 5e-3 if is_wrapped else run.tolerance
+    run.start(
+        lambda all: torch.optim.SGD(run.without_tables(all), LR), "dense first", wrap=DDP, average=average
+    )
+    run.call.register_comm_hook(None, fp16_compress_wrapper(add_up) if is_wrapped else add_up)
+    run.train()
+
+
+def test_accumulate_under_a_hook_that_sums(run):
+    run.start(wrap=DDP, average=False).call.register_comm_hook(None, add_up)
+    run.train(lambda run: run.loss().backward(), steps=2)
+
+
+def test_a_hook_of_ones_own_that_averages(run):
+    run.start(wrap=DDP, average=True).call.register_comm_hook(
+        None, lambda _, bucket: allreduce_hook(None, bucket)
+    )
+    run.train()
+
+
+def test_pytorchs_wrapper_around_its_own_hook(run):
+    run.tolerance = 2e-3
+    run.start(wrap=DDP).call.register_comm_hook(None, fp16_compress_wrapper(allreduce_hook))
+    run.train()
+
+
+@refused
+@each_of("action", ["halve", "assign .grad", "zero_grad"])
+@each_of("place", ["a callback", "a later callback", "another parameter's hook"])
+def test_change_the_gradients_before_ddp_has_finished(run, action, place):
+    def act(*_):
+        ACTIONS[action](run)
+
+    def queue(*_):
+        torch.autograd.Variable._execution_engine.queue_callback(act)
+
+    model = Model()
+    model.first = nn.Parameter(torch.ones(()))  # It is used first, so its gradient comes last.
+    model.register_forward_pre_hook(lambda it, _: setattr(it, "zero", it.first * 0))
+    model.register_forward_hook(lambda it, _, output: output + it.zero)
+    loss = run.start(wrap=DDP, model=model).loss()
+    if place == "another parameter's hook":
+        model.first.register_post_accumulate_grad_hook(act)
+    else:
+        (loss if place == "a callback" else model.top.bias).register_hook(queue)
+    loss.backward()
+    run.step()
+
+
+def test_change_each_gradient_in_its_own_hook(run):
+    for parameter in run.start(wrap=DDP).model.parameters():
+        parameter.register_post_accumulate_grad_hook(lambda it: (it.grad.mul_(0.5), None)[1])
     run.train()
 
 
@@ -210,27 +264,46 @@ def test_ddp_from_before_revert(run):
     run.loss().backward()
 
 
-@each_of("first_pass", ["under no_sync", "synchronised"], {"synchronised": differs})
-def test_accumulate_under_join(run, first_pass):
+def join(run, *more):
+    return Join([run.call, *[run.sparse] * run.is_converted, *more])
+
+
+@each_of("passes", ["no_sync, sync", "sync, sync, sync", "sync, no_sync, sync", "sync, users alone"])
+def test_accumulate_under_join(run, passes):
     """DDP averages an earlier pass's gradient again with the zeros of the ranks that have run out."""
-    run.start(wrap=DDP)
-    with Join([run.call, run.sparse] if run.is_converted else [run.call]):
-        for _ in range(1 + (run.rank == 0)):
-            run.dense.zero_grad()
-            with run.call.no_sync() if first_pass == "under no_sync" else nullcontext():
-                run.loss().backward()
-            run.loss().backward()
+    with join(run.start(wrap=partial(DDP, find_unused_parameters="alone" in passes))):
+        for _ in range(1 + 2 * (run.rank == 0)):
+            run.dense.zero_grad(set_to_none=False)
+            for kind in passes.split(", "):
+                with run.call.no_sync() if kind == "no_sync" else nullcontext():
+                    run.loss(tables=1 if kind == "users alone" else 2).backward()
             run.step()
 
 
-@each_of("reference", ["SGD", "ZeRO"], {"ZeRO": differs})
-def test_zero_redundancy_optimizer_under_join(run, reference):
+def test_a_rank_runs_out_between_two_synchronised_passes(run):
+    """It takes its part of the rows' gradient with it. The first rank raises, and then leaves the Join."""
+    with join(run.start(wrap=DDP)):
+        run.loss().backward()
+        if run.rank == 0 and run.is_converted:
+            loss = run.loss()
+            with pytest.raises(WeightError, match="no_sync"):
+                loss.backward(retain_graph=True)
+            run.model.zero_grad()
+            loss.backward()
+
+
+@each_of("parameters", ["all", "dense"], {"all": refused})
+def test_zero_redundancy_optimizer_under_join(run, parameters):
     """In PyTorch the shard of a rank that has run out misses the others' gradients. The rows get them."""
     zero = partial(ZeroRedundancyOptimizer, optimizer_class=torch.optim.SGD, lr=LR)
-    has_zero = run.is_converted or reference == "ZeRO"
-    run.start(zero if has_zero else None, wrap=DDP, model=only_tables())
-    with Join([it for it in (run.call, run.sparse, has_zero and run.dense) if it]):
-        run.train(steps=3 + 2 * (run.rank > 0))
+    run.start(wrap=DDP, order=None).optimize(lambda all: zero(all if parameters == "all" else all[2:]))
+    if parameters == "dense" and not run.is_converted:
+        run.optimizers.append(torch.optim.SGD(list(run.model.parameters())[:2], LR))
+    with join(run, run.dense):
+        for _ in range(3 + 2 * (run.rank == 0)):
+            run.model.zero_grad()
+            run.loss().backward()
+            run.step()
 
 
 # Overflows and NaN.

@@ -65,6 +65,60 @@ def test_dense_parameters_and_no_zero_grad_for_the_rows(run):
     run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), "dense first").train()
 
 
+def apart_from_the_tables(run):
+    return lambda all: torch.optim.SGD(run.without_tables(all), LR)
+
+
+@each_of("order", ORDERS)
+def test_two_steps_on_one_gradient_that_no_dense_optimizer_holds(run, order):
+    run.start(apart_from_the_tables(run), order).train(lambda run: run.step())
+
+
+@each_of("way", ["nothing", "zero_grad", "a clone"], {"nothing": refused})
+def test_two_steps_of_a_model_of_only_tables(run, way):
+    run.start(model=only_tables(), order=None)
+    parameters = list(run.model.parameters())
+    run.sparse = embank.torch.Optimizer(run.model) if run.is_converted else None
+    optimizer = run.sparse or torch.optim.SGD(parameters, LR)
+    run.loss().backward()
+    optimizer.step()
+    run.all_is_well()
+    for it in parameters if way != "nothing" else ():
+        it.grad = it.grad.clone() if way == "a clone" else None
+    optimizer.step()
+
+
+@each_of("order", ORDERS)
+@each_of("set_to_none", [False, True])
+def test_a_step_without_a_pass_after_only_the_dense_optimizer_was_cleared(run, order, set_to_none):
+    run.start(apart_from_the_tables(run), order).train()
+    run.dense.zero_grad(set_to_none)
+    run.step()
+
+
+@each_of("cleared", ["model", "dense"])
+@each_of("set_to_none", [False, True])
+def test_zero_grad_between_the_dense_step_and_the_rows(run, cleared, set_to_none):
+    """The optimizer that holds the tables has stepped, so in PyTorch they have moved by then."""
+    run.start(order="dense first", rule="adagrad")
+    for _ in range(3):
+        run.loss().backward()
+        run.dense.step()
+        getattr(run, cleared).zero_grad(set_to_none)
+        if run.is_converted:
+            run.sparse.step()
+
+
+@refused
+def test_zero_grad_in_place_of_the_rows_step(run):
+    run.start(order="dense first", rule="adagrad").loss().backward()
+    run.dense.step()
+    run.all_is_well()
+    run.model.zero_grad()
+    run.loss().backward()
+    run.step()
+
+
 def test_a_closure(run):
     def closure():
         run.dense.zero_grad()
