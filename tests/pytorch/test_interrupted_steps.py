@@ -21,7 +21,8 @@ def test_a_step_that_is_repeated_pushes_its_gradients_once_wherever_a_handler_ra
             sum(-module(torch.tensor([place])).sum() for module in model).backward()
             with suppress(Alarm), handler_at(place, raise_alarm) as calls:
                 optimizer.step()
-            optimizer.step()
+            if calls:
+                optimizer.step()
             optimizer.zero_grad()
             if not calls:
                 break
