@@ -1,4 +1,4 @@
-"""A server that is only half broken is relieved, and a drain does not copy through the server that it empties."""
+"""A half-broken server is relieved, and a drain does not copy through the server that it empties."""
 
 import csv
 import os
@@ -15,7 +15,7 @@ ROOT = Path(__file__).parents[2]
 
 
 def run_case(folder, *args):
-    """Runs the benchmark's rig at a small size. That checks every update, and its verdict on speed is left out."""
+    """Runs the benchmark at a small size. It saves figures only if every update was applied once."""
     command = [sys.executable, ROOT / "benchmarks", "ailing", "--servers", 4, "--server-mb", 20, "--hosts", 2]
     command += ["--ids", 2000, *args]
     done = subprocess.run(list(map(str, command)), env=os.environ | {"BENCH_RESULTS": str(folder)})
