@@ -179,3 +179,36 @@ def test_etcd_that_demands_a_client_certificate(tmp_path: Path) -> None:
         flags = ["--etcd-ca", str(ca), "--etcd-cert", str(certificate), "--etcd-key", str(key)]
         with Cluster(tmp_path, etcd=etcd, coordinator_flags=flags) as cluster, Load(cluster.address):
             pass
+
+
+def test_a_large_map_is_stored_as_changes_and_outlives_its_coordinators_and_its_store(tmp_path: Path) -> None:
+    names = [f"{number:x>128}" for number in range(400)]
+    with Etcd(tmp_path / "etcd") as etcd, Cluster(tmp_path, etcd=etcd, coordinators=2) as cluster:
+
+        def assert_whole() -> None:
+            for address in cluster.address.split(","):
+                with embank.connect(address) as client:
+                    assert [table["name"] for table in client.status()["tables"]] == names
+                    table = client.table(names[-1])
+                    table.update([7], [[1.0]])
+                    table.flush()
+
+        with embank.connect(cluster.address) as client:
+            for name in names:
+                client.table(name, dim=1)
+        assert len(etcd.get("/embank/map")) < len(etcd.get("/embank/map-base")) / 4
+        assert_whole()
+        for node in [*cluster.coordinators, cluster.servers[0]]:
+            node.kill()
+        for node in [*cluster.coordinators, cluster.servers[0]]:
+            node.start()
+        cluster.wait_until_redundant()
+        assert_whole()
+
+        etcd.ctl("del", "--prefix", "/embank/")
+        cluster.run("rewrite-map")
+        names.append("one-more")
+        with embank.connect(cluster.address) as client:
+            client.table(names[-1], dim=1)
+        wait_until(lambda: not cluster.status()["warnings"], "both coordinators have the map")
+        assert_whole()

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use embank_placement::{ClusterMap, CoordinatorId, HeartbeatAck, Incarnation, Mark, Report};
+use embank_placement::{ClusterMap, CoordinatorId, HeartbeatAck, Incarnation, MapChange, Mark, Report};
 use embank_rows::ShardId;
 use embank_wire::status::{ExpiryLag, Usage};
 use embank_wire::{ClusterId, RoundTimes, ServerId};
@@ -64,10 +64,12 @@ pub(crate) enum CoordinatorMessage {
     Refused(String),
     /// Answers a heartbeat.
     HeartbeatAck(HeartbeatAck),
-    /// Sent after joining, and at every change.
+    /// Sent after joining.
     Map(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
     /// Sent after each [`Purpose::Probe`], with why it failed if it did.
     Dialled { by: CoordinatorId, failure: Option<String> },
+    /// Stands for a [`Self::Map`], by what it changes in the last one on this link.
+    MapChange(#[serde(deserialize_with = "embank_wire::strict")] Arc<MapChange>),
 }
 
 /// The first message on a link that another node has opened to a server.

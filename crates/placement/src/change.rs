@@ -20,6 +20,8 @@ const MAX_TABLES: usize = 4096;
 const BYTES_PER_SHARD: usize = 128;
 /// And this is for more servers, and the map's other lists.
 const RESERVED_BYTES: usize = 96 << 10;
+/// No table takes more than this beside its name. A catalog that is far from full need not be measured.
+const MAX_SETTINGS_BYTES: usize = 256;
 /// New tables leave this much more, so that those that exist can still be renamed or given other settings.
 const SETTINGS_BYTES: usize = 32 << 10;
 
@@ -43,9 +45,24 @@ pub enum Change {
     AcceptLoss { shard: ShardId },
 }
 
-pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Error> {
-    let changes_tables = matches!(change, Change::OpenTable { .. } | Change::ReplaceCatalog(_));
-    let before = changes_tables.then(|| map.catalog.clone());
+/// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
+pub(crate) fn is_plain_opening(map: &ClusterMap, change: &Change) -> bool {
+    let Change::OpenTable { name, spec, staleness, retention } = change else { return false };
+    map.intents.is_empty()
+        && map.catalog.named(name).is_some_and(|table| {
+            table.spec == *spec
+                && staleness.is_none_or(|it| it == table.staleness)
+                && retention.is_none_or(|it| it == table.retention)
+        })
+}
+
+/// Makes `change` in `map`, which is a copy of `before`.
+pub(crate) fn apply(
+    map: &mut ClusterMap,
+    before: &ClusterMap,
+    monitor: &Monitor,
+    change: &Change,
+) -> Result<(), Error> {
     let made = match change {
         Change::Init { cluster } => return init(map, monitor, *cluster),
         Change::OpenTable { name, spec, staleness, retention } => {
@@ -75,11 +92,20 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
         }
     };
     made?;
-    Ok(before.filter(|before| *before != map.catalog).map_or(Ok(()), |before| check_room(map, &before))?)
+    if matches!(change, Change::OpenTable { .. } | Change::ReplaceCatalog(_)) && map.catalog != before.catalog
+    {
+        check_room(map, &before.catalog)?;
+    }
+    Ok(())
 }
 
 /// Fails if the catalog has grown from `before` into the room that the rest of the map may need.
 fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
+    let rest = stored(&(&map.servers,)).len() + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
+    let at_most: usize = map.catalog.tables.iter().map(|table| table.name.len() + MAX_SETTINGS_BYTES).sum();
+    if at_most + rest + SETTINGS_BYTES <= MAX_MAP_BYTES - TWINS_BYTES {
+        return Ok(());
+    }
     // How many tables are stored in full, what those take, and what all take.
     let measure = |catalog: &Catalog| {
         let mut catalog = catalog.clone();
@@ -89,7 +115,6 @@ fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
     };
     let ((count_before, full_before, all_before), (count, full, all)) =
         (measure(before), measure(&map.catalog));
-    let rest = stored(&(&map.servers,)).len() + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
     let spare = if count > count_before { SETTINGS_BYTES } else { 0 };
     let takes_twins_room = full > full_before && full + rest + spare > MAX_MAP_BYTES - TWINS_BYTES;
     match all > all_before && (takes_twins_room || all + rest > MAX_MAP_BYTES) {
@@ -131,7 +156,8 @@ fn open_table(
             return Ok(());
         }
     } else {
-        if count_names(catalog) >= MAX_TABLES || catalog.last_table >= TableId::MAX {
+        let is_full = catalog.tables.len() >= MAX_TABLES && count_names(catalog) >= MAX_TABLES;
+        if is_full || catalog.last_table >= TableId::MAX {
             return Err(Full::Tables.into());
         }
         catalog.last_table = catalog.last_table.next();
@@ -338,4 +364,37 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     map.cold_starts.retain(|start| start.shard != shard);
     map.begin_history_after_loss();
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::{Init, Optimizer};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_settings_leave_room_to_spare() {
+        let optimizer = Optimizer::Adam {
+            lr: 0.1,
+            beta1: 0.9,
+            beta2: 0.99,
+            eps: 0.1,
+            weight_decay: 0.1,
+            corrects_eps: true,
+            decays_first: true,
+        };
+        let init = Init::Uniform { low: -1.0, high: 1.0, seed: u64::MAX };
+        let table = TableInfo {
+            id: TableId::MAX,
+            name: String::new(),
+            spec: TableSpec { dim: usize::MAX, optimizer, init },
+            staleness: Staleness { read_bound: !0, write_bound: !0, adaptive: true, slack: Some(1.0) },
+            revision: u64::MAX,
+            loading: true,
+            retention: Retention { min_count: Some(!0), ttl: Some(1.0), max_rows: Some(!0) },
+            is_imported: true,
+            starts_with_short_leases: true,
+        };
+        assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
+    }
 }

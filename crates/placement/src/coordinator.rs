@@ -40,6 +40,9 @@ const COMMITTED_TIMEOUTS: u32 = 60;
 /// However long they are, no more than this may pass.
 const MAX_COMMITTED_AGE: Duration = Duration::from_secs(60);
 
+/// A calm cluster's shards are reviewed once in each heartbeat, and at least this often.
+const MAX_CALM_REVIEW_GAP: Duration = Duration::from_millis(100);
+
 /// How many accepted losses the map remembers, for calls that are repeated.
 const MAX_ACCEPTED_LOSSES: usize = 64;
 
@@ -66,6 +69,8 @@ pub struct Coordinator {
     intents: KnownIntents,
     /// When that record is next worth a change of the map by itself.
     committed_due: Time,
+    /// While nothing happens, the shards are not looked at again before this.
+    calm_review_due: Time,
     /// Enough servers have reported, none with a newer map, that ours is taken for the newest.
     is_confirmed: bool,
     /// Since when every server that we hear has found the leader silent.
@@ -90,6 +95,7 @@ impl Coordinator {
             spare_copies: SpareCopies::default(),
             amended_at: now,
             store_reached: now,
+            calm_review_due: now,
             is_confirmed: false,
             unanimous_since: None,
             left: BTreeMap::new(),
@@ -173,7 +179,7 @@ impl Coordinator {
         if self.map.is_blank() && map.cluster != self.map.cluster {
             // Another coordinator was started with other settings for the new cluster.
             *self = Self::new(self.id, self.run, map, now);
-        } else if map == self.map || self.handle_offered(now, map) {
+        } else if Arc::ptr_eq(&map, &self.map) || map == self.map || self.handle_offered(now, map) {
             self.store_reached = now;
         }
     }
@@ -188,6 +194,7 @@ impl Coordinator {
                 self.amended_at = now;
             }
             self.intents.handle_map(now, &map);
+            self.monitor.note_news();
             self.map = map;
         }
         is_newer
@@ -209,6 +216,10 @@ impl Coordinator {
     /// The map that should replace [`Self::map`], if any.
     pub fn decide(&mut self, now: Time) -> Option<ClusterMap> {
         self.tick(now);
+        if self.monitor.is_calm() && now < self.calm_review_due {
+            return None;
+        }
+        self.calm_review_due = now + self.map.settings.heartbeat().min(MAX_CALM_REVIEW_GAP);
         if self.is_behind() {
             return None;
         }
@@ -248,8 +259,11 @@ impl Coordinator {
     /// Any coordinator may make one.
     pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Error> {
         self.tick(now);
+        if change::is_plain_opening(&self.map, change) {
+            return Ok(None);
+        }
         let mut next = ClusterMap::clone(&self.map);
-        change::apply(&mut next, &self.monitor, change)?;
+        change::apply(&mut next, &self.map, &self.monitor, change)?;
         let is_creation = match change {
             Change::Init { .. } => true,
             Change::OpenTable { name, .. } => self.map.catalog.named(name).is_none(),
@@ -577,12 +591,19 @@ impl Coordinator {
         })
     }
 
+    /// Under load every shard has moved on, so recording all with each change would make every change as large as the map.
     fn record_committed(&mut self, now: Time, next: &mut ClusterMap) {
-        if now >= self.committed_due || *next != *self.map {
+        let runs =
+            |map: &ClusterMap| Vec::from_iter(map.servers.values().map(|it| (it.incarnation, it.state)));
+        let records_all = now >= self.committed_due || runs(next) != runs(&self.map);
+        if records_all {
             self.committed_due =
                 now + (next.settings.failure_timeout * COMMITTED_TIMEOUTS).min(MAX_COMMITTED_AGE);
-            next.committed =
-                next.placements().map(|(shard, _)| self.monitor.known_committed(next, shard)).collect();
+        }
+        for (shard, before) in self.map.placements() {
+            if records_all || next.placement(shard) != before {
+                next.committed[shard.0 as usize] = self.monitor.known_committed(next, shard);
+            }
         }
     }
 

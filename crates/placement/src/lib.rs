@@ -21,6 +21,8 @@ mod lateness;
 mod lineage;
 mod lost_epochs;
 mod map;
+mod map_change;
+mod map_pace;
 mod map_relay;
 mod marks;
 mod monitor;
@@ -43,6 +45,8 @@ pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
+pub use map_change::MapChange;
+pub use map_pace::MapPace;
 pub use marks::{Mark, Marks};
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space, Waits};
 pub use reporter::{MapSaves, Reporter};

@@ -509,6 +509,16 @@ impl ClusterMap {
         self.catalog.revision += 1;
     }
 
+    /// Whether servers would find nothing new in this map but tables, if they had the `earlier` one.
+    pub(crate) fn only_adds_tables_to(&self, earlier: &ClusterMap) -> bool {
+        // A caller's every other change counts as an amendment.
+        let rest = |map: &Self| (map.cluster, map.amended, map.leader, map.catalog.history, map.rewritten_by);
+        self.catalog.tables.len() > earlier.catalog.tables.len()
+            && rest(self) == rest(earlier)
+            && self.shards == earlier.shards
+            && self.servers == earlier.servers
+    }
+
     /// Whether the two differ in anything that rows depend on.
     pub(crate) fn changes_shards_or_tables_of(&self, previous: &ClusterMap) -> bool {
         self.shards != previous.shards || self.catalog != previous.catalog

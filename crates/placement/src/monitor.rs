@@ -59,6 +59,8 @@ pub(crate) struct Monitor {
     stood_by: Time,
     /// When most servers were last silent at once.
     suspected: Time,
+    /// When something last happened that may call for a decision.
+    news_at: Time,
     now: Time,
 }
 
@@ -109,6 +111,7 @@ impl Monitor {
             listening_since: now,
             stood_by: now,
             suspected: now,
+            news_at: now,
             now,
         }
     }
@@ -134,6 +137,18 @@ impl Monitor {
 
     pub fn handle_marks(&mut self, marks: &[Mark]) {
         self.marks.add(marks);
+    }
+
+    pub fn note_news(&mut self) {
+        self.news_at = self.now;
+    }
+
+    /// Whether nothing has happened for a failure timeout, and no server's silence is about to count.
+    pub fn is_calm(&self) -> bool {
+        let is_fading = |heard: &LastReport| {
+            (heard.at + self.timeout / 2..heard.at + self.timeout * 2).contains(&self.now)
+        };
+        self.now >= self.news_at + self.timeout && !self.servers.values().any(is_fading)
     }
 
     pub fn stand_by(&mut self) {
@@ -166,6 +181,9 @@ impl Monitor {
             previous.filter(|_| report.disk_full).map_or(self.now, |heard| heard.had_disk_space);
         report.replicas.retain(|replica| replica.shard.0 < map.settings.shards);
         report.replicas.sort_by_key(|replica| replica.shard);
+        if previous.is_none_or(|heard| !self.is_fresh(heard) || report.is_news_since(&heard.report)) {
+            self.note_news();
+        }
         for replica in &report.replicas {
             let known_committed = self.known_committed.entry(replica.shard).or_default();
             *known_committed = replica.committed.max(*known_committed);
@@ -213,6 +231,7 @@ impl Monitor {
     pub fn handle_refused(&mut self, member: Member) {
         if let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) {
             heard.refused.get_or_insert(self.now);
+            self.note_news();
         }
     }
 

@@ -171,6 +171,13 @@ pub struct HeartbeatAck {
 }
 
 impl Report {
+    /// Whether it may call for a decision, if `before` was the last of its run.
+    pub(crate) fn is_news_since(&self, before: &Self) -> bool {
+        let state = |it: &Self| (it.revision, it.silent_leader, it.leaving, it.disk_full, it.hung);
+        state(self) != state(before)
+            || !self.replicas.iter().map(summary).eq(before.replicas.iter().map(summary))
+    }
+
     /// Its replica of `shard`. They must be in order, as the coordinator keeps them.
     pub(crate) fn replica(&self, shard: ShardId) -> Option<&ReplicaReport> {
         Some(&self.replicas[self.replicas.binary_search_by_key(&shard, |replica| replica.shard).ok()?])

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use embank_placement::{
     Change, ClusterMap, ClusterSettings, ColdStart, Contact, Coordinator, CoordinatorId, Culprit,
-    FollowerStatus, Incarnation, MAX_MAP_BYTES, Member, Pair, Position, ReplicaReport, Report, Reporter,
-    RowsHeld, ServerState, Space, Standing, Twin, Waits,
+    FollowerStatus, Incarnation, MAX_MAP_BYTES, MapChange, MapPace, Member, Pair, Position, ReplicaReport,
+    Report, Reporter, RowsHeld, ServerState, Space, Standing, Twin, Waits,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
@@ -38,6 +38,11 @@ struct Cluster {
 
 fn member(server: u32) -> Member {
     Member { server: ServerId(server), incarnation: Incarnation(1) }
+}
+
+fn assert_told_by_its_change(old: &ClusterMap, new: &ClusterMap) {
+    let change = MapChange::between(old, new).unwrap();
+    assert!(change.apply_to(old).as_ref() == Some(new) && change.apply_to(new).is_none());
 }
 
 impl Cluster {
@@ -95,6 +100,7 @@ impl Cluster {
             self.coordinator.handle_dialled(member(*server), !self.unreachable.contains(server));
         }
         if let Some(next) = self.coordinator.decide(self.now) {
+            assert_told_by_its_change(self.map(), &next);
             let pairs = next.shards.iter().zip(&self.map().shards);
             self.learners +=
                 pairs.filter(|(new, old)| new.learner.is_some() && old.learner.is_none()).count();
@@ -159,6 +165,7 @@ impl Cluster {
 
     fn change(&mut self, change: Change) -> Result<bool, String> {
         let next = self.coordinator.change(self.now, &change).map_err(|refusal| refusal.to_string())?;
+        next.iter().for_each(|next| assert_told_by_its_change(self.map(), next));
         Ok(next.map(|next| self.coordinator.handle_stored(self.now, Arc::new(next))).is_some())
     }
 
@@ -1123,4 +1130,53 @@ fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted()
     assert_eq!(coordinator.unheard_pairs(&[]), [primary]);
     assert_eq!(coordinator.shard_without_catalog(revision, &[primary]), None);
     assert_eq!(coordinator.unheard_pairs(&[primary]), []);
+}
+
+fn new_table(number: usize) -> Change {
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    Change::OpenTable { name: format!("t{number}"), spec, staleness: None, retention: None }
+}
+
+#[test]
+fn tables_that_are_made_one_by_one_reach_the_servers_in_few_maps_and_none_waits_long() {
+    for (gap_ms, most_maps) in [(1, 14), (4, 16), (40, 800)] {
+        let mut cluster = Cluster::new(4, 2, 1);
+        let (mut pace, mut now) = (MapPace::new(cluster.coordinator.map().clone()), cluster.now);
+        let (mut made, mut sent) = (Vec::new(), vec![0]);
+        for ms in 0..800 * gap_ms + 300 {
+            now = now + Duration::from_millis(1);
+            let mut map = pace.poll(now);
+            if ms % gap_ms == 0 && made.len() < 800 {
+                cluster.change(new_table(made.len())).unwrap();
+                made.push(now);
+                map = pace.handle_map(now, cluster.coordinator.map().clone()).or(map);
+            }
+            sent.extend(map.map(|map| map.catalog.tables.len()));
+            let oldest_unsent = made.get(sent[sent.len() - 1]);
+            assert!(oldest_unsent.is_none_or(|&at| now - at <= Duration::from_millis(500)));
+        }
+        assert!(sent.last() == Some(&800) && sent.len() - 1 <= most_maps, "{gap_ms} ms apart: {sent:?}");
+    }
+}
+
+#[test]
+fn a_failover_or_a_drop_is_not_held_back_with_new_tables() {
+    let changes: [fn(&mut Cluster); 2] = [
+        |cluster| _ = cluster.change(Change::DropTable { name: "t0".into() }).unwrap(),
+        |cluster| {
+            cluster.servers.remove(&0);
+            cluster.run(2);
+        },
+    ];
+    for change in changes {
+        let mut cluster = Cluster::new(4, 3, 1);
+        let mut pace = MapPace::new(cluster.coordinator.map().clone());
+        for number in 0..3 {
+            cluster.change(new_table(number)).unwrap();
+            assert!(pace.handle_map(cluster.now, cluster.coordinator.map().clone()).is_none());
+        }
+        change(&mut cluster);
+        assert!(pace.handle_map(cluster.now, cluster.coordinator.map().clone()).is_some());
+        assert_eq!(pace.next_wake(), None);
+    }
 }

@@ -12,7 +12,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
 
-use super::register::{Found, Register, Revision};
+use super::register::{Bases, Found, Register, Revision};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -41,14 +41,28 @@ pub(super) struct Unreachable(String, String);
 pub(crate) struct EtcdRegister {
     gateway: Gateway,
     key: String,
+    base_key: String,
     /// Some releases of etcd tell their status only to the root user.
     may_ask_status: bool,
 }
 
 impl EtcdRegister {
     pub(crate) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
-        let key = BASE64_STANDARD.encode(format!("{}/map", config.prefix.trim_end_matches('/')));
-        Ok(EtcdRegister { gateway: Gateway::new(config)?, key, may_ask_status: true })
+        let [key, base_key] = ["map", "map-base"]
+            .map(|name| BASE64_STANDARD.encode(format!("{}/{name}", config.prefix.trim_end_matches('/'))));
+        Ok(EtcdRegister { gateway: Gateway::new(config)?, key, base_key, may_ask_status: true })
+    }
+
+    fn put(&mut self, expected: Revision, value: &[u8], base: Option<&[u8]>) -> Result<Option<Revision>> {
+        let put =
+            |key: &str, value| json!({"request_put": {"key": key, "value": BASE64_STANDARD.encode(value)}});
+        let puts = std::iter::once(put(&self.key, value)).chain(base.map(|base| put(&self.base_key, base)));
+        let swap = json!({
+            "compare": [{"key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected}],
+            "success": Vec::from_iter(puts),
+        });
+        let reply = self.gateway.call("kv/txn", &swap)?;
+        Ok((reply["succeeded"] == true).then(|| number(&reply["header"]["revision"])))
     }
 
     #[cfg(feature = "fuzzing")]
@@ -71,12 +85,11 @@ impl Register for EtcdRegister {
     }
 
     fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>> {
-        let swap = json!({
-            "compare": [{"key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected}],
-            "success": [{"request_put": {"key": self.key, "value": BASE64_STANDARD.encode(value)}}],
-        });
-        let reply = self.gateway.call("kv/txn", &swap)?;
-        Ok((reply["succeeded"] == true).then(|| number(&reply["header"]["revision"])))
+        self.put(expected, value, None)
+    }
+
+    fn bases(&mut self) -> Option<&mut dyn Bases> {
+        Some(self)
     }
 
     fn is_full(&mut self) -> bool {
@@ -88,6 +101,17 @@ impl Register for EtcdRegister {
                     false
                 }
             }
+    }
+}
+
+impl Bases for EtcdRegister {
+    fn read_base(&mut self) -> Result<Option<Vec<u8>>> {
+        let reply = self.gateway.call("kv/range", &json!({"key": self.base_key}))?;
+        Ok(reply["kvs"][0]["value"].as_str().map(|value| BASE64_STANDARD.decode(value)).transpose()?)
+    }
+
+    fn swap_with_base(&mut self, expected: Revision, value: &[u8], base: &[u8]) -> Result<Option<Revision>> {
+        self.put(expected, value, Some(base))
     }
 }
 

@@ -1,22 +1,19 @@
-//! The map as the register holds it: its format, and the guard against going back in time.
-//!
-//! ```text
-//! "embank map 2\n" | CRC-32C of the body: u32 | body (protobuf)
-//! ```
+//! The map as the register holds it, and the guard against going back in time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use embank_placement::{ClusterMap, ClusterSettings, MAX_MAP_BYTES, Relation, Twin};
-use embank_wire::{ClusterId, ServerId, frame};
-use serde::{Deserialize, Serialize};
+use anyhow::{Result, bail, ensure};
+use embank_placement::{ClusterMap, ClusterSettings, MAX_MAP_BYTES, Relation};
+use embank_wire::{ClusterId, ServerId};
 
 use super::NewClusterConfig;
 use super::etcd::Unreachable;
+use super::map_format::{Base, Stored, Value};
 use super::register::{Found, Register, Revision};
 
-const MAGIC: &[u8] = b"embank map 2\n";
+/// A smaller map is always stored whole.
+const MIN_BASE_BYTES: usize = 32 << 10;
 /// No register gets this far, so with it no swap succeeds before a read has.
 const UNKNOWN: Revision = i64::MAX as Revision;
 /// A copy is then an eighth of a server's rows, so one fits on a server that is at 80% of its memory.
@@ -25,26 +22,14 @@ const DEFAULT_SERVERS: u32 = 2;
 const MAX_DEFAULT_SHARDS: u32 = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-struct Stored {
-    map: Arc<ClusterMap>,
-    /// The last id given to a new data folder. None is given twice.
-    last_server: ServerId,
-}
-
-/// The same, as it is written.
-#[derive(Serialize, Deserialize)]
-struct Body {
-    /// Its catalog lacks the `twins`.
-    map: ClusterMap,
-    last_server: ServerId,
-    twins: Vec<Twin>,
-}
-
 /// The register, and the last value seen in it.
 pub(crate) struct MapStore {
     register: Box<dyn Register>,
     revision: Revision,
     stored: Stored,
+    /// What that is a change to, if it is, and how much we have written in changes to it.
+    base: Option<Base>,
+    changes_bytes: usize,
 }
 
 impl MapStore {
@@ -52,7 +37,9 @@ impl MapStore {
     pub fn open(mut register: Box<dyn Register>, new_cluster: NewClusterConfig) -> Result<MapStore> {
         loop {
             match load_or_prepare(&mut *register, new_cluster) {
-                Ok(Some((revision, stored))) => return Ok(MapStore { register, revision, stored }),
+                Ok(Some((revision, stored, base))) => {
+                    return Ok(MapStore { register, revision, stored, base, changes_bytes: 0 });
+                }
                 Ok(None) => {}
                 Err(error) if error.is::<Unreachable>() => {
                     tracing::warn!(%error, "waiting for etcd");
@@ -69,15 +56,15 @@ impl MapStore {
 
     /// Reads the register. A map that cannot have come after ours is an error, and is not taken.
     pub fn refresh(&mut self) -> Result<()> {
-        let (revision, stored) = match self.register.read(self.revision)? {
-            Found::Unchanged => return Ok(()),
-            Found::Nothing => bail!("the map has vanished from its store; see `embank help rewrite-map`"),
-            Found::Value(revision, bytes) => (revision, decode(&bytes)?),
+        let (revision, stored, base) = match load(&mut *self.register, self.revision, self.base.as_ref())? {
+            Loaded::Unchanged => return Ok(()),
+            Loaded::Nothing => bail!("the map has vanished from its store; see `embank help rewrite-map`"),
+            Loaded::Map(revision, stored, base) => (revision, stored, base),
         };
         if stored.map != *self.map() {
             self.check_follows(&stored.map)?;
         }
-        (self.revision, self.stored) = (revision, stored);
+        (self.revision, self.stored, self.base) = (revision, stored, base);
         Ok(())
     }
 
@@ -115,8 +102,8 @@ impl MapStore {
     /// Writes over an older map, or into a register that has lost it, what `renumber` makes of ours, given the
     /// revision that was found. Returns whether it wrote.
     pub fn rewrite(&mut self, renumber: impl FnOnce(u64) -> ClusterMap) -> Result<bool> {
-        let (revision, found) = match self.register.read(0)? {
-            Found::Value(revision, bytes) => (revision, Some(decode(&bytes)?)),
+        let (revision, found) = match load(&mut *self.register, 0, None)? {
+            Loaded::Map(revision, stored, _) => (revision, Some(stored)),
             _ => (0, None),
         };
         let is_needed = found.as_ref().is_none_or(|found| {
@@ -128,7 +115,7 @@ impl MapStore {
                 found.map(|found| (found.map.revision, found.last_server)).unwrap_or_default();
             let last_server = last_server.max(self.stored.last_server);
             self.register
-                .swap(revision, &encode(&Stored { map: renumber(found_revision).into(), last_server })?)?;
+                .swap(revision, &Stored { map: renumber(found_revision).into(), last_server }.encode()?)?;
         }
         self.revision = UNKNOWN;
         self.refresh().map(|()| is_needed)
@@ -156,11 +143,33 @@ impl MapStore {
     }
 
     fn swap(&mut self, stored: Stored) -> Result<bool> {
-        match self.register.swap(self.revision, &encode(&stored)?)? {
-            Some(revision) => (self.revision, self.stored) = (revision, stored),
+        let (swapped, base) = self.write(&stored)?;
+        match swapped {
+            Some(revision) => (self.revision, self.stored, self.base) = (revision, stored, base),
             None => return self.refresh().map(|()| false),
         }
         Ok(true)
+    }
+
+    /// Returns the swap's outcome, and the base that it leaves if it was made.
+    fn write(&mut self, stored: &Stored) -> Result<(Option<Revision>, Option<Base>)> {
+        // Each change has all since its base, so a new base pays once they have together taken as much.
+        if let Some(base) = &self.base
+            && let Some(change) = stored.encode_against(base)
+            && self.changes_bytes + change.len() < base.bytes
+            && base.bytes + change.len() <= MAX_MAP_BYTES
+        {
+            self.changes_bytes += change.len();
+            return Ok((self.register.swap(self.revision, &change)?, Some(base.clone())));
+        }
+        let whole = stored.encode()?;
+        let Some(bases) = self.register.bases().filter(|_| whole.len() >= MIN_BASE_BYTES) else {
+            return Ok((self.register.swap(self.revision, &whole)?, None));
+        };
+        let base = Base::new(stored.map.clone(), &whole);
+        let change = stored.encode_against(&base).expect("the base is this very map");
+        self.changes_bytes = 0;
+        Ok((bases.swap_with_base(self.revision, &change, &whole)?, Some(base)))
     }
 }
 
@@ -170,15 +179,14 @@ impl MapStore {
 fn load_or_prepare(
     register: &mut dyn Register,
     new_cluster: NewClusterConfig,
-) -> Result<Option<(Revision, Stored)>> {
+) -> Result<Option<(Revision, Stored, Option<Base>)>> {
     let mut replaced = 0;
-    if let Found::Value(revision, bytes) = register.read(0)? {
-        let stored = decode(&bytes)?;
+    if let Loaded::Map(revision, stored, base) = load(register, 0, None)? {
         let has = stored.map.settings;
         let awaits_others = stored.map.is_blank()
             && new_cluster.servers.is_some_and(|servers| servers != has.initial_servers);
         if new_cluster.over(has) == has && !awaits_others {
-            return Ok(Some((revision, stored)));
+            return Ok(Some((revision, stored, base)));
         }
         ensure!(
             stored.map.is_blank(),
@@ -194,7 +202,7 @@ fn load_or_prepare(
     let settings = new_cluster.over(ClusterSettings::new(shards, new_cluster.servers()));
     let id = ClusterId(embank_link::random_range(1..1 << ClusterId::BITS));
     let stored = Stored { map: Arc::new(ClusterMap::new(id, settings)), last_server: ServerId(0) };
-    Ok(register.swap(replaced, &encode(&stored)?)?.map(|revision| (revision, stored)))
+    Ok(register.swap(replaced, &stored.encode()?)?.map(|revision| (revision, stored, None)))
 }
 
 /// The cluster's durability, as its flag spells it.
@@ -218,27 +226,42 @@ impl NewClusterConfig {
     }
 }
 
-fn encode(stored: &Stored) -> Result<Vec<u8>> {
-    let (mut map, mut body) = (ClusterMap::clone(&stored.map), Vec::new());
-    let twins = Twin::take_from(&mut map.catalog);
-    frame::serialize(&Body { map, last_server: stored.last_server, twins }, &mut body);
-    ensure!(
-        body.len() <= MAX_MAP_BYTES,
-        "the map would take {} bytes, over the limit of {MAX_MAP_BYTES}",
-        body.len()
-    );
-    Ok([MAGIC, &frame::checksum(&body).to_le_bytes(), &body].concat())
+/// What the register holds.
+enum Loaded {
+    Unchanged,
+    Nothing,
+    /// With the base that it was a change to, if any.
+    Map(Revision, Stored, Option<Base>),
 }
 
-fn decode(bytes: &[u8]) -> Result<Stored> {
-    let (checksum, body) = (bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
-        .context("what is stored is not a map that this release of embank can read")?;
-    ensure!(frame::checksum(body) == u32::from_le_bytes(*checksum), "the stored map fails its checksum");
-    let Body { mut map, last_server, twins } =
-        frame::deserialize(body).context("the stored map cannot be read")?;
-    Twin::put_back(twins, &mut map.catalog)
-        .context("the stored map has a hidden copy of a table that it lacks")?;
-    Ok(Stored { map: map.into(), last_server })
+/// Reads the register, unless it is still at `known`. The `base` is the last one that was seen.
+fn load(register: &mut dyn Register, known: Revision, base: Option<&Base>) -> Result<Loaded> {
+    let (mut base, mut lacked_base) = (base.cloned(), None);
+    loop {
+        let (revision, change) = match register.read(known)? {
+            Found::Unchanged => return Ok(Loaded::Unchanged),
+            Found::Nothing => return Ok(Loaded::Nothing),
+            Found::Value(revision, bytes) => match Value::decode(&bytes)? {
+                Value::Whole(stored) => return Ok(Loaded::Map(revision, stored, None)),
+                Value::Change(change) => (revision, change),
+            },
+        };
+        let mut stored = base.as_ref().and_then(|base| change.apply_to(base));
+        if stored.is_none() {
+            let bytes = register.bases().map(|it| it.read_base()).transpose()?.flatten();
+            base = bytes.as_deref().map(Base::decode).transpose()?;
+            stored = base.as_ref().and_then(|base| change.apply_to(base));
+        }
+        if let Some(stored) = stored {
+            return Ok(Loaded::Map(revision, stored, base));
+        }
+        // Another coordinator may have replaced both between the two reads.
+        ensure!(
+            lacked_base.replace(revision) != Some(revision),
+            "the stored map is a change to a `map-base` that the store lacks: delete the key `map` as well, and see \
+             `embank help rewrite-map`"
+        );
+    }
 }
 
 #[cfg(test)]
@@ -248,6 +271,7 @@ mod tests {
     use embank_placement::{Incarnation, Member};
     use parking_lot::Mutex;
 
+    use super::super::register::Bases;
     use super::*;
 
     const NEW_CLUSTER: NewClusterConfig =
@@ -271,6 +295,96 @@ mod tests {
             values.push(value.to_vec());
             ensure!(!self.1.pop_front().unwrap_or(false), "the reply was lost");
             Ok(Some(expected + 1))
+        }
+    }
+
+    /// The same with a base, as in etcd, and the bytes of all bases that were written.
+    #[derive(Clone, Default)]
+    struct WithBase(Memory, Arc<Mutex<(Option<Vec<u8>>, usize)>>);
+
+    impl Register for WithBase {
+        fn read(&mut self, known: Revision) -> Result<Found> {
+            self.0.read(known)
+        }
+
+        fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>> {
+            self.0.swap(expected, value)
+        }
+
+        fn bases(&mut self) -> Option<&mut dyn Bases> {
+            Some(self)
+        }
+    }
+
+    impl Bases for WithBase {
+        fn read_base(&mut self) -> Result<Option<Vec<u8>>> {
+            Ok(self.1.lock().0.clone())
+        }
+
+        fn swap_with_base(
+            &mut self,
+            expected: Revision,
+            value: &[u8],
+            base: &[u8],
+        ) -> Result<Option<Revision>> {
+            let swapped = self.0.swap(expected, value);
+            if !matches!(swapped, Ok(None)) {
+                let mut stored = self.1.lock();
+                *stored = (Some(base.to_vec()), stored.1 + base.len());
+            }
+            swapped
+        }
+    }
+
+    fn open_large(register: &WithBase) -> Result<MapStore> {
+        MapStore::open(Box::new(register.clone()), NewClusterConfig { shards: Some(4000), ..NEW_CLUSTER })
+    }
+
+    /// The next map, in which these `shards` have a new pair.
+    fn with_new_pairs(store: &MapStore, shards: std::ops::Range<usize>) -> ClusterMap {
+        let mut map = successor(store);
+        let member = |server| Member { server: ServerId(server), incarnation: Incarnation(u64::MAX / 3) };
+        map.shards[shards].iter_mut().for_each(|placement| placement.form(member(1), Some(member(2))));
+        map
+    }
+
+    #[test]
+    fn small_changes_to_a_large_map_take_little_room_and_every_coordinator_reads_them() {
+        let register = WithBase::default();
+        // Every seventh of its replies is lost.
+        let unlucky = WithBase(
+            Memory(register.0.0.clone(), (0..400).map(|it| it % 7 == 0).collect()),
+            register.1.clone(),
+        );
+        let mut stores = [open_large(&register).unwrap(), open_large(&unlucky).unwrap()];
+        assert!(stores[0].replace(with_new_pairs(&stores[0], 0..4000)).unwrap());
+        for change in 0..400 {
+            let store = &mut stores[change / 50 % 2];
+            store.refresh().unwrap();
+            let next = with_new_pairs(store, change * 4..change * 4 + 4);
+            assert!(store.replace(next.clone()).unwrap_or(true));
+            stores[0].refresh().unwrap();
+            assert!(**stores[0].map() == next);
+        }
+        assert!(open_large(&register).unwrap().map() == stores[0].map());
+        let (whole, bases) = (stores[0].stored.encode().unwrap().len(), register.1.lock().1);
+        let written = bases + register.0.0.lock().iter().map(Vec::len).sum::<usize>();
+        assert!(
+            bases > 2 * whole && written < 400 * whole / 10,
+            "{bases} and {written}, for maps of {whole}"
+        );
+    }
+
+    #[test]
+    fn a_change_whose_base_is_gone_is_refused_with_the_remedy() {
+        let register = WithBase::default();
+        let mut store = open_large(&register).unwrap();
+        assert!(store.replace(with_new_pairs(&store, 0..4000)).unwrap());
+        let older = register.1.lock().0.clone();
+        assert!(store.replace(with_new_pairs(&store, 0..4000)).unwrap());
+        for base in [None, older] {
+            register.1.lock().0 = base;
+            assert!(open_large(&register).err().unwrap().to_string().contains("rewrite-map"));
         }
     }
 
@@ -375,11 +489,11 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_of_a_stored_map_is_noticed() {
-        let bytes = encode(&open(&Memory::default()).stored).unwrap();
+        let bytes = open(&Memory::default()).stored.encode().unwrap();
         for bit in 0..bytes.len() * 8 {
             let mut damaged = bytes.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert!(decode(&damaged).is_err(), "bit {bit}");
+            assert!(Value::decode(&damaged).is_err(), "bit {bit}");
         }
     }
 }

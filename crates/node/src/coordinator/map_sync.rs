@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_placement::{Change, ClusterMap, Decision};
+use embank_placement::{Change, ClusterMap, Decision, MapPace};
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
 use embank_wire::{Cause, Error, Routes, ServerId, Time};
@@ -102,6 +102,7 @@ impl Jobs {
 pub(super) struct MapSync {
     coordinator: Arc<Coordinator>,
     store: MapStore,
+    pace: MapPace,
     /// When a write was last made only to see whether it succeeds.
     last_trial: Option<Instant>,
     last_room_check: Instant,
@@ -109,16 +110,18 @@ pub(super) struct MapSync {
 
 pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Receiver<Job>) -> Result<()> {
     std::thread::Builder::new().name("map-sync".into()).spawn(|| {
-        MapSync { coordinator, store, last_trial: None, last_room_check: Instant::now() }.run(queue)
+        let pace = MapPace::new(store.map().clone());
+        MapSync { coordinator, store, pace, last_trial: None, last_room_check: Instant::now() }.run(queue)
     })?;
     Ok(())
 }
 
 impl MapSync {
     fn run(mut self, queue: Receiver<Job>) {
-        let mut last_read = Instant::now();
+        let (mut last_read, mut next_decision) = (Instant::now(), host::now());
         loop {
-            let first = queue.recv_timeout(DECISION_INTERVAL).into_iter();
+            let wake = self.pace.next_wake().map_or(next_decision, |due| due.min(next_decision));
+            let first = queue.recv_timeout(wake - host::now()).into_iter();
             let jobs: Vec<Job> = first.chain(queue.try_iter()).take(MAX_JOBS).collect();
             // A caller may have just made a change through another coordinator, so its job needs a read
             // that began after it came. One serves all the workers of a job that start together.
@@ -129,7 +132,13 @@ impl MapSync {
             for job in jobs {
                 job(&mut self);
             }
-            let _ = self.if_usable().and_then(Self::decide);
+            if let Some(map) = self.pace.poll(host::now()) {
+                self.coordinator.for_servers.newest.send_replace(map);
+            }
+            if host::now() >= next_decision {
+                let _ = self.if_usable().and_then(Self::decide);
+                next_decision = host::now() + DECISION_INTERVAL;
+            }
         }
     }
 
@@ -254,13 +263,16 @@ impl MapSync {
         result.map_err(Error::unavailable)
     }
 
-    fn publish(&self) {
+    fn publish(&mut self) {
         let (map, before) = (self.store.map(), self.coordinator.map());
         self.coordinator.placement.lock().handle_stored(host::now(), map.clone());
         if (map.cluster, map.version()) == (before.cluster, before.version()) {
             return;
         }
-        self.coordinator.map.send_replace(map.clone());
+        *self.coordinator.map.lock() = map.clone();
+        if let Some(map) = self.pace.handle_map(host::now(), map.clone()) {
+            self.coordinator.for_servers.newest.send_replace(map);
+        }
         let routes = map.routes();
         self.coordinator.routes.send_if_modified(|old| {
             let is_news = Routes { revision: routes.revision, ..Routes::clone(old) } != routes;

@@ -7,6 +7,8 @@ mod callers;
 mod dialling;
 pub(crate) mod etcd;
 mod expiry_hosts;
+mod map_feed;
+mod map_format;
 pub(crate) mod map_store;
 mod map_sync;
 mod neighbours;
@@ -30,6 +32,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::{oneshot, watch};
 
 pub use self::etcd::EtcdConfig;
+use self::map_feed::MapFeed;
 use self::map_store::MapStore;
 use self::map_sync::Jobs;
 use self::register::{FileRegister, Register};
@@ -80,7 +83,9 @@ pub struct NewClusterConfig {
 struct Coordinator {
     id: CoordinatorId,
     placement: Mutex<embank_placement::Coordinator>,
-    map: watch::Sender<Arc<ClusterMap>>,
+    map: Mutex<Arc<ClusterMap>>,
+    /// It may lack the newest tables for a moment.
+    for_servers: MapFeed,
     /// Changes less often than the map, and goes to many more.
     routes: watch::Sender<Arc<Routes>>,
     jobs: Jobs,
@@ -138,7 +143,8 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         id,
         placement: Mutex::new(embank_placement::Coordinator::new(id, run, map.clone(), host::now())),
         routes: watch::Sender::new(Arc::new(map.routes())),
-        map: watch::Sender::new(map.clone()),
+        map: Mutex::new(map.clone()),
+        for_servers: MapFeed::new(map.clone()),
         jobs,
         trouble: Mutex::default(),
         write_trouble: Mutex::default(),
@@ -203,7 +209,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
 
 impl Coordinator {
     fn map(&self) -> Arc<ClusterMap> {
-        self.map.borrow().clone()
+        self.map.lock().clone()
     }
 
     /// Whether the map was read from the register a moment ago.

@@ -28,10 +28,24 @@ pub(crate) trait Register: Send {
     /// After an error the swap may or may not have happened, or may yet.
     fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>>;
 
+    /// Its place for a base, if it keeps old values and so is better given small ones.
+    fn bases(&mut self) -> Option<&mut dyn Bases> {
+        None
+    }
+
     /// Whether it is known to refuse writes for lack of room, although it can be read.
     fn is_full(&mut self) -> bool {
         false
     }
+}
+
+/// A second value beside a register's own, which that may be a change to.
+pub(crate) trait Bases {
+    /// Reads the base, if there is one.
+    fn read_base(&mut self) -> Result<Option<Vec<u8>>>;
+
+    /// As [`Register::swap`], and replaces the base in the same step.
+    fn swap_with_base(&mut self, expected: Revision, value: &[u8], base: &[u8]) -> Result<Option<Revision>>;
 }
 
 /// The register of a cluster with one coordinator: a file in a folder that it has locked.

@@ -130,16 +130,19 @@ async fn exchange_messages(
     member: Member,
     silence_timeout: Duration,
 ) -> Result<Infallible> {
-    let mut maps = coordinator.map.subscribe();
+    let mut maps = coordinator.for_servers.newest.subscribe();
     maps.mark_changed();
-    let (mut heard, mut asked_for_map) = (Instant::now(), None);
+    let (mut heard, mut asked_for_map, mut sent_map) = (Instant::now(), None, None);
     let (tell_dialled, mut dialled) = mpsc::channel(1);
     // Taken by the first report, which has the address.
     let mut tell_dialled = Some(tell_dialled);
     loop {
         let message = tokio::select! {
             biased;
-            _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
+            _ = maps.changed() => {
+                let map = maps.borrow_and_update().clone();
+                coordinator.for_servers.message(&mut sent_map, map)
+            }
             Some(failure) = dialled.recv() => note_dialled(coordinator, member, failure),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
                 let (report, usage, round_times, mut expiry_lags) = match received?? {

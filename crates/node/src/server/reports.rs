@@ -281,7 +281,7 @@ async fn exchange_messages(
         }
     };
     let mut silence_timeout = ClusterSettings::new(0, 0).failure_timeout * SILENCE_TIMEOUTS;
-    let mut heard = Instant::now();
+    let (mut heard, mut last_map) = (Instant::now(), None::<Arc<ClusterMap>>);
     heartbeats.mark_changed();
     loop {
         tokio::select! {
@@ -293,7 +293,9 @@ async fn exchange_messages(
             }
             message = timeout_at(heard + silence_timeout, link.receiver.receive()) => {
                 let message = message.map_err(|_| anyhow!("it has fallen silent"))??;
+                let message = whole(message, last_map.as_deref())?;
                 if let CoordinatorMessage::Map(map) = &message {
+                    last_map = Some(map.clone());
                     silence_timeout = map.settings.failure_timeout * SILENCE_TIMEOUTS;
                     let is_news = |ours: &Arc<_>| matches!(map.relation_to(ours), Relation::Older | Relation::Conflicting);
                     if let Some(ours) = newest().filter(is_news) {
@@ -305,6 +307,15 @@ async fn exchange_messages(
             }
         }
     }
+}
+
+/// Puts the new map in the place of a change to the `last` one on a link.
+fn whole(message: CoordinatorMessage, last: Option<&ClusterMap>) -> Result<CoordinatorMessage> {
+    let CoordinatorMessage::MapChange(change) = message else { return Ok(message) };
+    let map = last.and_then(|last| change.apply_to(last));
+    Ok(CoordinatorMessage::Map(
+        map.ok_or_else(|| anyhow!("it sent a change to another map than its last"))?.into(),
+    ))
 }
 
 /// The inner error is a coordinator's reason for refusing this server.
