@@ -241,6 +241,8 @@ class Client:
         # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
         synchronous: bool = True,
         first_step: int = 0,
+        term: int | None = None,
+        host_timeout: float | None = None,
     ) -> Job:
         """Take part in a job: trainers that train the same tables together. See `docs/guide/jobs.md`.
 
@@ -259,6 +261,9 @@ class Client:
             trainers: How many trainers this host has. Hosts may differ in size.
             synchronous: Whether the hosts wait for each other in every step. Otherwise they run freely.
             first_step: The number of the first step. To resume a job, give its `next_step`.
+            term: In a job whose members change, the term in which this host joins. See `Job.regroup`.
+            host_timeout: The seconds after which waiting for a silent or slow host raises `HostMissing`. By
+                default only `timeout` ends that wait. A host whose process has ended is given up after 5 s.
 
         Raises:
             ValueError: The numbers are impossible, or another trainer of this host has declared other ones.
@@ -274,6 +279,8 @@ class Client:
             trainers=trainers,
             synchronous=synchronous,
             first_step=first_step,
+            term=term,
+            host_timeout=host_timeout,
         )
         by_table = {table.name: job for table in job.tables}
         self._restores.catch_up(job.tables)

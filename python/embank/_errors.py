@@ -34,6 +34,16 @@ class Unavailable(Error):
     """The shards that the call was waiting for. Empty if it was waiting for a coordinator."""
 
 
+class HostMissing(Unavailable):
+    """Another host of the job has gone, or has been waited for during the job's `host_timeout`.
+
+    The call has changed nothing. Go on without that host by `Job.regroup`, or close the job.
+    """
+
+    hosts: Sequence[int] = ()
+    """The missing hosts' numbers. Empty if this host had already stopped waiting for the others."""
+
+
 class Refused(Error):
     """The cluster answered, and said no. Trying again is useless until the cause is fixed.
 

@@ -19,6 +19,7 @@ Updates = Sequence[tuple[Table, Ids, ArrayLike]]
 
 # Beyond this, so many hosts' steps come between a lookup and its update that quality suffers.
 _MOST_FREE_RUNNING_HOSTS = 64
+_LONGEST_HOST_TIMEOUT = 10**9
 
 
 class Job:
@@ -35,6 +36,8 @@ class Job:
         trainer: This trainer's number on its host, from 0.
         trainers: How many trainers this host has.
         synchronous: Whether the hosts wait for each other in every step.
+        term: The term that this host is in, or `None` if the job has declared none and never regrouped.
+        host_timeout: For how many seconds a silent host is waited for, or `None` until the client's timeout.
     """
 
     def __init__(
@@ -49,13 +52,17 @@ class Job:
         trainers: int,
         synchronous: bool,
         first_step: int,
+        term: int | None,
+        host_timeout: float | None,
     ) -> None:
         self.name, self.tables, self.synchronous = name, tuple(tables), synchronous
         self.host, self.hosts, self.trainer, self.trainers = host, hosts, trainer, trainers
+        self.term, self.host_timeout = term, host_timeout
+        if host_timeout is not None and not 0.001 <= host_timeout <= _LONGEST_HOST_TIMEOUT:
+            raise ValueError(f"host_timeout must be from 0.001 to {_LONGEST_HOST_TIMEOUT} s; got {host_timeout}")
         if not all(isinstance(table, Table) for table in self.tables):
             raise TypeError("tables must be a list of what `Client.table` returns")
-        if not 0 <= operator.index(first_step) < 2**64:
-            raise ValueError(f"first_step is negative or too large: {first_step}")
+        _check_number("first_step", first_step, bits=64)
         if not synchronous and operator.index(hosts) > _MOST_FREE_RUNNING_HOSTS:
             for table in self.tables:
                 client._harms.warn(
@@ -99,6 +106,7 @@ class Job:
 
         Raises:
             Unavailable: A shard, host or trainer, which it names, did not finish the previous step in time.
+            HostMissing: Another host has gone, or has been waited for during `host_timeout`.
             JobEnded: A trainer of this host has left, or the hosts disagree about the job.
             UpdatesLost: Earlier updates were refused. If the agent is lost, `unknown` counts these too.
         """
@@ -127,11 +135,43 @@ class Job:
         for table in self.tables:
             self._client._harms.check(table.name, table._open())
 
+    def regroup(self, *, term: int, host: int, hosts: int, first_step: int) -> None:
+        """Go on with other hosts, as the launcher has arranged them. Every trainer of this host calls it.
+
+        The host stops waiting for its open step, and flushes: all its gradients count once, including those
+        given to `update` since the last `step`. Its cached rows and announced batches are dropped. The call
+        waits for this host's trainers and for the servers, but for no other host. If it raises, repeat it.
+
+        A host that joins gives the same numbers to `Client.job`. `docs/guide/jobs.md` has an example.
+
+        Args:
+            term: The same for all hosts that now train together, and new for each change.
+            host: This host's number among them, from 0.
+            hosts: How many they are.
+            first_step: The number of their first step.
+
+        Raises:
+            ValueError: The numbers are impossible, the term is not new, or this host's trainers disagree.
+            Unavailable: A shard or a trainer of this host, which it names, did not answer in time.
+            JobEnded: A trainer of this host has left. Close the job, and declare it again in the new term.
+            UpdatesLost: Earlier updates were refused.
+        """
+        self._check_open()
+        _check_number("term", term, bits=64)
+        _check_number("first_step", first_step, bits=64)
+        _check_number("host", host, bits=32)
+        _check_number("hosts", hosts, bits=32)
+        if self._step.entries() and self._native.is_new_term(term, host, hosts, first_step):
+            self._step_alone((), None)
+        self._native.regroup(term, host, hosts, first_step)
+        self.term, self.host, self.hosts = term, host, hosts
+
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.
 
         The other trainers of this host can then take no more steps, nor can the other hosts of a synchronous
-        job. Call `drain` first if the result has to be the same on every run.
+        job. Call `drain` first if the result has to be the same on every run. It waits until the other hosts
+        have taken its last step too, unless one is missing or an exception is ending the `with` block.
 
         Raises:
             UpdatesLost: The flush failed, or gradients were given to `update` since the last `step`.
@@ -166,6 +206,11 @@ class Job:
         elif hasattr(self, "_native"):
             self._native.close()
 
+    def _step_alone(self, updates: Updates, lr: Sequence[float | None] | None) -> None:
+        """Take the term's last step without the other hosts. Only `regroup` or `close` can follow."""
+        self._native.leave_rounds()
+        self.step(updates, lr=lr)
+
     def _add(self, updates: Updates, lr: Sequence[float | None] | None) -> None:
         self._step.add(self._prepare(updates, lr))
 
@@ -190,3 +235,8 @@ class Job:
             self._connection.close_job(self._step, cause)
         finally:
             self._client._forget(self)
+
+
+def _check_number(name: str, value: int, *, bits: int) -> None:
+    if not 0 <= operator.index(value) < 2**bits:
+        raise ValueError(f"{name} is negative or too large: {value}")

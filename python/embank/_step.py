@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import numpy as np
 
@@ -95,7 +96,11 @@ def close_and_report(
     report: UpdatesLost | None = None
     try:
         try:
-            close()
+            try:
+                if cause is not None:
+                    _leave_rounds(steps)
+            finally:
+                close()
         except UpdatesLost as lost:
             report = lost
         if more := _close_steps(steps, unstepped):
@@ -118,6 +123,13 @@ def close_and_report(
         if more := _close_steps(steps, unstepped):
             warn(str(more), RuntimeWarning)
         report = None  # Its traceback holds this frame.
+
+
+def _leave_rounds(steps: Sequence[OpenStep]) -> None:
+    """Have a close wait for no other host or trainer. After an error, those may never come."""
+    for step in list(steps):
+        with suppress(Error):  # The close reports whatever is wrong.
+            step.job.leave_rounds()
 
 
 def _close_steps(steps: Sequence[OpenStep], lost: list[Unstepped]) -> UpdatesLost | None:

@@ -160,6 +160,8 @@ impl Job {
             trainers: sharing.len() as u32,
             is_synchronous: self.training.barrier,
             first_step: embank_wire::Step(0),
+            host_timeout: None,
+            term: None,
         };
         (spec, Rank(worker - sharing.start))
     }

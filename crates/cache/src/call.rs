@@ -9,7 +9,7 @@ use embank_wire::{Claim, Error, History, TableInfo, Time};
 use crate::arena::{BatchRows, Buffer, Values};
 use crate::batch::{Piece, SplitBatch};
 use crate::command::Ticket;
-use crate::config::{Handle, Rank};
+use crate::config::{Handle, Rank, Term};
 
 /// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
 #[derive(Debug)]
@@ -47,6 +47,11 @@ pub enum Call {
     Abandon { table: TableId, successor: Option<Handle> },
     /// Ends the trainer's part in its job, and so the job, and then flushes. No more of its updates are accepted.
     Leave,
+    /// Has the host stop waiting for the job's other hosts, and send its open parts as plain pushes. Each trainer may
+    /// then hand over one more step, and gets no lookup until it has regrouped. [`Call::Leave`] then waits for nobody.
+    LeaveRounds,
+    /// The same, and begins a term once every trainer of the host has asked for it and all is acknowledged.
+    Regroup(Term),
     /// Gives up on all that is unacknowledged, for this reason, and waits until the shards know that the host has gone.
     Stop(Error),
 }
@@ -159,6 +164,8 @@ pub(crate) enum Progress {
     Fetching(Vec<(Ticket, Arc<SplitBatch>)>),
     /// Every shard has to say that it is done.
     Awaiting(Ticket),
+    /// It waits for the next term to begin.
+    Regrouping,
 }
 
 impl PendingCall {

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use embank_rows::{ShardId, TypicalGradient, number};
 use embank_wire::{Claim, Error, Full, Generation, History, Lost, Time};
 
 use crate::arena::{BatchRows, Values};
 use crate::batch::{BatchId, Piece, SplitBatch};
-use crate::config::{Handle, Table};
+use crate::config::{Handle, HostConfig, Table};
 use crate::stats::Stats;
 
 number! {
@@ -67,8 +68,10 @@ pub(crate) enum Order {
     AskWhoIsMissing,
     /// Ends the job once its open round is over, or has had its time. The host is solo from then on.
     Leave,
-    /// Ends the wait that [`Self::Leave`] began.
+    /// The same without waiting.
     LeaveNow,
+    /// Begins a term, after [`Self::LeaveNow`] and a flush. The `tables` are as the host trains them in that.
+    Regroup { config: Arc<HostConfig>, tables: Vec<Arc<Table>> },
     /// Gives up on all that is pending, and reports when the writer is closed.
     Stop { ticket: Ticket, reason: Error },
 }
@@ -120,6 +123,17 @@ impl TableGradients {
     }
 }
 
+/// What a shard has said of an open round.
+#[derive(Clone, Debug)]
+pub(crate) struct Wait {
+    pub step: u64,
+    /// The hosts that it lacks, and those of them whose connections have ended.
+    pub hosts: Vec<u32>,
+    pub gone: Vec<u32>,
+    /// How long it has been open.
+    pub waited: Duration,
+}
+
 #[derive(Debug)]
 pub(crate) enum Report {
     /// The shard can take another step within the write bound.
@@ -146,8 +160,10 @@ pub(crate) enum Report {
     BoundsChanged(Handle, u64),
     /// The shard says that this history is over.
     HistoryOver(History),
-    /// The round of this step waits for these hosts. With `None`, the round that was last said to wait is over.
-    Waiting(Option<(u64, Vec<u32>)>),
+    /// The open round waits for other hosts. With `None`, the round that was last said to wait is over.
+    Waiting(Option<Wait>),
+    /// The shard has a new connection, or none.
+    Link(bool),
     /// The open round has been refused for lack of room, and so waits too.
     Full(Full),
     /// The job cannot go on, for this reason.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_rows::{Format, Init, Invalid, TableSpec, number, require};
+use embank_rows::{Format, Init, Invalid, TableSpec, mix, number, require};
 use embank_wire::{Author, History, JobId, Step, TableInfo};
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,29 @@ pub struct JobSpec {
     pub is_synchronous: bool,
     /// The number of the first step: 0, unless the job resumes.
     pub first_step: Step,
+    /// The number of its term, if the job's members may change. It then has rounds even with one host, since a host
+    /// of an earlier term may still be writing.
+    pub term: Option<u64>,
+    /// How long a round may wait for a host that is silent or slow. With `None`, only a call's timeout ends that wait.
+    pub host_timeout: Option<Duration>,
+}
+
+/// A host's place in a stretch of a job with fixed members, as the job's launcher has given it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are as in `JobSpec`")]
+pub struct Term {
+    /// The same on all of its hosts, and new for each term.
+    pub number: u64,
+    pub host: u32,
+    pub hosts: u32,
+    pub first_step: Step,
+}
+
+impl std::fmt::Display for Term {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { number, host, hosts, first_step } = self;
+        write!(out, "term={number}, host={host}, hosts={hosts}, first_step={first_step}")
+    }
 }
 
 impl JobSpec {
@@ -139,7 +162,24 @@ impl JobSpec {
             "trainer must be from 0 to trainers - 1; got trainer {rank} of {trainers}"
         );
         require!(self.first_step.0 < 1 << 62, "first_step is too large: {}", self.first_step);
+        require!(self.host_timeout != Some(Duration::ZERO), "host_timeout must be above 0");
         Ok(())
+    }
+
+    /// The term that it describes. A job that has declared none is in term 0.
+    pub fn term(&self) -> Term {
+        let &Self { host, hosts, first_step, .. } = self;
+        Term { number: self.term.unwrap_or(0), host, hosts, first_step }
+    }
+
+    /// The same job in its next term, if that is possible.
+    pub fn next(&self, Term { number, host, hosts, first_step }: Term) -> Result<Self, Invalid> {
+        require!(
+            number != self.term().number,
+            "this host has been in term {number} already: each change of members needs a new number"
+        );
+        let next = Self { term: Some(number), host, hosts, first_step, ..self.clone() };
+        next.check(Rank(0)).map(|()| next)
     }
 
     /// What the shards call the job of this name.
@@ -147,8 +187,14 @@ impl JobSpec {
         JobId(Init::default_seed(name))
     }
 
+    /// What the shards call the rounds of this term.
     pub(crate) fn id(&self) -> JobId {
-        Self::id_of(&self.name)
+        let of_name = Self::id_of(&self.name);
+        self.term.filter(|&term| term > 0).map_or(of_name, |term| JobId(mix(of_name.0 ^ mix(term))))
+    }
+
+    fn has_rounds(&self) -> bool {
+        self.hosts > 1 || self.term.is_some()
     }
 }
 
@@ -183,16 +229,16 @@ pub(crate) enum Mode {
 impl HostConfig {
     pub(crate) fn mode(&self) -> Mode {
         match &self.job {
-            Some(job) if job.hosts > 1 && job.is_synchronous => Mode::Synchronous,
-            Some(job) if job.hosts > 1 => Mode::FreeRunning,
+            Some(job) if job.has_rounds() && job.is_synchronous => Mode::Synchronous,
+            Some(job) if job.has_rounds() => Mode::FreeRunning,
             _ => Mode::Solo,
         }
     }
 
     /// Only hosts that add up their gradients share one. Two solo jobs of one name are strangers to each other.
     pub(crate) fn author(&self) -> Author {
-        let job = self.job.as_ref().filter(|job| job.hosts > 1);
-        Author(job.map_or(embank_rows::mix(self.seed), |job| job.id().0).max(1))
+        let job = self.job.as_ref().filter(|job| job.has_rounds());
+        Author(job.map_or(mix(self.seed), |job| JobSpec::id_of(&job.name).0).max(1))
     }
 
     /// What the status calls the host while it holds up a table's expiry.
@@ -257,7 +303,7 @@ impl Table {
                 most_held_steps.min(1 << 15) as u16
             },
             row_bytes: row_bytes(if is_solo { spec.row_floats() } else { spec.dim + 1 }, may_push_whole_rows),
-            noise: embank_rows::mix(Init::default_seed(&info.name) ^ embank_rows::mix(host)),
+            noise: mix(Init::default_seed(&info.name) ^ mix(host)),
             info,
         }
     }

@@ -31,7 +31,7 @@ mod stream;
 pub use arena::{Arena, Buffer};
 pub use call::{Call, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event};
-pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
+pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
 pub use group::Group;
 pub use partition::Partition;
 pub use shard::room::check_dense_step;

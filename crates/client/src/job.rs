@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{HostConfig, JobSpec, check_dense_step};
+use embank_cache::{HostConfig, JobSpec, Term, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -17,11 +17,12 @@ use crate::table::{Table, Update};
 pub struct Job {
     caches: Arc<Caches>,
     session: Arc<dyn Session>,
-    spec: JobSpec,
+    name: String,
     progress: Mutex<Progress>,
 }
 
 struct Progress {
+    spec: JobSpec,
     next_step: Step,
     /// How many empty steps there have been since the last one with gradients, in drains.
     drained: u32,
@@ -33,8 +34,8 @@ impl Job {
         Self {
             caches,
             session,
-            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0, handovers: 0 }),
-            spec,
+            name: spec.name.clone(),
+            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0, handovers: 0, spec }),
         }
     }
 
@@ -44,9 +45,9 @@ impl Job {
         self.session.confirm();
     }
 
-    /// How it was declared.
-    pub fn spec(&self) -> &JobSpec {
-        &self.spec
+    /// How it was declared, or last regrouped.
+    pub fn spec(&self) -> JobSpec {
+        self.progress.lock().spec.clone()
     }
 
     /// The number of the step that this trainer is in. A job that resumes here takes it as its first.
@@ -63,7 +64,7 @@ impl Job {
     /// Fails if the job would be ended by a step with gradients for so many of the first rows of each of its `tables`.
     pub fn check_dense_step(&self, tables: &[(&Table, u64)]) -> Result<()> {
         let (shards, timeout) = (self.caches.shards(), self.caches.timeout());
-        let (cache, job) = (self.caches.config, Some(self.spec.clone()));
+        let (cache, job) = (self.caches.config, Some(self.spec()));
         let config =
             HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
         Ok(check_dense_step(
@@ -88,7 +89,7 @@ impl Job {
             ((session, handle), _) if Arc::ptr_eq(&session, &self.session) => Ok(update.operand(handle)),
             _ => Err(Error::Invalid(format!(
                 "table {:?} is not in the job {:?}",
-                update.table.description.name, self.spec.name
+                update.table.description.name, self.name
             ))),
         });
         let mut operands = operands.collect::<Result<Vec<_>>>()?;
@@ -127,10 +128,28 @@ impl Job {
         call(Operation::Settle).map(drop)
     }
 
+    /// Stops waiting for the other hosts. This trainer may hand over one more step, which is applied without them, and
+    /// must then [regroup](Self::regroup) or close. A close then waits for nobody.
+    pub fn leave_rounds(&self) -> Result<()> {
+        self.session.call(&Operation::LeaveRounds, &mut [], self.caches.timeout()).map(drop)
+    }
+
+    /// Leaves the rounds of the present term, and begins `term` once every trainer of this host has asked for it and all
+    /// their updates are acknowledged. It waits for no other host. If the call fails, it can be repeated.
+    pub fn regroup(&self, term: Term) -> Result<()> {
+        self.session.call(&Operation::Regroup(term), &mut [], self.caches.timeout())?;
+        let mut progress = self.progress.lock();
+        if progress.spec.term() != term {
+            (progress.spec, progress.next_step, progress.drained) =
+                (progress.spec.next(term)?, term.first_step, 0);
+        }
+        Ok(())
+    }
+
     /// Leaves the job, which then takes no more steps on this host, and flushes. Its tables go back to the client's
     /// own cache. Drain first if the last bits matter. If updates are lost, the error counts them.
     pub fn close(&self) -> Result<()> {
-        self.caches.end_job(&self.spec.name, &self.session, self.caches.timeout())
+        self.caches.end_job(&self.name, &self.session, self.caches.timeout())
     }
 }
 

@@ -34,7 +34,7 @@ mod table;
 
 pub use client::Client;
 pub use control::ControlClient;
-pub use embank_cache::{CacheConfig, JobSpec, Rank, Stats};
+pub use embank_cache::{CacheConfig, JobSpec, Rank, Stats, Term};
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
+use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats, Term};
 use embank_rows::{Batch, TableId, Version};
 use embank_wire::activity::Activity;
 use embank_wire::{Claim, Generation, History, TableInfo};
@@ -75,6 +75,8 @@ pub enum Operation {
     Close,
     Claim(Vec<(Handle, Claim)>),
     StepsAllRows(Vec<(Handle, u64)>),
+    LeaveRounds,
+    Regroup(Term),
 }
 
 impl Operation {
@@ -102,6 +104,8 @@ impl Operation {
             Self::Claim(claims) => Call::Claim(claims),
             Self::StepsAllRows(tables) => Call::StepsAllRows(tables),
             Self::Settle => Call::Settle,
+            Self::LeaveRounds => Call::LeaveRounds,
+            Self::Regroup(term) => Call::Regroup(term),
             Self::Abandon { table, successor } => Call::Abandon { table, successor },
             Self::Close => Call::Leave,
             Self::StepsToDrain | Self::Counts(_) => return Ok(None),

@@ -1,5 +1,7 @@
 //! A connection to a cluster.
 
+use std::time::Duration;
+
 use std::ffi::OsString;
 use std::path::PathBuf;
 
@@ -64,6 +66,8 @@ impl Client {
             trainers: field(job, "trainers")?,
             is_synchronous: field(job, "synchronous")?,
             first_step: Step(first_step),
+            term: field(job, "term")?,
+            host_timeout: field::<Option<f64>>(job, "host_timeout")?.map(Duration::from_secs_f64),
         };
         let (client, rank) = (self.0.get()?, Rank(field(job, "trainer")?));
         let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;

@@ -52,6 +52,11 @@ fn to_python(py: Python<'_>, error: Error) -> PyResult<PyErr> {
             attributes.set_item("shards", Vec::from_iter(outage.shards.iter().map(|shard| shard.0)))?;
             "Unavailable"
         }
+        Error::HostMissing(absence) => {
+            attributes.set_item("shards", Vec::from_iter(absence.shards.iter().map(|shard| shard.0)))?;
+            attributes.set_item("hosts", absence.hosts)?;
+            "HostMissing"
+        }
         Error::Refused(cause) => describe(cause, &attributes)?,
         Error::Denied(_) => "Denied",
         Error::HistoryChanged => "HistoryChanged",

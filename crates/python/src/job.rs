@@ -1,5 +1,7 @@
 //! One trainer's part in a declared job.
 
+use embank_client::Term;
+use embank_wire::Step;
 use pyo3::prelude::*;
 
 use crate::errors::{Unforked, detached};
@@ -47,6 +49,28 @@ impl Job {
     fn drain(&self, py: Python<'_>) -> PyResult<()> {
         let job = self.0.get()?;
         detached(py, || job.drain())
+    }
+
+    fn leave_rounds(&self, py: Python<'_>) -> PyResult<()> {
+        let job = self.0.get()?;
+        detached(py, || job.leave_rounds())
+    }
+
+    fn is_new_term(
+        &self,
+        py: Python<'_>,
+        number: u64,
+        host: u32,
+        hosts: u32,
+        first_step: u64,
+    ) -> PyResult<bool> {
+        let (spec, term) = (self.0.get()?.spec(), Term { number, host, hosts, first_step: Step(first_step) });
+        detached(py, || Ok(spec.term() != term && spec.next(term).map(|_| true)?))
+    }
+
+    fn regroup(&self, py: Python<'_>, number: u64, host: u32, hosts: u32, first_step: u64) -> PyResult<()> {
+        let job = self.0.get()?;
+        detached(py, || job.regroup(Term { number, host, hosts, first_step: Step(first_step) }))
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

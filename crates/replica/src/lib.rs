@@ -228,9 +228,9 @@ impl Replica {
     }
 
     /// Forgets the reads and the staged parts that came on a connection that has ended.
-    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+    pub fn handle_disconnect(&mut self, now: Time, connection: ConnectionId) {
         if let Role::Primary(_, service) = &mut self.role {
-            service.disconnect(connection);
+            service.disconnect(connection, now);
         }
     }
 

@@ -111,6 +111,12 @@ impl Shard {
         Some(lasted.saturating_add(Duration::from_millis(self.timeline.now_ms().saturating_sub(logged_ms))))
     }
 
+    /// How many updates hosts still held when their writers were closed, in this history. A host that was only paused
+    /// may have delivered them since.
+    pub fn updates_abandoned(&self) -> u64 {
+        self.writers.updates_abandoned
+    }
+
     /// The open writers.
     pub fn writers(&self) -> impl Iterator<Item = WriterId> {
         self.writers_from(WriterId(0))

@@ -37,6 +37,21 @@ pub enum Error {
     /// The call came after the client or the table was closed.
     #[error("the client or the table is closed")]
     Closed,
+    /// Regroup the job, or close it: another of its hosts has gone, or is too late. Nothing has changed.
+    #[error(transparent)]
+    HostMissing(Absence),
+}
+
+/// Whom a job's step waits for in vain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct Absence {
+    /// The numbers of the missing hosts. Empty if another trainer of this host has already stopped waiting.
+    pub hosts: Vec<u32>,
+    /// The shards whose rounds wait for them.
+    pub shards: Vec<ShardId>,
+    /// The same for a person.
+    pub detail: String,
 }
 
 /// What did not answer.

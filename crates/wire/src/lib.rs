@@ -39,7 +39,7 @@ pub use cluster::{
     Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
-pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
+pub use error::{Absence, Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
 pub use found_values::{FoundValues, ValuesReader};
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};

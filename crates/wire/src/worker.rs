@@ -183,8 +183,9 @@ pub enum ReplyBody {
     /// up to so many `ids`.
     Remembers { ids: u32 },
     /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
-    /// for these `hosts`.
-    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32> },
+    /// for these `hosts`. Some of those may have `gone`: their connections ended a while ago. The round has been open
+    /// on this primary for `waited_ms`.
+    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32>, gone: Vec<u32>, waited_ms: u32 },
     /// For the connection itself, with a [`Refusal::NotPrimary`]: the routes as the server knows them. No coordinator
     /// may be left to tell the worker.
     Routes(Box<Routes>),

@@ -58,6 +58,8 @@ impl Attempt {
             trainers: plan.trainers(worker),
             is_synchronous: plan.training != Training::FreeRunning,
             first_step: Step(plan.first_step),
+            host_timeout: None,
+            term: None,
         };
         let job = match plan.training {
             Training::Undeclared => None,

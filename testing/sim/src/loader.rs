@@ -187,8 +187,14 @@ impl Load {
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &vec![1.0; table.spec.dim], 0);
             TablePush { table: table.id, rows: rows.finish().into_overwrite() }
         });
-        let push =
-            Push { writer, sequence: Sequence(1), tag: None, tables: tables.collect(), author: Author(0) };
+        let push = Push {
+            writer,
+            sequence: Sequence(1),
+            tag: None,
+            tables: tables.collect(),
+            author: Author(0),
+            held: 0,
+        };
         let claims = PerTable::all(Claim::Settled(self.generation));
         RequestBody::Push(push, Attempt { claims, ..Attempt::default() })
     }

@@ -126,7 +126,7 @@ impl SentPush {
                 *block = retried.clone();
             }
         }
-        let Push { tag, tables, author, writer: _, sequence: _ } = &self.push;
+        let Push { tag, tables, author, writer: _, sequence: _, held: _ } = &self.push;
         let is_same =
             (tables, author) == (&retry.tables, &retry.author) && (retry.tag.is_none() || retry.tag == *tag);
         assert!(is_same && self.rows == rows, "a retry changed\nfrom {:?}\nto {retry:?}", self.push);

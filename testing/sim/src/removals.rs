@@ -88,7 +88,8 @@ impl Removals {
                 let gradient = vec![1.0; table.spec.dim];
                 ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
                 let tables = vec![TablePush { table: table.id, rows: rows.finish() }];
-                let push = Push { writer, sequence: applied.next(), tag: None, tables, author: Author(0) };
+                let push =
+                    Push { writer, sequence: applied.next(), tag: None, tables, author: Author(0), held: 0 };
                 RequestBody::Push(push, Attempt::default())
             }
             _ => RequestBody::Open(RequestId(0)),

@@ -35,7 +35,7 @@ impl Rival {
     /// Opens a round on a replica whose clock reads `now`, if it serves, and usually completes it too.
     pub fn take_turn(&mut self, time: Time, now: Time, shard: ShardId, replica: &mut Replica) {
         if time >= self.until {
-            return replica.handle_disconnect(CONNECTION);
+            return replica.handle_disconnect(now, CONNECTION);
         }
         let is_due = self.next_turn.get(&shard).is_none_or(|&at| time >= at);
         let Some(state) = replica.shard().filter(|_| replica.is_serving() && is_due) else { return };
@@ -82,6 +82,6 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         steps_to_drain: 0,
         forecast: None,
     };
-    let push = Push { writer, sequence, tag: Some(tag), tables: Vec::new(), author: Author(0) };
+    let push = Push { writer, sequence, tag: Some(tag), tables: Vec::new(), author: Author(0), held: 0 };
     RequestBody::Push(push, Attempt::default())
 }

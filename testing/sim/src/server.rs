@@ -247,7 +247,7 @@ impl Server {
             Input::Hangup(connection) => {
                 process.ended_connections.insert(connection);
                 for hosted in process.replicas.values_mut() {
-                    hosted.replica.handle_disconnect(connection);
+                    hosted.replica.handle_disconnect(now, connection);
                     hosted.is_ready = true;
                 }
             }

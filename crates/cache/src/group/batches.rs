@@ -69,6 +69,10 @@ impl Batches {
         }
     }
 
+    pub fn begin_term(&mut self, config: &HostConfig) {
+        self.mode = config.mode();
+    }
+
     /// A batch that the partitions do not hold on to.
     pub fn split(&mut self, table: &Table, batch: &Arc<Batch>) -> Arc<SplitBatch> {
         self.last_id = self.last_id.next();

@@ -66,6 +66,11 @@ impl Generations {
         self.replaced.insert(table);
     }
 
+    /// Every claim is from before the term's first step, whatever number that has.
+    pub fn begin_term(&mut self) {
+        self.tables.values_mut().flat_map(|it| &mut it.claims).for_each(|(_, since)| *since = 0);
+    }
+
     pub fn hear(&mut self, table: Handle, generation: Generation) {
         let standing = self.standing(table);
         standing.heard = standing.heard.max(Some(generation));

@@ -3,6 +3,7 @@
 //! A step is accepted only when its shards have said that they are ready for one, and is then taken without
 //! further conditions. That one gate keeps the write bound, and makes a call accept all of its rows or none.
 
+mod absences;
 mod batches;
 mod dates;
 mod fetches;
@@ -10,6 +11,7 @@ mod generations;
 mod planted_bugs;
 mod steps;
 mod tables;
+mod terms;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,12 +22,14 @@ use embank_planted::planted;
 use embank_rows::{Batch, ShardId};
 use embank_wire::{Cause, Claim, Error, Generation, History, Lost, Outage, Result, Time};
 
+use self::absences::Absences;
 use self::batches::Batches;
 use self::dates::Dates;
 use self::fetches::Fetches;
 use self::generations::Generations;
 use self::steps::{Handover, Steps};
 use self::tables::Tables;
+use self::terms::Terms;
 use self::turns::Turns;
 use crate::arena::Arena;
 use crate::batch::SplitBatch;
@@ -39,6 +43,8 @@ pub struct Group {
     config: HostConfig,
     tables: Tables,
     steps: Steps,
+    terms: Terms,
+    absences: Absences,
     /// See [`Call::StepsAllRows`].
     all_rows: BTreeMap<Handle, u64>,
     dates: Dates,
@@ -76,6 +82,8 @@ impl Group {
         Self {
             tables: Tables::default(),
             steps: Steps::new(&config),
+            terms: Terms::new(config.trainers()),
+            absences: Absences::default(),
             all_rows: BTreeMap::new(),
             dates: Dates::default(),
             generations: Generations::new(config.trainers()),
@@ -106,6 +114,19 @@ impl Group {
 
     /// Gives up on a pending call, and says what it was waiting for.
     pub fn cancel(&mut self, mut pending: PendingCall) -> Outage {
+        let shards = self.awaited_shards(&pending);
+        let detail = match pending.progress {
+            Progress::Regrouping => self.terms.describe_wait(),
+            _ => self.steps.describe_wait(pending.rank, &shards),
+        };
+        if let Progress::Fetching(fetches) = &pending.progress {
+            fetches.iter().for_each(|(_, batch)| self.batches.undo_lookup(pending.rank, batch));
+        }
+        self.end(&mut pending);
+        Outage { detail, shards: shards.into_iter().collect() }
+    }
+
+    fn awaited_shards(&self, pending: &PendingCall) -> BTreeSet<ShardId> {
         let mut shards: BTreeSet<_> = match &pending.progress {
             Progress::NotBegun => BTreeSet::new(),
             Progress::Split(ticket, _) | Progress::Asking(ticket) if self.generations.is_asking(*ticket) => {
@@ -119,20 +140,16 @@ impl Group {
             },
             Progress::Fetching(all) => all.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect(),
             Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
+            Progress::Regrouping => {
+                self.terms.flush.map(|it| self.unfinished[&it].clone()).unwrap_or_default()
+            }
         };
         if self.steps.is_waiting(pending.rank) {
             // The trainers that it waits for may be held up themselves.
             let flushed = self.unfinished.values().flatten().copied();
             shards.extend(self.fetches.awaited_shards().chain(flushed).chain(self.steps.open_rounds()));
         }
-        if let Progress::Fetching(fetches) = &pending.progress {
-            fetches.iter().for_each(|(_, batch)| self.batches.undo_lookup(pending.rank, batch));
-        }
-        self.end(&mut pending);
-        Outage {
-            detail: self.steps.describe_wait(pending.rank, &shards),
-            shards: shards.into_iter().collect(),
-        }
+        shards
     }
 
     /// Has the shards say at once whom the host's open round waits for, so that [`Self::cancel`] can name them. Unasked,
@@ -212,7 +229,11 @@ impl Group {
                 self.end_history(Cause::Other(why).into());
             }
             Report::HistoryOver(_) | Report::GoneBack(_) => {}
-            Report::Waiting(round) => self.steps.handle_waiting(shard, round),
+            Report::Waiting(wait) => {
+                self.steps.handle_waiting(shard, wait.as_ref().map(|it| (it.step, it.hosts.clone())));
+                self.absences.handle_waiting(now, shard, wait);
+            }
+            Report::Link(is_connected) => self.absences.handle_link(now, shard, is_connected),
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
         }
@@ -319,8 +340,13 @@ impl Group {
                     self.drop_table(handle);
                 }
             }
+            Call::LeaveRounds => self.leave_rounds(),
+            Call::Regroup(term) => ready!(self.regroup(now, rank, *term, progress))?,
             Call::Leave => {
                 self.handle_departure(now, rank);
+                if self.terms.has_left {
+                    self.end_job(now, format!("trainer {rank} left it"));
+                }
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
@@ -365,6 +391,7 @@ impl Group {
         progress: &mut Progress,
     ) -> Poll<Result<Outcome>> {
         let tables = self.tables.all_for_reading(batches)?;
+        self.check_term(rank, false)?;
         let horizon = self.horizon(began);
         if let Progress::NotBegun = progress {
             let is_waiting = self.steps.is_waiting(rank);
@@ -443,6 +470,7 @@ impl Group {
         };
         self.tables.take_lost(rank, &concerned).map_or(Ok(()), Err)?;
         self.steps.check_open()?;
+        self.check_term(rank, true)?;
         if let Progress::NotBegun = progress {
             let step = self.steps.current(rank);
             let split =
@@ -489,6 +517,7 @@ impl Group {
         self.batches.note_handover(rank, self.steps.current(rank));
         self.dates.accept(*ticket);
         self.steps.hand_over(rank, parts);
+        self.terms.note_handover(rank);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
     }
@@ -533,7 +562,7 @@ impl Group {
 
     /// Takes the step if every trainer has handed it over, and ends the job if one never will.
     fn take_step_if_due(&mut self, now: Time) {
-        if self.steps.is_complete() {
+        if self.steps.is_complete(|rank| self.terms.is_regrouping(rank)) {
             self.take_step(now);
         }
         planted!(Bug::WaitsForDeadTrainer, return);
@@ -659,6 +688,7 @@ impl Group {
                 self.generations.end_call(ticket, &mut self.out);
             }
             Progress::Asking(ticket) => self.generations.end_call(ticket, &mut self.out),
+            Progress::Regrouping => self.end_regroup(pending.rank),
             Progress::Fetching(fetches) => {
                 for (ticket, batch) in fetches {
                     self.fetches.cancel(ticket, &mut self.out);

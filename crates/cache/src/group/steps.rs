@@ -64,6 +64,10 @@ impl Steps {
         }
     }
 
+    pub fn begin_term(&mut self, config: &HostConfig) {
+        (self.host, self.next) = (config.job.as_ref().map(|job| job.host), config.first_step());
+    }
+
     /// The step that a trainer is in: one ahead of the host while it waits for the others.
     pub fn current(&self, rank: Rank) -> u64 {
         self.next + u64::from(self.is_waiting(rank))
@@ -74,8 +78,10 @@ impl Steps {
         self.trainers[rank.0 as usize].handed_over.is_some()
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.trainers.iter().all(|it| it.handed_over.is_some())
+    /// Whether the next step has been handed over by some trainer, and by all that are not excused.
+    pub fn is_complete(&self, is_excused: impl Fn(Rank) -> bool) -> bool {
+        let mut ranks = (0..self.trainers.len() as u32).map(Rank);
+        ranks.all(|rank| self.is_waiting(rank) || is_excused(rank)) && self.has_handovers()
     }
 
     /// Whether just one trainer has yet to hand the next step over.
@@ -224,7 +230,7 @@ impl Steps {
     }
 }
 
-fn name(kind: &str, numbers: BTreeSet<u32>) -> Option<String> {
+pub(super) fn name(kind: &str, numbers: BTreeSet<u32>) -> Option<String> {
     let named = Vec::from_iter(numbers.iter().take(MAX_NAMED).map(u32::to_string)).join(", ");
     match numbers.len() {
         0 => None,

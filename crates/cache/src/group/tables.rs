@@ -86,6 +86,22 @@ impl Tables {
         Ok((handle, Some(table)))
     }
 
+    /// Refuses a job whose rounds would have no room for these tables.
+    pub fn check_room(&self, config: &HostConfig) -> Result<()> {
+        check_room_for_rates(self.all.len(), config)
+    }
+
+    /// Returns the tables as a host trains them that joins the job with this `config`.
+    pub fn begin_term(&mut self, config: &HostConfig) -> Vec<Arc<Table>> {
+        for OpenTable { table, .. } in &mut self.all {
+            let new = Table::new(table.handle, table.info.clone(), table.history, config);
+            // The partitions count on a row's cost staying the same, and none needs more in a later term.
+            *table = Arc::new(Table { row_bytes: table.row_bytes, ..new });
+        }
+        self.steps_to_drain = self.all.iter().map(|it| it.table.longest_lease).max().unwrap_or(0);
+        self.all.iter().map(|it| it.table.clone()).collect()
+    }
+
     pub fn handles(&self) -> Vec<Handle> {
         (0..self.all.len() as u32).map(Handle).collect()
     }
@@ -246,7 +262,8 @@ fn check_room_for_rates(tables: usize, config: &HostConfig) -> Result<()> {
     {
         return Err(Error::Invalid(format!(
             "a synchronous job of {hosts} hosts has room for at most {} tables: let fields share a table, or use fewer hosts",
-            tables - 1
+            MAX_ROUND_ENTRY_BYTES.saturating_sub(2 * hosts * Push::max_empty_bytes(0))
+                / (2 * hosts * (Push::max_empty_bytes(1) - Push::max_empty_bytes(0)))
         )));
     }
     Ok(())

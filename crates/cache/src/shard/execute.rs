@@ -80,6 +80,7 @@ pub(super) fn hold(plan: &mut Plan, state: &mut State) {
             }
             let earlier = (held.mean_rate, held.updates);
             (held.updates, held.due) = (held.updates + row.updates, row.due);
+            state.held_updates += u64::from(row.updates);
             held.occurrences = held.occurrences.saturating_add(row.occurrences);
             if is_solo {
                 let (copy, ()) = values.get_mut(entry.copy);
@@ -121,6 +122,7 @@ pub(super) fn encode(plan: &Plan, rows: &mut &[Row], mut room: Room, state: &mut
             break;
         }
     }
+    push.held = state.held_updates;
     push
 }
 
@@ -200,6 +202,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: Room, push: &mut Outgoing, stat
         date = Some(date.map_or(made, |oldest| oldest.min(made)));
         if entry.held.exists() {
             state.watermark.release(held.date);
+            state.held_updates -= u64::from(held.updates);
         }
         all_updates += u64::from(updates);
         most_steps = most_steps.max(u64::from(held.steps.steps()) + u64::from(row.updates > 0));

@@ -23,6 +23,7 @@ mod reports;
 pub(crate) mod room;
 mod solitude;
 mod state;
+mod terms;
 mod watermark;
 mod writing;
 
@@ -154,6 +155,9 @@ impl ShardCache {
     pub fn handle_link(&mut self, is_connected: bool) {
         planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
         self.state.stream.handle_link(is_connected);
+        if self.state.config.job.is_some() {
+            self.state.reports.add(Report::Link(is_connected));
+        }
         self.wake();
     }
 
@@ -249,6 +253,10 @@ impl ShardCache {
             assert_eq!(dirty.len(), known.dirty_rows, "a table's dirty rows are counted");
         }
         let dirty_rows = self.state.tables.values().map(|known| known.dirty_rows).sum::<usize>();
+        let copies = &self.state.copies;
+        let held =
+            copies.select(|it| it.held.exists()).into_iter().map(|it| copies.held.note(copies[it].held));
+        assert_eq!(self.state.held_updates, held.map(|it| u64::from(it.updates)).sum::<u64>());
         assert_eq!(self.state.watermark.held_rows(), dirty_rows, "the watermark covers every dirty row");
     }
 
@@ -456,6 +464,7 @@ impl ShardCache {
                 asking::ask_for_generations(Some(*ticket), tables, state)
             }
             Order::Adopt(table, generation) => claims::follow(*table, *generation, state),
+            Order::Regroup { config, tables } => self.begin_term(config, tables),
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
             Order::AskWhoIsMissing
             | Order::Leave
@@ -524,39 +533,6 @@ impl ShardCache {
         for question in state.stream.reads.cancel(|_| true) {
             self.reader.handle_answer(question, &[], state.now, state);
         }
-    }
-
-    /// Turns the host solo once its last round has closed, or has had its time. All that it holds goes as plain pushes.
-    fn leave_if_due(&mut self) {
-        // A step that is still queued was complete before the job ended, and belongs in a round.
-        let mut before_leaving = self.orders.iter().take_while(|order| !matches!(***order, Order::Leave));
-        let is_in_round = self.is_in_round() || before_leaving.any(|order| matches!(**order, Order::Step(_)));
-        if self.leaves_at.take_if(|at| !is_in_round || *at <= self.state.now).is_none()
-            || self.state.mode == Mode::Solo
-        {
-            return;
-        }
-        self.finish_step();
-        let state = &mut self.state;
-        let tables = Vec::from_iter(state.tables.keys().copied());
-        let is_abrupt = |table: &Handle| is_in_round || state.tables[table].dirty_rows > 0;
-        for table in Vec::from_iter(tables.iter().copied().filter(is_abrupt)) {
-            state.count_unrepeatable(table);
-        }
-        writing::drop_copies(&tables, state);
-        std::mem::take(&mut self.expected).settle(state);
-        for slot in std::mem::take(&mut self.calendar).into_values().flatten() {
-            state.copies.count_as_kept(slot, false, &mut state.reports);
-            state.copies.unpin(slot);
-        }
-        state.stream.pushes.leave_rounds();
-        state.mode = Mode::Solo;
-        self.reader.batches.join_ahead(&[], state);
-        self.reader.begin_step(state);
-        for question in state.stream.reads.cancel(|question| question.kind != ReadKind::Plain) {
-            self.reader.handle_answer(question, &[], state.now, state);
-        }
-        state.left_after = state.stream.pushes.count();
     }
 
     fn drop_spoiled_copies(&mut self) {

@@ -121,6 +121,12 @@ impl Reader {
         peeks
     }
 
+    /// Forgets the steps of the term that has ended. A lookup that another thread has begun is served in the new one.
+    pub fn begin_term(&mut self, state: &State) {
+        self.upcoming.clear();
+        self.lookups.iter_mut().for_each(|lookup| lookup.step = state.step);
+    }
+
     pub fn has_lookups(&self) -> bool {
         !self.lookups.is_empty()
     }

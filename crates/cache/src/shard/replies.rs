@@ -1,12 +1,14 @@
 //! What a shard's replies mean for the host's cache of it.
 
+use std::time::Duration;
+
 use embank_planted::planted;
 use embank_rows::TableId;
 use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, Rows, TableRows, Time};
 
 use super::state::TableState;
 use super::{ShardCache, claims, writing};
-use crate::command::Report;
+use crate::command::{Report, Wait};
 use crate::config::Mode;
 use crate::stream::{Destination, Question, StreamEvent};
 
@@ -46,9 +48,11 @@ impl ShardCache {
                 }
                 StreamEvent::PartLost(_) | StreamEvent::Agreed(_) | StreamEvent::Full(_) => {}
                 StreamEvent::RoundClosed => claims::close_round(state),
-                StreamEvent::Waiting(hosts) => {
+                StreamEvent::Waiting { hosts, gone, waited_ms } => {
                     self.has_reported_wait = true;
-                    state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
+                    let (step, waited) =
+                        (state.step.saturating_sub(1), Duration::from_millis(waited_ms.into()));
+                    state.reports.add(Report::Waiting(Some(Wait { step, hosts, gone, waited })));
                 }
                 StreamEvent::NotAlone(id) => {
                     self.table(id).into_iter().for_each(|known| known.solitude.fall_behind())

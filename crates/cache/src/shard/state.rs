@@ -24,6 +24,8 @@ pub(super) struct State {
     pub step: u64,
     /// The pushes that a host made before it left its job, of which no entry knows.
     pub left_after: u64,
+    /// How many updates all rows hold.
+    pub held_updates: u64,
     pub now: Time,
     pub watermark: Watermark,
     /// Every table's [`TableState::claim`], as a push names them.
@@ -90,6 +92,7 @@ impl State {
             mode: config.mode(),
             step: config.first_step(),
             left_after: 0,
+            held_updates: 0,
             now: Time::default(),
             watermark: Watermark::default(),
             claims: PerTable::default(),

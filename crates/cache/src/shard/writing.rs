@@ -141,7 +141,8 @@ pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], generation: Generati
         let updates = positions.len() as u64;
         let blocks = vec![Block { handle, push, whole: None, updates, date: None, entries: Vec::new() }];
         let claims = PerTable::all(Claim::Settled(generation));
-        state.stream.pushes.add(Outgoing { tag: None, blocks, claims, last_step: u64::MAX, bytes });
+        let held = state.held_updates;
+        state.stream.pushes.add(Outgoing { tag: None, blocks, claims, last_step: u64::MAX, bytes, held });
         state.tables.entry(handle).and_modify(|known| known.solitude.fall_behind());
     }
 }
@@ -159,6 +160,7 @@ pub(super) fn forget(table: Handle, reason: &Error, state: &mut State) {
             refused += u64::from(held.updates);
         }
     }
+    state.held_updates -= refused;
     state.watermark.set_trained(known.table.info.id, false);
     let_go_of(&slots, state);
     state.copies.values.trim();

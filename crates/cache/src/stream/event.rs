@@ -14,8 +14,12 @@ pub(crate) enum StreamEvent {
     PartLost(Error),
     /// A synchronous round has closed.
     RoundClosed,
-    /// The open round waits for these hosts.
-    Waiting(Vec<u32>),
+    /// The open round waits for these `hosts`, of which some may have `gone`.
+    Waiting {
+        hosts: Vec<u32>,
+        gone: Vec<u32>,
+        waited_ms: u32,
+    },
     /// The open round is sent again under these generations, on which the job's hosts agree.
     Agreed(Vec<(TableId, Claim)>),
     /// Somebody else has changed this table, so its rows go as merged updates.

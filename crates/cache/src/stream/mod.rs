@@ -96,14 +96,14 @@ impl Stream {
             ReplyBody::Acknowledged { writer, applied } => self.pushes.handle_applied(now, writer, applied),
             ReplyBody::Closed { writer, applied } => self.pushes.handle_closed(now, writer, applied),
             ReplyBody::Rows(rows) => self.handle_rows(now, rows),
-            ReplyBody::Waiting { writer, staged, hosts }
+            ReplyBody::Waiting { writer, staged, hosts, gone, waited_ms }
                 if self.pushes.handle_staged(now, writer, staged) =>
             {
                 // A round that waits for this very host may be waiting for a peek that was lost.
                 if !hosts.contains(&host) {
                     self.reads.handle_waiting(now);
                 }
-                self.tell(StreamEvent::Waiting(hosts));
+                self.tell(StreamEvent::Waiting { hosts, gone, waited_ms });
             }
             ReplyBody::Waiting { .. } | ReplyBody::Remembers { .. } | ReplyBody::Routes(_) => {}
             ReplyBody::Refused { subject, refusal } => {

@@ -298,7 +298,7 @@ impl Pushes {
 
     /// The push at this `place` in the queue. The stream signs it.
     fn request(&self, writer: WriterId, place: usize) -> RequestBody {
-        let Outgoing { tag, blocks, claims, .. } = &self.queue.pushes[place];
+        let Outgoing { tag, blocks, claims, held, .. } = &self.queue.pushes[place];
         let sequence = Sequence(self.writer.acknowledged.0 + place as u64 + 1);
         let tables = blocks.iter().map(|block| match &block.whole {
             Some(whole) => TablePush { table: block.push.table, rows: whole.rows.clone() },
@@ -307,7 +307,14 @@ impl Pushes {
         let alone_since =
             blocks.iter().filter_map(|it| Some((it.push.table, it.whole.as_ref()?.alone_since)));
         RequestBody::Push(
-            Push { writer, sequence, tag: tag.clone(), tables: tables.collect(), author: Author::default() },
+            Push {
+                writer,
+                sequence,
+                tag: tag.clone(),
+                tables: tables.collect(),
+                author: Author::default(),
+                held: *held,
+            },
             Attempt {
                 claims: claims.clone(),
                 alone_since: alone_since.collect(),

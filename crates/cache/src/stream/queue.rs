@@ -20,6 +20,8 @@ pub(crate) struct Outgoing {
     pub last_step: u64,
     /// The memory that it holds on to.
     pub bytes: usize,
+    /// See [`embank_wire::Push::held`].
+    pub held: u64,
 }
 
 /// One table's rows in a push, and what the cache has to know once their fate is.

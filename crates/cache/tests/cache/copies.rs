@@ -218,6 +218,8 @@ fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_wr
             trainers: 1,
             is_synchronous: true,
             first_step: Step(0),
+            host_timeout: None,
+            term: None,
         };
         rig.add_worker(uncached(), Some(job));
         rig.add_worker(uncached(), None);

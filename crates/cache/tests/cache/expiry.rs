@@ -220,6 +220,8 @@ fn waiting_for_another_trainer(ttl: f64) -> Delayed {
         trainers: 2,
         is_synchronous: true,
         first_step: Step(0),
+        host_timeout: None,
+        term: None,
     };
     let mut rig = Rig::as_host_of(job, fixed(1000, 1), CacheConfig::default());
     rig.set_ttl(Some(ttl));

@@ -167,6 +167,8 @@ fn a_shared_cache_begins_with_its_last_trainer_and_goes_on_only_once_all_have_re
         trainers: 2,
         is_synchronous: true,
         first_step: Step(0),
+        host_timeout: None,
+        term: None,
     };
     let mut rig = Rig::as_host_of(job, fixed(1000, 64), uncached());
     let step = |rig: &mut Rig, rank| {

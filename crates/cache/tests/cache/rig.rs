@@ -171,7 +171,16 @@ impl Rig {
     /// The same for any job.
     pub fn in_job_of(hosts: u32, is_synchronous: bool, staleness: Staleness, cache: CacheConfig) -> Self {
         let (name, first_step) = ("job".into(), Step(0));
-        let job = JobSpec { name, host: 0, hosts, trainers: 1, is_synchronous, first_step };
+        let job = JobSpec {
+            name,
+            host: 0,
+            hosts,
+            trainers: 1,
+            is_synchronous,
+            first_step,
+            host_timeout: None,
+            term: None,
+        };
         Self::as_host_of(job, staleness, cache)
     }
 

@@ -35,7 +35,13 @@ fn a_new_primary_is_asked_again_who_is_missing() {
         if let RequestBody::Push(push, _) = request
             && rig.sent[..i].contains(request)
         {
-            let body = ReplyBody::Waiting { writer: push.writer, staged: push.sequence, hosts: vec![1] };
+            let body = ReplyBody::Waiting {
+                writer: push.writer,
+                staged: push.sequence,
+                hosts: vec![1],
+                gone: Vec::new(),
+                waited_ms: 0,
+            };
             rig.workers[0].partition.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
         }
     }
@@ -47,7 +53,16 @@ fn a_new_primary_is_asked_again_who_is_missing() {
 #[test]
 fn a_wait_for_a_trainer_also_names_the_shard_that_holds_that_trainer_up() {
     let (name, first_step) = ("job".into(), Step(0));
-    let job = JobSpec { name, host: 0, hosts: 1, trainers: 2, is_synchronous: true, first_step };
+    let job = JobSpec {
+        name,
+        host: 0,
+        hosts: 1,
+        trainers: 2,
+        is_synchronous: true,
+        first_step,
+        host_timeout: None,
+        term: None,
+    };
     let mut rig = Rig::as_host_of(job, fixed(4, 4), CacheConfig::default());
     let lookup = || Call::Lookup(vec![(TABLE, batch(0..100))]);
     rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();

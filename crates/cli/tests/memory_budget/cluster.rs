@@ -187,6 +187,7 @@ impl Table {
                 tag: None,
                 tables: vec![TablePush { table: self.info.id, rows: rows.finish() }],
                 author: Default::default(),
+                held: 0,
             },
             Default::default(),
         ))

@@ -295,8 +295,8 @@ fn reach_cluster(hello: &Hello) -> Result<(ControlClient, Routes)> {
 fn describe_difference(rank: Rank, own: &Declaration, first: &Declaration) -> String {
     let describe = |Declaration { job, cache, tables }: &Declaration| match () {
         () if own.job != first.job => format!(
-            "hosts={}, trainers={}, synchronous={}, first_step={}",
-            job.hosts, job.trainers, job.is_synchronous, job.first_step
+            "hosts={}, trainers={}, synchronous={}, first_step={}, term={:?}, host_timeout={:?}",
+            job.hosts, job.trainers, job.is_synchronous, job.first_step, job.term, job.host_timeout
         ),
         () if own.cache != first.cache => format!(
             "a cache of {} bytes with wire {}, max_read_delay {:?} and flush_interval {:?}",

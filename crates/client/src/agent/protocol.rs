@@ -30,6 +30,8 @@ const ALIGNMENT: usize = 64;
 pub(super) struct Identity {
     pub cluster: ClusterId,
     pub job: String,
+    /// The host's place when it joined. Another may have that number in a later term.
+    pub term: u64,
     pub host: u32,
 }
 

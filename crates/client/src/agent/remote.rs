@@ -76,7 +76,12 @@ pub(crate) fn join(
 ) -> Result<Arc<dyn Session>> {
     let options = caches.control.options();
     let hello = Hello {
-        identity: Identity { cluster: caches.routes().cluster, job: job.name.clone(), host: job.host },
+        identity: Identity {
+            cluster: caches.routes().cluster,
+            job: job.name.clone(),
+            term: job.term().number,
+            host: job.host,
+        },
         declaration: Declaration { job: job.clone(), cache: caches.config, tables: tables.to_vec() },
         rank,
         address: caches.control.coordinators().join(","),
@@ -254,9 +259,11 @@ impl AgentSession {
         match operation {
             Operation::Close => Ok(()),
             _ if wait.is_cancelled() => Err(wait.error()),
-            Operation::Step | Operation::Overwrite | Operation::Flush(_) | Operation::Settle => {
-                self.state.lock().untold.take().map_or(Ok(()), Err)
-            }
+            Operation::Step
+            | Operation::Overwrite
+            | Operation::Flush(_)
+            | Operation::Settle
+            | Operation::Regroup(_) => self.state.lock().untold.take().map_or(Ok(()), Err),
             _ => Ok(()),
         }
     }

@@ -300,6 +300,7 @@ mod tests {
             tag: Some(tag),
             tables,
             author: Default::default(),
+            held: 0,
         };
         assert_frames_fit(RequestBody::Push(Push { tables: Vec::new(), ..push.clone() }, Default::default()));
         assert_frames_fit(RequestBody::Push(push, Default::default()));

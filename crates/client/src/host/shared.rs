@@ -130,6 +130,11 @@ impl Shared {
                     true
                 }
                 Poll::Pending => {
+                    if let Err(missing) = state.group.check_hosts(self.now(), &pending) {
+                        state.group.cancel(pending);
+                        self.pass_on(&mut state);
+                        return Err(missing);
+                    }
                     next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
                     continue;
                 }

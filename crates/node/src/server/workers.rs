@@ -34,7 +34,7 @@ pub(super) async fn serve_connection(
     let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
     for hosted in server.all_replicas() {
-        hosted.drive(|replica, _| replica.handle_disconnect(id));
+        hosted.drive(|replica, now| replica.handle_disconnect(now, id));
     }
     ended
 }

@@ -30,7 +30,8 @@ impl Holders {
     /// Notes a part of a round that has come on `connection`.
     pub fn note(&mut self, connection: ConnectionId, part: &Push, shard: &Shard) {
         let Some(tag) = part.tag.as_ref().filter(|tag| tag.part != Part::Free) else { return };
-        let (job, writer, step) = (tag.job, part.writer, tag.step);
+        // All terms of a job have one author, which is the id of its name.
+        let (job, writer, step) = (JobId(part.author.0), part.writer, tag.step);
         if !tag.rates.is_empty() {
             let new =
                 || Holder { job, writer, tables: BTreeSet::new(), drained_at: step, step, first_step: step };

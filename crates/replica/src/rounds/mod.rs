@@ -7,6 +7,7 @@
 //! All open rounds share the shard's spare memory, the oldest first. But one that keeps waiting for a host is *set aside*
 //! when another needs its room: its rows are dropped, and asked for again only when it can go on.
 
+mod absences;
 pub(crate) mod holders;
 pub(crate) mod open_round;
 pub(crate) mod timing;
@@ -20,8 +21,9 @@ use embank_wire::{
     WriterId,
 };
 
+use self::absences::Absences;
 use crate::Core;
-use crate::interface::{ConnectionId, Outbox, ReplicaStats};
+use crate::interface::{ConnectionId, ReplicaStats};
 use crate::replication::primary::Primary;
 use crate::rounds::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, continues, tag_of};
 use crate::service::caller::Caller;
@@ -45,6 +47,7 @@ pub(crate) struct Rounds {
     free_hosts: BTreeMap<WriterId, FreeHost>,
     /// How often each writer has been asked again for the parts of its present step.
     times_recalled: BTreeMap<WriterId, u32>,
+    pub absences: Absences,
     /// Rises whenever a round turns out to be slow.
     pub stalls: u64,
     /// The latest free-running round in the log.
@@ -86,6 +89,7 @@ impl Rounds {
         };
         let (writer, tag) = (push.writer, tag_of(&push));
         let (job, host, part) = (tag.job, tag.host, tag.part);
+        self.absences.note_part(writer, job, host, connection);
         let place = self.staged.get(&writer).copied();
         let member = self.member(writer).copied();
         let last = member.map_or(logged, |member| member.staged);
@@ -93,7 +97,9 @@ impl Rounds {
             let round = self.open.get_mut(&job).expect("a staged part has a round");
             round.reconnect(host, connection);
             core.out.stats.duplicates += 1;
-            notify(round, &round.members()[&host], round.missing_hosts(), &mut core.out);
+            let missing = round.missing_hosts();
+            let gone = self.absences.gone(job, &missing, core.now);
+            notify(round, &round.members()[&host], missing, gone, core);
             return Ok(());
         }
         // A last part alone is a late copy, whose first part has since come as a plain push.
@@ -275,7 +281,8 @@ impl Rounds {
     }
 
     /// Drops the parts that came on a `connection` that has ended.
-    pub fn disconnect(&mut self, connection: ConnectionId) {
+    pub fn disconnect(&mut self, connection: ConnectionId, now: Time) {
+        self.absences.disconnect(connection, now);
         let members = self.open.values().flat_map(|round| round.members().values());
         let gone: Vec<_> = members.filter(|it| it.connection == connection).map(|it| it.writer).collect();
         gone.into_iter().for_each(|writer| self.unstage(writer));
@@ -299,7 +306,8 @@ impl Rounds {
                 let is_first_part = !round.has_all_first_parts();
                 round.stopwatch.count_wait_for(host, is_first_part, core);
             }
-            round.members().values().for_each(|member| notify(round, member, missing.clone(), &mut core.out));
+            let gone = self.absences.gone(job, &missing, core.now);
+            round.members().values().for_each(|it| notify(round, it, missing.clone(), gone.clone(), core));
         }
     }
 
@@ -380,8 +388,9 @@ impl Rounds {
     }
 }
 
-fn notify(round: &OpenRound, member: &Member, hosts: Vec<u32>, out: &mut Outbox) {
+fn notify(round: &OpenRound, member: &Member, hosts: Vec<u32>, gone: Vec<u32>, core: &mut Core) {
     let Member { writer, staged, .. } = *member;
-    let notice = ReplyBody::Waiting { writer, staged, hosts };
-    round.caller(member, staged).answer(notice, out);
+    let waited_ms = u32::try_from((core.now - round.opened_at).as_millis()).unwrap_or(u32::MAX);
+    let notice = ReplyBody::Waiting { writer, staged, hosts, gone, waited_ms };
+    round.caller(member, staged).answer(notice, &mut core.out);
 }

@@ -114,8 +114,8 @@ impl WorkerService {
         callers.for_each(|caller| caller.refuse(Refusal::NotPrimary, out));
     }
 
-    pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.writes.disconnect(connection);
+    pub fn disconnect(&mut self, connection: ConnectionId, now: Time) {
+        self.writes.disconnect(connection, now);
         self.reads.disconnect(connection);
     }
 

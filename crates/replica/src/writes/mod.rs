@@ -96,10 +96,10 @@ impl Writes {
         self.arrived.push_back(ArrivedPart { caller, part, claims, bytes, came_at: core.now });
     }
 
-    pub fn disconnect(&mut self, connection: ConnectionId) {
+    pub fn disconnect(&mut self, connection: ConnectionId, now: Time) {
         self.arrived.retain(|it| !it.caller.is_on(connection));
         self.arrived_bytes = self.arrived.iter().map(|it| it.bytes).sum();
-        self.rounds.disconnect(connection);
+        self.rounds.disconnect(connection, now);
         self.holders.disconnect(connection);
     }
 
@@ -126,6 +126,7 @@ impl Writes {
 
     /// Notes that a writer's host is alive, and how far it has come.
     pub fn hear(&mut self, id: WriterId, connection: ConnectionId, progress: Progress, core: &Core) {
+        self.rounds.absences.hear(id, connection);
         if let Some(writer) = self.writers.get_mut(id) {
             writer.last_seen = core.now;
             writer.connection = writer.connection.max(Some(connection));

@@ -110,7 +110,7 @@ fn train(seed: Option<u64>) -> Vec<Vec<TableRows>> {
         }
         for (trainer, is_due) in trainers.iter_mut().zip(&mut is_due) {
             if chance(0.01) {
-                cluster.replica().handle_disconnect(trainer.host.connection);
+                cluster.disconnect(trainer.host.connection);
                 network.retain(|(from, _)| *from != trainer.host.connection);
                 trainer.host = trainer.host.reconnected();
             }

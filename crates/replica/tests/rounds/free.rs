@@ -115,7 +115,7 @@ fn a_read_shows_the_open_round_as_it_grows_under_the_committed_version() {
         [(10, -32.0); 2]
     );
     assert_eq!(row_in(&cluster.read(c, ReadKind::Plain, 10)), (10, -30.0));
-    cluster.replica().handle_disconnect(b.connection);
+    cluster.disconnect(b.connection);
     assert_eq!(row_in(&cluster.read(a, FREE, 11)), (10, -31.0));
 }
 

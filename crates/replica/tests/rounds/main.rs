@@ -1,5 +1,6 @@
 //! Rounds on a primary and its backup, with hosts that are played by hand.
 
+mod absences;
 mod authors;
 mod faults;
 mod free;
@@ -38,6 +39,8 @@ struct Cluster {
     map: ClusterMap,
     primary: usize,
     now: Time,
+    /// That of the latest notice. It is taken out, so that notices can be compared.
+    last_waited_ms: u32,
     replies: Vec<(ConnectionId, ReplyBody)>,
     /// That of each connection's latest reply.
     news: BTreeMap<ConnectionId, News>,
@@ -90,6 +93,7 @@ impl Cluster {
             map,
             primary: 1,
             now,
+            last_waited_ms: 0,
             replies,
             news: BTreeMap::new(),
             seen: Landmark::default(),
@@ -148,7 +152,10 @@ impl Cluster {
         }
         for output in outputs {
             match output {
-                Output::Reply(to, reply) => {
+                Output::Reply(to, mut reply) => {
+                    if let ReplyBody::Waiting { waited_ms, .. } = &mut reply.body {
+                        self.last_waited_ms = std::mem::take(waited_ms);
+                    }
                     self.replies.push((to, reply.body));
                     self.news.insert(to, reply.news);
                 }
@@ -183,6 +190,10 @@ impl Cluster {
             self.now = wake.max(self.now + Duration::from_micros(100)).min(end);
             self.settle();
         }
+    }
+
+    fn disconnect(&mut self, connection: ConnectionId) {
+        self.replicas[self.primary].0.handle_disconnect(self.now, connection);
     }
 
     fn replica(&mut self) -> &mut Replica {
@@ -270,7 +281,14 @@ impl Host {
             ..RoundTag::default()
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables, author: Default::default() }
+        Push {
+            writer,
+            sequence: Sequence(sequence),
+            tag: Some(tag),
+            tables,
+            author: Default::default(),
+            held: 0,
+        }
     }
 
     fn read(self, kind: ReadKind, after: u64, format: Format, ids: impl IntoIterator<Item = u64>) -> Read {
@@ -296,7 +314,13 @@ impl Host {
     }
 
     fn waiting(self, staged: u64, hosts: &[u32]) -> ReplyBody {
-        ReplyBody::Waiting { writer: self.writer, staged: Sequence(staged), hosts: hosts.into() }
+        ReplyBody::Waiting {
+            writer: self.writer,
+            staged: Sequence(staged),
+            hosts: hosts.into(),
+            gone: Vec::new(),
+            waited_ms: 0,
+        }
     }
 }
 

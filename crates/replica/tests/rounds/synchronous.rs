@@ -250,7 +250,7 @@ fn parts_go_when_their_connection_ends_unless_they_have_come_again_on_a_newer_on
     cluster.push(a, first(a));
     cluster.push(a, last(a));
     cluster.read(b, AHEAD, 2);
-    [a, b].iter().for_each(|host| cluster.replica().handle_disconnect(host.connection));
+    [a, b].iter().for_each(|host| cluster.disconnect(host.connection));
     assert_eq!((cluster.read(c, PEEK, 1), cluster.push(c, last(c))), (vec![], vec![]));
 
     let (a, b) = (a.reconnected(), b.reconnected());

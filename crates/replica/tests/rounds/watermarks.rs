@@ -65,11 +65,8 @@ impl Holder {
 
 #[test]
 fn a_pause_shorter_than_the_ttl_takes_no_row_whatever_fails_in_it_and_a_hung_host_is_given_up() {
-    let faults: [fn(&mut Cluster, Host); 3] = [
-        |_, _| {},
-        |cluster, _| cluster.fail_over(),
-        |cluster, host| cluster.replica().handle_disconnect(host.connection),
-    ];
+    let faults: [fn(&mut Cluster, Host); 3] =
+        [|_, _| {}, |cluster, _| cluster.fail_over(), |cluster, host| cluster.disconnect(host.connection)];
     for (number, fault) in faults.into_iter().enumerate() {
         let (mut cluster, holder) = Holder::at_age(190);
         holder.pause(&mut cluster, 100);

@@ -60,6 +60,10 @@ pub(crate) struct Writers {
     forgotten_through: Option<WriterId>,
     /// The shard's time at each open writer's latest [`crate::LogEntry::Silence`], and how long that had lasted.
     pub silences: BTreeMap<WriterId, (u64, Duration)>,
+    /// The [`Push::held`] of each open writer's last push, unless that is 0.
+    held: BTreeMap<WriterId, u64>,
+    /// What writers held when they were closed.
+    pub updates_abandoned: u64,
 }
 
 impl Writers {
@@ -81,6 +85,10 @@ impl Writers {
         let is_next = is_repeated_push(push.sequence, *applied) == Ok(false);
         if is_next {
             *applied = push.sequence.max(*applied);
+            match push.held {
+                0 => self.held.remove(&push.writer),
+                held => self.held.insert(push.writer, held),
+            };
         }
         is_next
     }
@@ -143,6 +151,7 @@ impl Writers {
     pub fn close(&mut self, id: WriterId, index: LogIndex, max_tombstones: usize) {
         let Some(applied) = self.open.remove(&id) else { return };
         self.silences.remove(&id);
+        self.updates_abandoned = self.updates_abandoned.saturating_add(self.held.remove(&id).unwrap_or(0));
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));

@@ -46,8 +46,14 @@ fn entries() -> Vec<LogEntry> {
     rows.add_update(PushedRow { id: RowId(12), updates: 13, occurrences: 14 }, update, Precision::FINEST, 0);
     let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
     let overwrite = vec![TablePush { table: TableId(39), rows: PushedRows::default().into_overwrite() }];
-    let push =
-        Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables, author: Default::default() };
+    let push = Push {
+        writer: WriterId(16),
+        sequence: Sequence(17),
+        tag: None,
+        tables,
+        author: Default::default(),
+        held: 0,
+    };
     let rates = vec![(TableId(18), 2.0)];
     let tag = RoundTag {
         job: JobId(19),
@@ -111,6 +117,7 @@ fn push_with_verdicts(kept: KeptGradient) -> LogEntry {
         tag: None,
         tables,
         author: Default::default(),
+        held: 0,
     })
 }
 
@@ -135,6 +142,7 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
             tag: Some(tag),
             tables: Vec::new(),
             author: Default::default(),
+            held: 0,
         }
     };
     let first = part(0, &[(57, 58), (57, 59), (60, 58)], &[(57, 61), (60, 62)]);
@@ -231,6 +239,7 @@ fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
         tag: None,
         tables,
         author: Author(u64::MAX),
+        held: 0,
     };
     let entry = LogEntry::Round(Round::new(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
     assert!(entry.encode().len() <= entry.bytes());
@@ -281,7 +290,7 @@ fn what_format_6_has_added_to_entries_keeps_its_bytes() {
     rows.new_steps = 1;
     let (writer, table, tables) = (WriterId(2), TableId(3), vec![TablePush { table: TableId(3), rows }]);
     let entries = [
-        LogEntry::Push(Push { writer, sequence: Sequence(4), tag: None, tables, author: Author(5) }),
+        LogEntry::Push(Push { writer, sequence: Sequence(4), tag: None, tables, author: Author(5), held: 0 }),
         LogEntry::Remove { table, ids: Vec::new(), cause: RemovalCause::Expired, cut: LogIndex(6) },
         LogEntry::Delete(Deletion { moves_moment: true, ..Deletion::default() }),
         LogEntry::Resume(vec![ResumedTable { moment: Moment(7), steps: 8, ..Default::default() }]),

@@ -97,6 +97,7 @@ impl Logged {
             tag: Some(tag),
             tables,
             author: Default::default(),
+            held: 0,
         }
     }
 

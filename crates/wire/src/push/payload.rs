@@ -29,12 +29,15 @@ pub struct Push {
     pub tables: Vec<TablePush>,
     /// Whose writes these count as.
     pub author: Author,
+    /// How many more updates its host held for this shard when it made the push. They count as abandoned if the
+    /// writer is closed before another push.
+    pub held: u64,
 }
 
 /// Which round a push is part of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RoundTag {
-    /// Whose round it is.
+    /// Whose round it is. Each term of a job has its own, so that a round never mixes two.
     pub job: JobId,
     /// The step that the host has taken.
     pub step: Step,
