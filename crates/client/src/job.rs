@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{HostConfig, JobSpec, Term, check_dense_step};
+use embank_cache::{Control, HostConfig, JobSpec, Term, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -76,7 +76,7 @@ impl Job {
     /// Has [`Self::step`] make that check, for those of these `tables` that any of the host's trainers steps.
     pub fn steps_all_rows(&self, tables: &[(&Table, u64)]) -> Result<()> {
         let handles = tables.iter().map(|(table, rows)| Ok((table.route()?.0.1, *rows)));
-        let operation = Operation::StepsAllRows(handles.collect::<Result<_>>()?);
+        let operation = Operation::Control(Control::StepsAllRows(handles.collect::<Result<_>>()?));
         self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
 
@@ -118,26 +118,26 @@ impl Job {
     pub fn drain(&self) -> Result<()> {
         let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
-            return call(Operation::Flush(None)).map(drop);
+            return call(Operation::Control(Control::Flush(None))).map(drop);
         };
         while self.progress.lock().drained < steps {
             call(Operation::Step)?;
             let mut progress = self.progress.lock();
             (progress.next_step, progress.drained) = (progress.next_step.next(), progress.drained + 1);
         }
-        call(Operation::Settle).map(drop)
+        call(Operation::Control(Control::Settle)).map(drop)
     }
 
     /// Stops waiting for the other hosts. This trainer may hand over one more step, which is applied without them, and
     /// must then [regroup](Self::regroup) or close. A close then waits for nobody.
     pub fn leave_rounds(&self) -> Result<()> {
-        self.session.call(&Operation::LeaveRounds, &mut [], self.caches.timeout()).map(drop)
+        self.session.call(&Operation::Control(Control::LeaveRounds), &mut [], self.caches.timeout()).map(drop)
     }
 
     /// Leaves the rounds of the present term, and begins `term` once every trainer of this host has asked for it and all
     /// their updates are acknowledged. It waits for no other host. If the call fails, it can be repeated.
     pub fn regroup(&self, term: Term) -> Result<()> {
-        self.session.call(&Operation::Regroup(term), &mut [], self.caches.timeout())?;
+        self.session.call(&Operation::Control(Control::Regroup(term)), &mut [], self.caches.timeout())?;
         let mut progress = self.progress.lock();
         if progress.spec.term() != term {
             (progress.spec, progress.next_step, progress.drained) =

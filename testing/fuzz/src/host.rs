@@ -26,6 +26,8 @@ impl Host {
             trainers,
             is_synchronous: kind % 4 < 3,
             first_step: Step(0),
+            host_timeout: None,
+            term: None,
         });
         let wire =
             [None, Some(Format::F32), Some(Format::Int8), Some(Format::Compact)][usize::from(kind / 4 % 4)];

@@ -90,7 +90,7 @@ pub fn push(
     let mut rows = PushedRowsBuilder::new(Format::F32, 1, lr, 1);
     rows.add(PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences }, &[gradient], 0);
     let tables = vec![TablePush { table: TableId(u32::from(table % 4)), rows: rows.finish() }];
-    Push { writer, sequence, tag: None, tables, author: Author(writer.0) }
+    Push { writer, sequence, tag: None, tables, author: Author(writer.0), held: 0 }
 }
 
 /// A round of these pushes, at one rate for all tables.

@@ -12,7 +12,7 @@ use embank_wire::{Absence, Error, Time};
 
 use super::Group;
 use super::steps::name;
-use crate::call::{Call, PendingCall};
+use crate::call::{Call, Control, PendingCall};
 use crate::command::{Order, Wait};
 use crate::config::Mode;
 
@@ -102,9 +102,9 @@ impl Group {
             return Ok(());
         };
         match pending.call {
-            Call::Leave => self.leave_now(now, pending.rank),
-            // These have left the rounds already, so the notices are about to be withdrawn.
-            Call::Regroup(_) | Call::Stop(_) => {}
+            Call::Control(Control::Leave) => self.leave_now(now, pending.rank),
+            // The host has left its rounds already, so the notices are about to be withdrawn.
+            Call::Stop(_) => {}
             _ if self.terms.has_left => {}
             _ => return Err(Error::HostMissing(absence)),
         }
