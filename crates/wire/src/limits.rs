@@ -14,8 +14,6 @@ pub const MAX_ROUND_ENTRY_BYTES: usize = 60 << 20;
 const ENVELOPE_BYTES: usize = 48;
 /// The address of a request, and a part's tag and attempt or a read's terms, without their lists.
 const REQUEST_BYTES: usize = 256;
-/// A push's count of held updates.
-const HELD_BYTES: usize = 11;
 /// A table's learning rate in a tag.
 const RATE_BYTES: usize = 13;
 /// What a row may gain after it has left the cache: its verdict, the gradient that a candidate keeps, and the flags
@@ -33,7 +31,7 @@ impl Push {
 
     /// The same for a push with so many `rates` in its tag, and no rows.
     pub fn max_empty_bytes(rates: usize) -> usize {
-        ENVELOPE_BYTES + HELD_BYTES + rates * RATE_BYTES
+        ENVELOPE_BYTES + rates * RATE_BYTES
     }
 
     /// What so many `rows` of one table add to that, if their columns have so many `bytes`.
