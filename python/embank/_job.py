@@ -59,7 +59,9 @@ class Job:
         self.host, self.hosts, self.trainer, self.trainers = host, hosts, trainer, trainers
         self.term, self.host_timeout = term, host_timeout
         if host_timeout is not None and not 0.001 <= host_timeout <= _LONGEST_HOST_TIMEOUT:
-            raise ValueError(f"host_timeout must be from 0.001 to {_LONGEST_HOST_TIMEOUT} s; got {host_timeout}")
+            raise ValueError(
+                f"host_timeout must be from 0.001 to {_LONGEST_HOST_TIMEOUT} s; got {host_timeout}"
+            )
         if not all(isinstance(table, Table) for table in self.tables):
             raise TypeError("tables must be a list of what `Client.table` returns")
         _check_number("first_step", first_step, bits=64)

@@ -209,7 +209,10 @@ def test_a_job_of_one_host_grows(join):
 def test_every_step_counts_once_through_many_changes_in_mid_step(join, synchronous):
     chance, taken = random.Random(0), 0
     options = {"term": 0, "hosts": 4, "synchronous": synchronous, "settings": HELD}
-    hosts = [[join(host=it, trainer=k, trainers=1 + it % 2, **options) for k in range(1 + it % 2)] for it in range(4)]
+    hosts = [
+        [join(host=it, trainer=k, trainers=1 + it % 2, **options) for k in range(1 + it % 2)]
+        for it in range(4)
+    ]
     members = hosts
     for term in range(1, 40):
         for _ in range(chance.randrange(4)):
