@@ -1,4 +1,4 @@
-"""A job goes on with other hosts: survivors lose no gradient, and nobody waits long for a host that has gone."""
+"""A job goes on with other hosts: survivors lose no gradient, and nobody waits long for one that has gone."""
 
 import random
 import signal
@@ -215,13 +215,14 @@ def test_every_step_counts_once_through_many_changes_in_mid_step(join, synchrono
     ]
     members = hosts
     for term in range(1, 40):
+        trainers = [table for host in members for table in host]
         for _ in range(chance.randrange(4)):
-            for table in sum(members, []):
+            for table in trainers:
                 table.prefetch(IDS, steps_ahead=2)
-            step(*sum(members, []))
-            taken += len(sum(members, []))
+            step(*trainers)
+            taken += len(trainers)
         # Some take one more step, whose round cannot close. Those that are left out stay in their old term.
-        last = chance.sample(sum(members, []), chance.randrange(len(members)))
+        last = chance.sample(trainers, chance.randrange(len(members)))
         step(*last)
         taken += len(last)
         members = chance.sample(hosts, chance.randint(1, 4))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Control, Gradients, Handle, Outcome, PendingCall, Rank};
 use embank_fuzz::{Host, catalog, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_shard::{LogEntry, Round, Shard};
@@ -39,11 +39,11 @@ fn call(kind: u8, step: u64) -> Call {
         1 => Call::Lookup(batches(step)),
         2 => Call::Step(vec![Gradients::new(Handle(0), batch(step), vec![1.0; 2], 0.1).unwrap()]),
         3 => Call::Read(batches(step)),
-        4 => Call::Flush(None),
-        5 => Call::Settle,
-        6 => Call::Evict(vec![Handle(0)]),
-        7 => Call::Leave,
-        _ => Call::Claim(vec![(Handle(0), Claim::None)]),
+        4 => Control::Flush(None).into(),
+        5 => Control::Settle.into(),
+        6 => Control::Evict(vec![Handle(0)]).into(),
+        7 => Control::Leave.into(),
+        _ => Control::Claim(vec![(Handle(0), Claim::None)]).into(),
     }
 }
 
@@ -67,8 +67,10 @@ fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((&[kind, table], data)) = data.split_first_chunk() else { return };
     let (mut host, mut shard) = (Host::new(kind, 1, 1), embank_fuzz::shard());
-    let open =
-        Call::Open { table: catalog().tables.swap_remove(usize::from(table % 4)), history: History(0) };
+    let open = Call::from(Control::Open {
+        table: catalog().tables.swap_remove(usize::from(table % 4)),
+        history: History(0),
+    });
     let (mut pending, mut next, mut step) = (PendingCall::new(host.now, Rank(0), open), 0, 0);
     for input in values(data) {
         if let Poll::Ready(outcome) = host.poll(&mut pending) {
