@@ -51,9 +51,20 @@ pub(crate) struct Joined {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
-    Heartbeat(Box<Report>, Usage, Option<RoundTimes>, Vec<(ShardId, ExpiryLag)>),
+    Heartbeat(Box<Report>, Box<Figures>),
     /// Answers a map that is older than the server's own, or conflicts with it.
     OwnMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
+}
+
+/// What a server tells for people's sake. No decision rests on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Figures {
+    pub usage: Usage,
+    /// It has an entry for each host, so most heartbeats leave it out.
+    pub round_times: Option<RoundTimes>,
+    pub expiry_lags: Vec<(ShardId, ExpiryLag)>,
+    /// Of the replicas that have counted any.
+    pub updates_abandoned: Vec<(ShardId, u64)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

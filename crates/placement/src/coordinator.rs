@@ -194,7 +194,9 @@ impl Coordinator {
                 self.amended_at = now;
             }
             self.intents.handle_map(now, &map);
-            self.monitor.note_news();
+            if !map.only_adds_tables_to(&self.map) {
+                self.monitor.note_news();
+            }
             self.map = map;
         }
         is_newer

@@ -143,12 +143,13 @@ impl Monitor {
         self.news_at = self.now;
     }
 
-    /// Whether nothing has happened for a failure timeout, and no server's silence is about to count.
+    /// Whether nothing has just happened, and no server's silence is about to count.
     pub fn is_calm(&self) -> bool {
         let is_fading = |heard: &LastReport| {
             (heard.at + self.timeout / 2..heard.at + self.timeout * 2).contains(&self.now)
         };
-        self.now >= self.news_at + self.timeout && !self.servers.values().any(is_fading)
+        self.now >= self.news_at + self.timeout * 2 / CRASH_DELAY_SHARE
+            && !self.servers.values().any(is_fading)
     }
 
     pub fn stand_by(&mut self) {

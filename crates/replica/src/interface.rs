@@ -153,6 +153,8 @@ pub struct ReplicaStats {
     pub bytes_copied: u64,
     /// Bytes added to the log.
     pub bytes_logged: u64,
+    /// Now: see [`embank_shard::Shard::updates_abandoned`].
+    pub updates_abandoned: u64,
     /// Now: the bytes of requests that wait, staged parts included.
     pub held_bytes: u64,
     /// Now: the entries that are logged and not yet applied.

@@ -442,6 +442,7 @@ impl Replica {
         let log = &self.core.log;
         ReplicaStats {
             bytes_logged: log.appended_bytes,
+            updates_abandoned: self.shard().map_or(0, Shard::updates_abandoned),
             held_bytes: if let Role::Primary(_, service) = &self.role {
                 service.held_bytes() as u64
             } else {

@@ -33,6 +33,8 @@ pub struct Status {
     pub tables: Vec<TableInfo>,
     /// Whether `embank init` has placed the shards. Until then nothing is served.
     pub initialized: bool,
+    /// The sum over the shards.
+    pub updates_abandoned: u64,
 }
 
 /// One server.
@@ -120,6 +122,8 @@ pub struct ShardStatus {
     pub rebuild: Option<Rebuild>,
     /// The table whose expiry a host holds back the most, if any does.
     pub expiry_lag: Option<ExpiryLag>,
+    /// What hosts still held for it when it closed their writers. One that was only paused may have delivered them since.
+    pub updates_abandoned: u64,
 }
 
 /// How far a table's expiry is behind, because a host may still have updates to deliver.

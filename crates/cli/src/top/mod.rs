@@ -333,12 +333,14 @@ mod tests {
             lag: 3,
             rebuild: None,
             expiry_lag: Default::default(),
+            updates_abandoned: 0,
         };
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();
         let shards = (0..120).map(shard).collect();
         let status = Status {
             initialized: true,
+            updates_abandoned: 0,
             warnings: Vec::new(),
             cluster,
             revision,

@@ -9,9 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use embank_link::Link;
 use embank_placement::{ClusterMap, Incarnation, Member, Relation};
-use embank_rows::ShardId;
-use embank_wire::status::{ExpiryLag, Usage};
-use embank_wire::{Cause, Error, RoundTimes};
+use embank_wire::{Cause, Error};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -20,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Coordinator;
 use super::dialling::keep_dialling;
 use crate::host;
-use crate::messages::{CoordinatorMessage, Identity, Join, Joined, ServerMessage};
+use crate::messages::{CoordinatorMessage, Figures, Identity, Join, Joined, ServerMessage};
 
 /// A connection is closed after this many failure timeouts of silence, which frees its server's id.
 const SILENCE_TIMEOUTS: u32 = 3;
@@ -32,11 +30,9 @@ pub(super) struct Registration {
     incarnation: Incarnation,
     /// Alive while that process has a connection open.
     connections: Weak<()>,
-    pub usage: Usage,
-    pub round_times: Option<RoundTimes>,
+    pub figures: Figures,
     /// How the last attempt to dial it went, if there has been one.
     pub dialled: Option<Result<(), String>>,
-    pub expiry_lags: Vec<(ShardId, ExpiryLag)>,
 }
 
 /// Why servers were lately turned away. Their data is out of use, which an operator must hear of.
@@ -145,8 +141,8 @@ async fn exchange_messages(
             }
             Some(failure) = dialled.recv() => note_dialled(coordinator, member, failure),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
-                let (report, usage, round_times, mut expiry_lags) = match received?? {
-                    ServerMessage::Heartbeat(report, usage, times, lags) => (*report, usage, times, lags),
+                let (report, mut figures) = match received?? {
+                    ServerMessage::Heartbeat(report, figures) => (*report, *figures),
                     ServerMessage::OwnMap(map) => {
                         compare_maps(coordinator, &coordinator.map(), &map)?;
                         continue;
@@ -158,10 +154,10 @@ async fn exchange_messages(
                     let (address, security) = (report.contact.address.clone(), coordinator.security.clone());
                     tokio::spawn(keep_dialling(identity, address, security, tell));
                 }
-                expiry_lags.iter_mut().for_each(|(shard, lag)| coordinator.expiry_hosts.lock().name(*shard, lag));
+                figures.expiry_lags.iter_mut().for_each(|(shard, lag)| coordinator.expiry_hosts.lock().name(*shard, lag));
                 if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
-                    (registration.usage, registration.round_times) = (usage, round_times);
-                    registration.expiry_lags = expiry_lags;
+                    let round_times = figures.round_times.or(registration.figures.round_times.take());
+                    registration.figures = Figures { round_times, ..figures };
                 }
                 let mut placement = coordinator.placement.lock();
                 ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
@@ -262,10 +258,8 @@ fn register_server(
     let registration = Registration {
         incarnation,
         connections: Arc::downgrade(&connection),
-        usage: Usage::default(),
-        round_times: None,
+        figures: Figures::default(),
         dialled: None,
-        expiry_lags: Vec::new(),
     };
     registrations.insert(identity.server, registration);
     Some(connection)

@@ -32,6 +32,15 @@ impl Coordinator {
         for shard in &mut shards {
             shard.expiry_lag = self.expiry_lag(&map, shard.id);
         }
+        for (server, registration) in self.registrations.lock().iter() {
+            // Both holders count the same, once they have their rows.
+            for &(id, count) in &registration.figures.updates_abandoned {
+                let is_holder = |it: &&mut ShardStatus| map.names(it.id, *server);
+                if let Some(shard) = shards.get_mut(id.0 as usize).filter(is_holder) {
+                    shard.updates_abandoned = count.max(shard.updates_abandoned);
+                }
+            }
+        }
         let missed = missed.iter().map(|server| {
             format!("This coordinator does not hear server {server}, which has not been declared dead yet.")
         });
@@ -54,6 +63,7 @@ impl Coordinator {
             ]
             .concat(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
+            updates_abandoned: shards.iter().map(|it| it.updates_abandoned).fold(0, u64::saturating_add),
             shards,
             tables: map.catalog.tables.clone(),
             initialized: !map.is_blank(),
@@ -166,8 +176,12 @@ impl Coordinator {
             let placement = self.placement.lock();
             (placement.held_up_by(id), placement.standing(id))
         };
-        let (usage, round_times) =
-            self.registrations.lock().get(&id).map(|it| (it.usage, it.round_times.clone())).unzip();
+        let (usage, round_times) = self
+            .registrations
+            .lock()
+            .get(&id)
+            .map(|it| (it.figures.usage, it.figures.round_times.clone()))
+            .unzip();
         ServerStatus {
             id,
             address: contact.address,
@@ -194,7 +208,7 @@ impl Coordinator {
 
     fn expiry_lag(&self, map: &ClusterMap, shard: ShardId) -> Option<ExpiryLag> {
         let registrations = self.registrations.lock();
-        let lags = &registrations.get(&map.primary(shard)?)?.expiry_lags;
+        let lags = &registrations.get(&map.primary(shard)?)?.figures.expiry_lags;
         lags.iter().find(|(its, _)| *its == shard).map(|(_, lag)| lag.clone())
     }
 }
@@ -252,6 +266,7 @@ fn shard_status(
         lag: lag.unwrap_or(0),
         rebuild,
         expiry_lag: None,
+        updates_abandoned: 0,
     }
 }
 
@@ -276,6 +291,8 @@ impl Observable for Coordinator {
         )?;
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
+        let help = "Updates that hosts still held when their writers were closed.";
+        page.gauge("embank_updates_abandoned", help, status.updates_abandoned)?;
         describe_expiry(&status, page)?;
         let held_up = status.servers.iter().map(|it| (it.id, it.held_up_us as f64 / 1e6));
         let help = "How long logs have waited for a server beyond their usual waits.";

@@ -13,10 +13,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
+use super::hosted::Summary;
 use super::map_file::MapFile;
 use super::marks_file::MarksFile;
 use super::peers::{dial, pass_on};
-use crate::messages::{CoordinatorMessage, Join, Joined, Purpose, ServerMessage};
+use crate::messages::{CoordinatorMessage, Figures, Join, Joined, Purpose, ServerMessage};
 use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
 
@@ -26,6 +27,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is dialled anew after this many failure timeouts of silence.
 const SILENCE_TIMEOUTS: u32 = 2;
+const ROUND_TIMES_INTERVAL: Duration = Duration::from_millis(400);
 /// How long a start waits for the coordinators to hear of it.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a server whose token was refused waits for the coordinators that do not answer.
@@ -135,7 +137,7 @@ pub(super) async fn run(
         ));
     }
 
-    let mut is_leaving = false;
+    let (mut is_leaving, mut round_times_due) = (false, Instant::now());
     loop {
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
         let replicas = summaries.iter().map(|it| it.report).collect();
@@ -148,17 +150,12 @@ pub(super) async fn run(
         reporter.set_free_space(server.capacity.free_space(max_copies as u32));
         reporter.set_map_saves(map_file.saves());
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
-            let mut usage = server.capacity.usage();
-            usage.retention = summaries.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));
-            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
-                report.into(),
-                usage,
-                Some(server.metrics.round_times()),
-                summaries
-                    .into_iter()
-                    .filter_map(|it| Some((it.report.shard, Arc::unwrap_or_clone(it.expiry_lag?))))
-                    .collect(),
-            ))));
+            let sends_times = Instant::now() >= round_times_due;
+            if sends_times {
+                round_times_due = Instant::now() + ROUND_TIMES_INTERVAL;
+            }
+            let figures = figures(server, &summaries, sends_times);
+            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(report.into(), figures.into()))));
             tell_peers(server, reporter);
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
@@ -192,6 +189,19 @@ pub(super) async fn run(
             server.map.send_replace(Some(map));
             server.open_all_in_map();
         }
+    }
+}
+
+fn figures(server: &Server, replicas: &[Summary], with_round_times: bool) -> Figures {
+    let mut usage = server.capacity.usage();
+    usage.retention = replicas.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));
+    let lag = |it: &Summary| Some((it.report.shard, it.expiry_lag.as_deref()?.clone()));
+    let abandoned = replicas.iter().map(|it| (it.report.shard, it.stats.updates_abandoned));
+    Figures {
+        usage,
+        round_times: with_round_times.then(|| server.metrics.round_times()),
+        expiry_lags: replicas.iter().filter_map(lag).collect(),
+        updates_abandoned: abandoned.filter(|&(_, count)| count > 0).collect(),
     }
 }
 
