@@ -12,31 +12,33 @@ SECONDS = 0.010
 
 
 class GpuPace(nn.Module):
-    """A factorisation machine, plus a fixed direction for each field. Its one dense weight is a bias."""
+    """Half the squared sum of a sample's rows, plus a fixed direction for each field, plus a bias."""
 
     def __init__(self, embedding, dim, fields):
         super().__init__()
         self.embedding, self.bias = embedding, nn.Parameter(torch.zeros(()))
         self.directions = torch.randn(fields, dim) / dim**0.5
+        self.spare = []
 
     def forward(self, _numbers, ids):
-        return Paced.apply(self.embedding(ids), self.directions) + self.bias
+        rows = self.embedding(ids)
+        # A GPU's allocator keeps its memory, where new pages would take a CPU longer than the whole model.
+        self.spare.append(self.spare.pop(0) if len(self.spare) == 3 else torch.empty_like(rows))
+        return Paced.apply(rows, self.directions, self.spare[-1]) + self.bias
 
 
 class Paced(torch.autograd.Function):
-    """Its arithmetic counts toward its time, and is written out so that it takes few passes."""
+    """Its arithmetic counts toward its time. It reads the rows twice, and writes their gradient once."""
 
     @staticmethod
-    def forward(context, rows, directions):
-        context.deadline = time.monotonic() + SECONDS
-        total, flat = rows.sum(1), rows.flatten(1)
-        context.save_for_backward(rows, directions, total)
-        pairs = (total.square().sum(1) - torch.linalg.vector_norm(flat, dim=1).square()) / 2
-        return pairs + flat @ directions.flatten()
+    def forward(context, rows, directions, out):
+        context.deadline, total = time.monotonic() + SECONDS, rows.sum(1)
+        context.kept = directions, total, out
+        return total.square().sum(1) / 2 + rows.flatten(1) @ directions.flatten()
 
     @staticmethod
     def backward(context, errors):
-        rows, directions, total = context.saved_tensors
-        gradients = (directions - rows).add_(total.unsqueeze(1)).mul_(errors.view(-1, 1, 1))
+        (directions, total, out), errors = context.kept, errors.view(-1, 1, 1)
+        torch.addcmul(errors * total.unsqueeze(1), errors, directions, out=out)
         time.sleep(max(0, context.deadline - time.monotonic()))
-        return gradients, None
+        return out.detach(), None, None

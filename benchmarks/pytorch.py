@@ -13,7 +13,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -192,6 +192,8 @@ def explain_line(name, line, seeds):
             return median([run.details[figure] * scale for run in runs], "{:.1f}")
 
         row = {"Line": name, "Rows": contender, "Step": median([it.ms for it in runs], "{:.1f}")}
+        if contender == "embank":
+            row["CPU: a cache/a server"] = f"{cell('agent_cpu_ms')}/{cell('server_cpu_ms')}"
         for role, mbit in ("host", line.host_mbit), ("server", line.server_mbit):
             if mbit and runs[0].details[f"{role}_in_kb"]:
                 row[f"A {role}'s link: in/out"] = "/".join(
@@ -255,6 +257,8 @@ class Testbed:
             for way in "in", "out":
                 ports = (f"port{it.host.address.rpartition('.')[2]}_{way}" for it in machines)
                 details[f"{role}_{way}_kb"] = round(max(map(per_step, ports), default=0) / 1e3)
+        details["server_cpu_ms"] = round(1e3 * per_step("server_cpu") / len(servers or hosts), 1)
+        details["agent_cpu_ms"] = round(1e3 * per_step("agent_cpu") / len(hosts), 1)
         for phase in (it + suffix for it in PHASES for suffix in ("", "_cpu")):
             details[f"{phase}_ms"] = round(1e3 * statistics.mean(per_step(phase, it) for it in readings), 2)
 
@@ -327,14 +331,22 @@ def run_rank(job, contender, address, machine, rank, meeting_place):
 
 
 def read_counters():
-    """The bytes that the switch has carried, and the time for which the machine's cores have been busy."""
+    """The bytes that the switch has carried, and the time for which embank and all cores have been busy."""
     # The switch is in the network namespace of the sandbox's first process.
     interfaces = (line.replace(":", " ").split() for line in Path("/proc/1/net/dev").read_text().splitlines())
+    cpu_ticks = Counter(server=0, agent=0)
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            for role in cpu_ticks.keys() & (process / "cmdline").read_text().split("\0"):
+                cpu_ticks[role] += sum(
+                    map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13])
+                )
     ports = [it for it in interfaces if it[0].startswith("port")]
     user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {
         "bytes": sum(int(it[9]) for it in ports),
         **{f"{it[0]}_{way}": int(it[column]) for it in ports for way, column in (("in", 9), ("out", 1))},
+        **{f"{role}_cpu": ticks / os.sysconf("SC_CLK_TCK") for role, ticks in cpu_ticks.items()},
         "busy_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
     }
 

@@ -111,7 +111,10 @@ def test_all_contenders_train_many_tables_as_plain_pytorch_does(tmp_path):
 
 def test_the_model_at_a_gpus_pace_has_the_gradient_of_its_logits():
     rows, directions = torch.randn(3, 4, 2, dtype=torch.float64), torch.randn(4, 2, dtype=torch.float64)
-    assert torch.autograd.gradcheck(gpu_pace.Paced.apply, (rows.requires_grad_(), directions))
+    logits = gpu_pace.Paced.apply(rows.requires_grad_(), directions, torch.empty_like(rows))
+    plain = rows.sum(1).square().sum(1) / 2 + (rows * directions).sum((1, 2))
+    ours, theirs = (torch.autograd.grad(it.sin().sum(), rows) for it in (logits, plain))
+    torch.testing.assert_close((logits, ours), (plain, theirs))
 
 
 def test_the_scoreboard_prints_a_line_for_each_layout(tmp_path):
