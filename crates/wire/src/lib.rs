@@ -5,6 +5,7 @@
 //! shards and tables there, and gets lists of [`Reply`]s.
 
 pub mod activity;
+mod catalog_change;
 mod cluster;
 mod columns;
 pub mod control;
@@ -35,11 +36,12 @@ mod watermark;
 mod worker;
 pub mod zero_copy;
 
+pub use catalog_change::CatalogChange;
 pub use cluster::{
     Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
-pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
+pub use error::{Absence, Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
 pub use found_values::{FoundValues, ValuesReader};
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};

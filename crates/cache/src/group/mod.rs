@@ -3,6 +3,7 @@
 //! A step is accepted only when its shards have said that they are ready for one, and is then taken without
 //! further conditions. That one gate keeps the write bound, and makes a call accept all of its rows or none.
 
+mod absences;
 mod batches;
 mod dates;
 mod fetches;
@@ -10,6 +11,7 @@ mod generations;
 mod planted_bugs;
 mod steps;
 mod tables;
+mod terms;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,16 +22,18 @@ use embank_planted::planted;
 use embank_rows::{Batch, ShardId};
 use embank_wire::{Cause, Claim, Error, Generation, History, Lost, Outage, Result, Time};
 
+use self::absences::Absences;
 use self::batches::Batches;
 use self::dates::Dates;
 use self::fetches::Fetches;
 use self::generations::Generations;
 use self::steps::{Handover, Steps};
 use self::tables::Tables;
+use self::terms::Terms;
 use self::turns::Turns;
 use crate::arena::Arena;
 use crate::batch::SplitBatch;
-use crate::call::{Call, Gradients, Outcome, PendingCall, Progress};
+use crate::call::{Call, Control, Gradients, Outcome, PendingCall, Progress};
 use crate::command::{Command, Event, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank};
 use crate::stats::Stats;
@@ -39,7 +43,9 @@ pub struct Group {
     config: HostConfig,
     tables: Tables,
     steps: Steps,
-    /// See [`Call::StepsAllRows`].
+    terms: Terms,
+    absences: Absences,
+    /// See [`Control::StepsAllRows`].
     all_rows: BTreeMap<Handle, u64>,
     dates: Dates,
     generations: Generations,
@@ -76,6 +82,8 @@ impl Group {
         Self {
             tables: Tables::default(),
             steps: Steps::new(&config),
+            terms: Terms::new(config.trainers()),
+            absences: Absences::default(),
             all_rows: BTreeMap::new(),
             dates: Dates::default(),
             generations: Generations::new(config.trainers()),
@@ -106,6 +114,19 @@ impl Group {
 
     /// Gives up on a pending call, and says what it was waiting for.
     pub fn cancel(&mut self, mut pending: PendingCall) -> Outage {
+        let shards = self.awaited_shards(&pending);
+        let detail = match pending.progress {
+            Progress::Regrouping => self.terms.describe_wait(),
+            _ => self.steps.describe_wait(pending.rank, &shards),
+        };
+        if let Progress::Fetching(fetches) = &pending.progress {
+            fetches.iter().for_each(|(_, batch)| self.batches.undo_lookup(pending.rank, batch));
+        }
+        self.end(&mut pending);
+        Outage { detail, shards: shards.into_iter().collect() }
+    }
+
+    fn awaited_shards(&self, pending: &PendingCall) -> BTreeSet<ShardId> {
         let mut shards: BTreeSet<_> = match &pending.progress {
             Progress::NotBegun => BTreeSet::new(),
             Progress::Split(ticket, _) | Progress::Asking(ticket) if self.generations.is_asking(*ticket) => {
@@ -119,20 +140,16 @@ impl Group {
             },
             Progress::Fetching(all) => all.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect(),
             Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
+            Progress::Regrouping => {
+                self.terms.flush.map(|it| self.unfinished[&it].clone()).unwrap_or_default()
+            }
         };
         if self.steps.is_waiting(pending.rank) {
             // The trainers that it waits for may be held up themselves.
             let flushed = self.unfinished.values().flatten().copied();
             shards.extend(self.fetches.awaited_shards().chain(flushed).chain(self.steps.open_rounds()));
         }
-        if let Progress::Fetching(fetches) = &pending.progress {
-            fetches.iter().for_each(|(_, batch)| self.batches.undo_lookup(pending.rank, batch));
-        }
-        self.end(&mut pending);
-        Outage {
-            detail: self.steps.describe_wait(pending.rank, &shards),
-            shards: shards.into_iter().collect(),
-        }
+        shards
     }
 
     /// Has the shards say at once whom the host's open round waits for, so that [`Self::cancel`] can name them. Unasked,
@@ -212,7 +229,11 @@ impl Group {
                 self.end_history(Cause::Other(why).into());
             }
             Report::HistoryOver(_) | Report::GoneBack(_) => {}
-            Report::Waiting(round) => self.steps.handle_waiting(shard, round),
+            Report::Waiting(wait) => {
+                self.steps.handle_waiting(shard, wait.as_ref().map(|it| (it.step, it.hosts.clone())));
+                self.absences.handle_waiting(now, shard, wait);
+            }
+            Report::Link(is_connected) => self.absences.handle_link(now, shard, is_connected),
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
         }
@@ -253,6 +274,11 @@ impl Group {
         self.tables.stats()
     }
 
+    /// The same, each with its table's id.
+    pub fn stats_by_table(&self) -> impl Iterator<Item = (embank_rows::TableId, &Stats)> {
+        self.tables.ids().zip(self.all_stats())
+    }
+
     /// How many empty steps it takes until every row lease has ended. Only a synchronous job needs any.
     /// The number is fixed once the job's tables are open.
     pub fn steps_to_drain(&self) -> Option<u32> {
@@ -263,7 +289,36 @@ impl Group {
         let PendingCall { rank, call, began, progress, consent, earlier_reports } = pending;
         let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
         match call {
-            Call::Open { table, history } => {
+            Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
+            Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
+            Call::Read(batches) => return self.read(rank, batches, progress),
+            Call::Step(gradients) => return self.hand_over(now, rank, *began, gradients, progress, *consent),
+            Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
+            Call::Control(control) => return self.control(now, rank, control, progress, earlier_reports),
+            Call::Stop(reason) => {
+                self.end_job(now, reason.to_string());
+                self.steps.end(Error::Closed);
+                ready!(
+                    self.await_shards(rank, progress, |ticket| Order::Stop {
+                        ticket,
+                        reason: reason.clone()
+                    })
+                );
+            }
+        }
+        Poll::Ready(Ok(Outcome::Done))
+    }
+
+    fn control(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        control: &mut Control,
+        progress: &mut Progress,
+        earlier_reports: u64,
+    ) -> Poll<Result<Outcome>> {
+        match control {
+            Control::Open { table, history } => {
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
                 if let Some(table) = opened {
@@ -274,11 +329,7 @@ impl Group {
                 self.discard_early_rows(handle);
                 return Poll::Ready(Ok(Outcome::Opened(handle)));
             }
-            Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
-            Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
-            Call::Read(batches) => return self.read(rank, batches, progress),
-            Call::Step(gradients) => return self.hand_over(now, rank, *began, gradients, progress, *consent),
-            Call::Flush(named) => {
+            Control::Flush(named) => {
                 let tables = named.clone().unwrap_or_else(|| self.tables.handles());
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 ready!(
@@ -292,48 +343,42 @@ impl Group {
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
                 self.tables.check_flushed(rank, &tables, earlier_reports)?;
             }
-            Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
-            Call::Evict(tables) => {
+            Control::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
                 tables.iter().for_each(|&table| self.forget_batches(table));
                 self.out.send(Order::Evict(tables.clone()));
             }
             // What the trainer has handed over was accepted under its old claims.
-            Call::Claim(_) if self.steps.is_waiting(rank) => return Poll::Pending,
-            Call::Claim(claims) => {
+            Control::Claim(_) if self.steps.is_waiting(rank) => return Poll::Pending,
+            Control::Claim(claims) => {
                 claims.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
                 let step = self.steps.current(rank);
                 claims.iter().for_each(|&(table, claim)| self.generations.replace(rank, table, claim, step));
             }
-            Call::StepsAllRows(tables) => {
+            Control::StepsAllRows(tables) => {
                 tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
                 self.all_rows.extend(tables.iter().copied());
             }
-            Call::Settle => {
+            Control::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
             }
-            Call::Abandon { table, successor } => {
+            Control::Abandon { table, successor } => {
                 for handle in self.tables.abandon(*table, *successor) {
                     self.drop_table(handle);
                 }
             }
-            Call::Leave => {
+            Control::LeaveRounds => self.leave_rounds(),
+            Control::Regroup(term) => ready!(self.regroup(now, rank, *term, progress))?,
+            Control::Leave => {
                 self.handle_departure(now, rank);
+                if self.terms.has_left {
+                    self.end_job(now, format!("trainer {rank} left it"));
+                }
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
-            }
-            Call::Stop(reason) => {
-                self.end_job(now, reason.to_string());
-                self.steps.end(Error::Closed);
-                ready!(
-                    self.await_shards(rank, progress, |ticket| Order::Stop {
-                        ticket,
-                        reason: reason.clone()
-                    })
-                );
             }
         }
         Poll::Ready(Ok(Outcome::Done))
@@ -365,6 +410,7 @@ impl Group {
         progress: &mut Progress,
     ) -> Poll<Result<Outcome>> {
         let tables = self.tables.all_for_reading(batches)?;
+        self.check_term(rank, false)?;
         let horizon = self.horizon(began);
         if let Progress::NotBegun = progress {
             let is_waiting = self.steps.is_waiting(rank);
@@ -443,6 +489,7 @@ impl Group {
         };
         self.tables.take_lost(rank, &concerned).map_or(Ok(()), Err)?;
         self.steps.check_open()?;
+        self.check_term(rank, true)?;
         if let Progress::NotBegun = progress {
             let step = self.steps.current(rank);
             let split =
@@ -489,6 +536,7 @@ impl Group {
         self.batches.note_handover(rank, self.steps.current(rank));
         self.dates.accept(*ticket);
         self.steps.hand_over(rank, parts);
+        self.terms.note_handover(rank);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
     }
@@ -533,7 +581,7 @@ impl Group {
 
     /// Takes the step if every trainer has handed it over, and ends the job if one never will.
     fn take_step_if_due(&mut self, now: Time) {
-        if self.steps.is_complete() {
+        if self.steps.is_complete(|rank| self.terms.is_regrouping(rank)) {
             self.take_step(now);
         }
         planted!(Bug::WaitsForDeadTrainer, return);
@@ -659,6 +707,7 @@ impl Group {
                 self.generations.end_call(ticket, &mut self.out);
             }
             Progress::Asking(ticket) => self.generations.end_call(ticket, &mut self.out),
+            Progress::Regrouping => self.end_regroup(pending.rank),
             Progress::Fetching(fetches) => {
                 for (ticket, batch) in fetches {
                     self.fetches.cancel(ticket, &mut self.out);

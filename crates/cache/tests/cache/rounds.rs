@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, JobSpec, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, JobSpec, PendingCall, Rank};
 use embank_rows::ShardId;
 use embank_wire::{Error, Full, Refusal, Reply, ReplyBody, RequestBody, ServerId, Step};
 
@@ -10,7 +10,8 @@ use crate::rig::{Rig, SHARDS, TABLE, batch, fixed};
 
 /// What a timeout would say of a wait for the open round.
 fn explain_wait(rig: &mut Rig) -> String {
-    let (mut pending, group) = (PendingCall::new(rig.now, Rank(0), Call::Settle), &mut rig.workers[0].group);
+    let (mut pending, group) =
+        (PendingCall::new(rig.now, Rank(0), Call::Control(Control::Settle)), &mut rig.workers[0].group);
     assert!(group.poll(rig.now, &mut pending).is_pending());
     group.cancel(pending).detail
 }
@@ -35,7 +36,13 @@ fn a_new_primary_is_asked_again_who_is_missing() {
         if let RequestBody::Push(push, _) = request
             && rig.sent[..i].contains(request)
         {
-            let body = ReplyBody::Waiting { writer: push.writer, staged: push.sequence, hosts: vec![1] };
+            let body = ReplyBody::Waiting {
+                writer: push.writer,
+                staged: push.sequence,
+                hosts: vec![1],
+                gone: Vec::new(),
+                waited_ms: 0,
+            };
             rig.workers[0].partition.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
         }
     }
@@ -47,7 +54,16 @@ fn a_new_primary_is_asked_again_who_is_missing() {
 #[test]
 fn a_wait_for_a_trainer_also_names_the_shard_that_holds_that_trainer_up() {
     let (name, first_step) = ("job".into(), Step(0));
-    let job = JobSpec { name, host: 0, hosts: 1, trainers: 2, is_synchronous: true, first_step };
+    let job = JobSpec {
+        name,
+        host: 0,
+        hosts: 1,
+        trainers: 2,
+        is_synchronous: true,
+        first_step,
+        host_timeout: None,
+        term: None,
+    };
     let mut rig = Rig::as_host_of(job, fixed(4, 4), CacheConfig::default());
     let lookup = || Call::Lookup(vec![(TABLE, batch(0..100))]);
     rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
@@ -81,7 +97,7 @@ fn a_round_without_rows_waits_out_a_full_disk() {
     rig.refusal = None;
     rig.wait(Duration::from_secs(1));
     rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
-    rig.call(0, Call::Settle).unwrap().unwrap();
+    rig.call(0, Call::Control(Control::Settle)).unwrap().unwrap();
     rig.holds_pushes = true;
     rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
     assert_eq!(explain_wait(&mut rig), "");
@@ -101,5 +117,5 @@ fn a_host_can_leave_while_its_round_waits_out_a_full_disk() {
     let mut rig = step_onto_full_disk(0);
     rig.workers[0].group.leave_now(rig.now, Rank(0));
     rig.wait(Duration::from_millis(100));
-    rig.call(0, Call::Leave).unwrap().unwrap();
+    rig.call(0, Call::Control(Control::Leave)).unwrap().unwrap();
 }

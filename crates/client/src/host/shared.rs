@@ -6,13 +6,14 @@ use std::task::Poll;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
+use embank_wire::{Cause, ClusterId, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::queues::{Message, Partitions};
+use super::step_clocks::StepClocks;
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
 use crate::session::NetworkStats;
@@ -28,8 +29,7 @@ pub(super) struct Shared {
     pub state: Mutex<State>,
     pub partitions: Partitions,
     pub traffic: Mutex<NetworkStats>,
-    /// See `Activity::step_wait_us`.
-    pub step_wait_us: Mutex<Histogram>,
+    pub step_clocks: Mutex<StepClocks>,
     pub stop_router: Notify,
     origin: Instant,
 }
@@ -61,7 +61,7 @@ impl Shared {
             state: Mutex::new(State::new(group, config.shards)),
             partitions,
             traffic: Mutex::default(),
-            step_wait_us: Mutex::default(),
+            step_clocks: Mutex::default(),
             stop_router: Notify::new(),
             origin: Instant::now(),
         }
@@ -95,7 +95,7 @@ impl Shared {
         let mut state = self.state.lock();
         let began = self.now();
         // A trainer that leaves keeps half of its own time for delivering what the others have held up.
-        let mut stops_waiting_at = matches!(call, Call::Leave).then(|| began + timeout / 2);
+        let mut stops_waiting_at = matches!(call, Call::Control(Control::Leave)).then(|| began + timeout / 2);
         let (mut pending, mut next_check) =
             (PendingCall::new(began, rank, call).with_consent(consent), began + INTERRUPT_CHECK_INTERVAL);
         loop {
@@ -130,6 +130,11 @@ impl Shared {
                     true
                 }
                 Poll::Pending => {
+                    if let Err(missing) = state.group.check_hosts(self.now(), &pending) {
+                        state.group.cancel(pending);
+                        self.pass_on(&mut state);
+                        return Err(missing);
+                    }
                     next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
                     continue;
                 }
