@@ -218,10 +218,12 @@ impl Coordinator {
     /// The map that should replace [`Self::map`], if any.
     pub fn decide(&mut self, now: Time) -> Option<ClusterMap> {
         self.tick(now);
-        if self.monitor.is_calm() && now < self.calm_review_due {
+        let is_calm = self.monitor.is_calm();
+        if is_calm && now < self.calm_review_due {
             return None;
         }
-        self.calm_review_due = now + self.map.settings.heartbeat().min(MAX_CALM_REVIEW_GAP);
+        let gap = self.map.settings.heartbeat().min(MAX_CALM_REVIEW_GAP);
+        self.calm_review_due = if is_calm { now + gap } else { now };
         if self.is_behind() {
             return None;
         }
