@@ -43,7 +43,7 @@ def make_table(shared_client: embank.Client) -> Iterator[Callable[..., embank.Ta
 def device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> torch.device:
     """The CPU, with its native code and then with a GPU's kernels and copies. `make test-cuda` has a GPU."""
     if request.param == "cpu-as-gpu":
-        monkeypatch.setattr("embank.torch._device.is_in_host_memory", lambda _: False)
+        monkeypatch.setattr("embank.torch._device.is_host", lambda _: False)
     return torch.device(request.param.removesuffix("-as-gpu"))
 
 

@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from typing import TYPE_CHECKING, Any
 from weakref import WeakSet
 
 import numpy as np
 from numpy.typing import NDArray
 
-from embank import Table
+from embank import Batch, Table
 from embank._batch import Values, Versions
+from embank._packed import Packed, Tables
 from embank.torch._errors import WeightError
 from embank.torch._job import Membership, flush_before_read
 from embank.torch._record import BankRecord
@@ -83,6 +85,18 @@ class Bank:
         """This rank's place in the job that trains the tables, if there are several ranks."""
         return self.trainer.membership if self.trainer else None
 
+    @cached_property
+    def packer(self) -> Tables:
+        """The tables as the native calls take them."""
+        return Tables(self.tables)
+
+    @cached_property
+    def no_ids(self) -> Packed:
+        return Packed.of(self.packer, [Batch(np.empty(0, np.int64))] * len(self.tables))
+
+    def may_have_padding(self) -> bool:
+        return any(it.padding_idx is not None for it in self.modules)
+
     def flush(self) -> None:
         flush_before_read(self.tables)
 
@@ -127,7 +141,7 @@ class Bank:
         """After a load or a restore, which outdates whatever the modules have read."""
         self.snapshot.drop()
         for module in self.modules:
-            module._calls.ready.clear()
+            module._calls.forget_upcoming()
             module._follow_padding()
 
     def before_gradient_changes(self, source: Sparse | None) -> None:

@@ -1,46 +1,60 @@
-"""A module's calls: those that are expected, those whose rows are at hand, and those that may be repeated."""
+"""A module's calls: those that are expected, those that are fetched together, and those that may recur."""
 
 from __future__ import annotations
 
 import threading
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from itertools import islice
 from typing import TYPE_CHECKING
 from weakref import ref
 
-from embank.torch._lookup import Call, Key, batches_of, deduplicate
+from embank import _packed
+from embank.torch import _device
+from embank.torch._autograd import Wanted, attach
+from embank.torch._kernels import Form
+from embank.torch._lookup import Asked, Call, fetch
 
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
 
-Shapes = list[tuple[int, ...] | None]
-"""For each of a module's banks, the form in which it wants the rows: see ``Wanted.shape``."""
+Request = tuple["TableModule", Asked]
 
 MAX_BATCHES_AHEAD = 32
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
+_DEAD_CALLS_KEPT = 64
 
 
 class Watch:
     """The calls that one thread makes to some modules, from when this is made until it is stopped."""
 
-    def __init__(self, owner: object, modules: Sequence[TableModule], *, only_training: bool = False) -> None:
-        """It takes the place of any that `owner` has on this thread."""
-        self._modules, self._only_training = {it._key: it for it in modules}, only_training
+    def __init__(
+        self,
+        owner: object,
+        modules: dict[int, TableModule],
+        groups: Sequence[Group],
+        only_training: bool = False,
+    ) -> None:
+        """It takes the place of any that `owner` has on this thread. ``groups`` has the expected calls."""
+        self._modules, self.groups, self._only_training = modules, groups, only_training
         self._watchers, self._owner = WATCHERS.by_id, id(owner)
         self.calls: list[Request] = []
         self.in_train_mode: set[TableModule] = set()
         """The modules that were so at the first of the calls."""
         self._watchers[self._owner] = self
 
-    def note(self, module: TableModule, key: Key, training: bool) -> None:
+    def note(self, module: TableModule, asked: Asked, training: bool) -> None:
         if module._key in self._modules and (training or not self._only_training):
             if not self.calls:
                 self.in_train_mode = {it for it in self._modules.values() if it.training}
-            self.calls.append((module, key))
+            self.calls.append((module, asked))
 
-    def stop(self) -> None:
+    def stop(self) -> bool:
+        """Says whether the calls were just those that were expected."""
         self._watchers.pop(self._owner, None)
+        was_right = sum(it.taken for it in self.groups) == len(self.calls)
+        return all([it.end() for it in self.groups]) and was_right
 
 
 class _Watchers(threading.local):
@@ -53,6 +67,74 @@ class _Watchers(threading.local):
 WATCHERS = _Watchers()
 
 
+def are_expected(keys: Set[int], with_grad: bool) -> bool:
+    """Whether calls of all these modules are waiting in one group."""
+    groups = (group for it in WATCHERS.by_id.values() for group in it.groups)
+    return any(keys <= it.keys and not it.taken and with_grad >= it.is_for_training for it in groups)
+
+
+class Group:
+    """Calls that are expected to follow each other, of one client. The first that comes fetches for all.
+
+    It also gathers for all, in one autograd node, as each module has wanted its rows the last time.
+    """
+
+    def __init__(self, modules: list[TableModule], calls: list[Call], training: bool) -> None:
+        self._modules, self._calls, self.is_for_training = modules, calls, training
+        self.keys, self.taken = {it.module for it in calls}, 0
+        self._table, self._fetched_in = modules[0].tables[0], None
+        for module, call in zip(modules, calls, strict=True):
+            call.group = self
+            module._calls.ready.append(call)
+
+    @staticmethod
+    def by_client(modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> list[Group]:
+        found: dict[object, tuple[list[TableModule], list[Call]]] = {}
+        # The rows of one width then lie together, and a GPU takes them in one copy.
+        for module, call in sorted(zip(modules, calls, strict=True), key=lambda it: it[0]._width):
+            its_modules, its_calls = found.get(module._client) or found.setdefault(module._client, ([], []))
+            its_modules.append(module)
+            its_calls.append(call)
+        return [Group(*it, training) for it in found.values()]
+
+    def serve(self, call: Call) -> None:
+        """Gives it its rows, unless they were fetched before a write that they would lack."""
+        if self._fetched_in is None:
+            self._fetch()
+        elif self._fetched_in != self._state():
+            call.rows, call.prepared = [], None
+        call.group, self.taken = None, self.taken + 1
+
+    def end(self) -> bool:
+        """Says whether all its calls were made."""
+        for module, call in zip(self._modules, self._calls, strict=True):
+            if call.group is self:  # Its output refers back to it.
+                call.group, call.prepared, call.rows = None, None, []
+                module._calls.ready[:] = [it for it in module._calls.ready if it is not call]
+        return self.taken == len(self._calls)
+
+    def _state(self) -> object:
+        job = self._table.job
+        return self._table.client._last_write, job, job and job.next_step
+
+    def _fetch(self) -> None:
+        pairs = [it for it in zip(self._modules, self._calls, strict=True) if it[1].group is self]
+        banks = [bank for module, _ in pairs for bank in module._banks]
+        rows = iter(fetch(banks, [it for _, call in pairs for it in call.packs], self.is_for_training))
+        self._fetched_in = self._state()  # type: ignore[assignment]
+        by_device: dict[object, list[tuple[Call, Wanted]]] = {}
+        for module, call in pairs:
+            call.rows = list(islice(rows, len(call.packs)))
+            if (form := module._calls.form) and form.ids == call.packs[0].ids:
+                wanted = Wanted(module._banks[0], call.packs[0], call.rows[0], form)
+                by_device.setdefault(module._device, []).append((call, wanted))
+        for device, its in by_device.items():
+            calls, all_wanted = [it for it, _ in its], [it for _, it in its]
+            place = _device.place_of(device)
+            for call, it, output in zip(calls, all_wanted, attach(all_wanted, calls, device), strict=True):
+                call.prepared = (it.form, place), output
+
+
 class Calls(threading.local):
     """The calls of one module that have been guessed, and those that a backward pass may repeat.
 
@@ -63,9 +145,9 @@ class Calls(threading.local):
 
     def __init__(self) -> None:
         self.ready: list[Call] = []
-        """Calls whose rows were asked for at the start of the model's ``forward``."""
-        self.shapes: Shapes = []
-        """How the latest call wanted its rows."""
+        """Those that are in a group."""
+        self.form: Form | None = None
+        """That of the latest call, if it followed from the shape of the ids."""
         if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
             return
         self._lock = threading.Lock()
@@ -82,70 +164,61 @@ class Calls(threading.local):
         with self._lock:
             self._expected.clear()
 
-    def take_expected(self, key: Key) -> Call | None:
-        with self._lock:
-            for call in self._expected:
-                if call.key == key:
-                    # Anything older belongs to a batch that the training loop skipped.
-                    while self._expected.popleft() is not call:
-                        pass
-                    return call
+    def is_ready_for(self, asked: Asked, training: bool) -> Call | None:
+        for call in self.ready:
+            if call.group and call.group.is_for_training == training and call.is_for(asked):
+                return call
         return None
 
-    def take_ready(self, key: Key, for_training: bool) -> Call | None:
-        for call in self.ready:
-            if call.is_for_training == for_training and call.key == key:
-                self.ready.remove(call)
-                return call
+    def take(self, asked: Asked, training: bool) -> Call | None:
+        """The call that was made for these ids ahead of time."""
+        if found := self.is_ready_for(asked, training):
+            self.ready.remove(found)
+            return found
+        if training and self._expected:
+            with self._lock:
+                for call in self._expected:
+                    if call.is_for(asked):
+                        # Anything older belongs to a batch that the training loop skipped.
+                        while self._expected.popleft() is not call:
+                            pass
+                        return call
         return None
 
     def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
         """A call is remembered for as long as its autograd graph lives."""
-        with self._lock:
-            self._earlier[:] = [it for it in self._earlier if it()]
-            self._earlier.append(ref(call))
+        self._earlier.append(ref(call))
+        if not len(self._earlier) % _DEAD_CALLS_KEPT:
+            with self._lock:
+                count = len(self._earlier)  # Another thread may be adding one.
+                self._earlier[:count] = [it for it in self._earlier[:count] if it()]
         if is_training and not has_graph:
             self._without_graph.append(call)
 
     def forget(self) -> None:
-        """After a step. Rows that were fetched ahead, or for an earlier pass, would lack it."""
-        self.ready.clear()
-        with self._lock:
-            self._earlier.clear()
-            self._without_graph.clear()
+        """After a step. Rows that were fetched for an earlier pass would lack it."""
+        self._earlier.clear()
+        self._without_graph.clear()
 
-    def find_earlier(self, key: Key) -> Call | None:
-        with self._lock:
-            return next((call for it in reversed(self._earlier) if (call := it()) and call.key == key), None)
-
-
-Request = tuple["TableModule", Key]
-"""A module, and its ids for each of its tables."""
+    def find_earlier(self, asked: Asked) -> Call | None:
+        return next((call for it in self._earlier[::-1] if (call := it()) and call.is_for(asked)), None)
 
 
 def new_calls(requests: Sequence[Request]) -> list[Call]:
-    return deduplicate(
-        [(it._banks, key, it.padding_idx if it._pads_with_zeros else None) for it, key in requests]
-    )
+    """It returns at once. Another thread removes the duplicates."""
+    wanted = [
+        (bank.packer, ids, ends, module._padding())
+        for module, asked in requests
+        for bank, (ids, ends) in zip(module._banks, asked, strict=True)
+    ]
+    packs = iter(_packed.pack(wanted))
+    return [Call(module, list(islice(packs, len(asked)))) for module, asked in requests]
 
 
-def begin_calls(requests: Sequence[Request], training: bool) -> list[Call]:
-    """The call of each request, which has no rows yet. In training it is the prefetched one, if any."""
-    found = [module._calls.take_expected(key) if training else None for module, key in requests]
-    missing = [request for request, call in zip(requests, found, strict=True) if call is None]
-    made = iter(new_calls(missing) if missing else ())
-    return [call or next(made) for call in found]
-
-
-def expect_calls(requests: Sequence[Request]) -> list[Call]:
-    """Makes calls ahead of time. Each module keeps its own until it is given those ids."""
-    calls = new_calls(requests)
-    for (module, _), call in zip(requests, calls, strict=True):
-        module._calls.expect(call)
-        call.was_prefetched = True
-    return calls
-
-
-def announce(calls: Sequence[Call], steps_ahead: int) -> None:
-    if wanted := batches_of([it for call in calls for it in call.lookups]):
-        wanted[0][0].client.prefetch_many(wanted, steps_ahead=steps_ahead)
+def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:
+    by_client: dict[object, list[_packed.Packed]] = {}
+    for module, call in sorted(zip(modules, calls, strict=True), key=lambda it: it[0]._width):
+        call.is_announced = True
+        by_client.setdefault(module._client, []).extend(call.packs)
+    for packs in by_client.values():
+        _packed.announce(packs, steps_ahead)

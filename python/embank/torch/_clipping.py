@@ -62,9 +62,9 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
         norm: Tensor = gather(nn.utils.get_total_norm(gradients), keep=True)
         return norm.to(device, torch.float32).square()
 
-    by_table = sparse._pusher.by_table([it for it in sources if it.stage is not Stage.USED_UP])
-    rows = [(sparse.tables[number].name, it.batches[0], it.values) for number, it in by_table.items()]
+    merged = sparse._pusher.merged([it for it in sources if it.stage is not Stage.USED_UP])
     if exchange := trainer.exchange:
+        rows = [(name, *part) for it in merged for name, part in zip(it.names, it.by_table(), strict=True)]
         Join.notify_join_context(sparse)
         if trainer.is_in_join():
             powers = exchange.powers_in_join(rows, 2)
@@ -72,7 +72,7 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
             powers = exchange.powers(rows, 2, trainer.ranks.group, device)
         of_rows = powers.sum().to(device, torch.float32)
     else:
-        of_rows = squared_norm([values for _, _, values in rows])
+        of_rows = squared_norm([it.values for it in merged])
     if exchange or trainer.ranks.size == 1:
         of_rows = of_rows / trainer.divisor() ** 2
     norm = (of_rows + sum(squared_norm([it.grad for it in group]) for group in (sharded, plain))).sqrt()

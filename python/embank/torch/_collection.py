@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from itertools import accumulate
+from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from embank import Table
-from embank.torch._autograd import Fetched
 from embank.torch._bank import Bank
 from embank.torch._device import to_device
-from embank.torch._lookup import Ids, Lookup, host_ids
+from embank.torch._features import Bags, Features
+from embank.torch._kernels import Form, regular_form
+from embank.torch._lookup import Asked
 from embank.torch._pooling import pool
 from embank.torch._table_module import TableModule, check_table, identity
 
@@ -25,6 +27,12 @@ class KeyedTensor:
         self._keys = list(features)
         self._widths = [tensor.shape[1] for tensor in features.values()]
         self._values = torch.cat(list(features.values()), dim=1)
+
+    @classmethod
+    def _of(cls, keys: list[str], widths: list[int], values: Tensor) -> KeyedTensor:
+        made = cls.__new__(cls)
+        made._keys, made._widths, made._values = keys.copy(), widths.copy(), values
+        return made
 
     def keys(self) -> list[str]:
         return self._keys
@@ -40,7 +48,15 @@ class KeyedTensor:
         return dict(zip(self._keys, torch.split(self._values, self._widths, dim=1), strict=True))
 
     def __getitem__(self, key: str) -> Tensor:
-        return self.to_dict()[key]
+        if "_by_key" not in vars(self):
+            self._by_key = dict(
+                zip(
+                    self._keys,
+                    zip(accumulate(self._widths, initial=0), self._widths, strict=False),
+                    strict=True,
+                )
+            )
+        return self._values.narrow(1, *self._by_key[key])
 
 
 class EmbeddingBagCollection(TableModule):
@@ -96,105 +112,47 @@ class EmbeddingBagCollection(TableModule):
             if chosen not in allowed:
                 raise ValueError(f"the mode of {name!r} must be one of {allowed}, not {chosen!r}")
         self.is_weighted = is_weighted
-        self._features_of = {
-            table.name: [name for name, its in features.items() if its.name == table.name] for table in tables
-        }
-        self._features_by_bank = [
-            [name for table in it.names for name in self._features_of[table]] for it in self._banks
+        self._features_of: dict[str, list[str]] = {it.name: [] for it in tables}
+        for name, table in features.items():
+            self._features_of[table.name].append(name)
+        self._features = Features(
+            [[self._features_of[it] for it in bank.names] for bank in self._banks], is_weighted
+        )
+        self._keys, self._widths = list(features), [it.dim for it in features.values()]
+        firsts = dict(zip(features, accumulate(self._widths, initial=0), strict=False))
+        self._columns = [np.array([firsts[it] for it in names]) for names in self._features.by_bank]
+        self._means = [
+            np.array([self.modes[it] == "mean" for it in names]) for names in self._features.by_bank
         ]
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, features: Any) -> KeyedTensor:
-        bags = self._parse(features)
-        by_bank = [{name: bags[name] for name in names} for names in self._features_by_bank]
-        lengths = [np.concatenate([it.lengths for it in its.values()]) for its in by_bank]
-        # Bags of one id each need no pooling.
-        shapes = [None if self.is_weighted or (it != 1).any() else it.shape for it in lengths]
-        pooled: dict[str, Tensor] = {}
-        for its, sizes, pulled in zip(
-            by_bank, lengths, self._pull(self._join_ids(bags), shapes), strict=True
-        ):
-            pooled.update(self._pool(its, sizes, *pulled))
-        return KeyedTensor({name: pooled[name] for name in self.modes})
+        samples, bags = self._features.parse(features)
+        if any(it.weights is not None and it.weights.requires_grad for it in bags):
+            values = self._pool_with_trained_weights(samples, bags)
+        else:
+            shape, forms = (samples, sum(self._widths)), []
+            for it, mean, columns in zip(bags, self._means, self._columns, strict=True):
+                weights = None if it.weights is None else to_device(it.weights.float(), self._device)
+                forms.append(Form(shape, len(it.ids), it.lengths, mean, weights, columns))
+            [values] = self._pull([(it.ids, it.ends) for it in bags], forms)
+        return KeyedTensor._of(self._keys, self._widths, self._cast(values))
 
     def extra_repr(self) -> str:
         return "\n".join(f"{it.name!r}, {it.dim}: {self._features_of[it.name]}" for it in self.tables)
 
-    def _ids_by_table(self, input: Any) -> list[Ids]:
-        return self._join_ids(self._parse(input))
+    def _ask(self, input: Any) -> Asked:
+        return [(it.ids, it.ends) for it in self._features.parse(input)[1]]
 
-    def _join_ids(self, bags: dict[str, _Bags]) -> list[Ids]:
-        by_table = (self._features_of[table] for it in self._banks for table in it.names)
-        return [np.concatenate([bags[name].ids for name in names]) for names in by_table]
-
-    def _parse(self, features: Any) -> dict[str, _Bags]:
-        if isinstance(features, Mapping):
-            bags = {name: _from_tensors(features[name]) for name in self.modes if name in features}
-        elif hasattr(features, "weights_or_none"):
-            bags = _from_jagged(features)
-        else:
-            given = type(features).__name__
-            raise TypeError(f"features must be a KeyedJaggedTensor or a dictionary, not {given}")
-        for name in self.modes:
-            if name not in bags:
-                raise ValueError(f"the input lacks the feature {name!r}")
-            ids, lengths, weights = bags[name]
-            if (lengths < 0).any() or lengths.sum() != len(ids):
-                raise ValueError(f"the offsets of {name!r} must rise from 0 to within its ids")
-            if self.is_weighted and (weights is None or len(weights) != len(ids)):
-                raise ValueError(f"the feature {name!r} needs a weight for each id")
-            # A jagged tensor's weights may be meant for another collection, as in TorchRec.
-            if weights is not None and not self.is_weighted and isinstance(features, Mapping):
-                raise ValueError(f"the feature {name!r} has weights, which need is_weighted=True")
-        samples = {name: len(bags[name].lengths) for name in self.modes}
-        if len(set(samples.values())) > 1:
-            raise ValueError(f"the features differ in their number of samples: {samples}")
-        return bags
-
-    def _pool(
-        self, bags: dict[str, _Bags], lengths: Ids, fetched: Fetched, lookup: Lookup
-    ) -> dict[str, Tensor]:
-        """Pools the features of all tables of one width with one kernel."""
-        weights, (sums, indices) = None, fetched
-        if self.is_weighted:
-            parts = [feature.weights for feature in bags.values() if feature.weights is not None]
-            weights = to_device(torch.cat(parts), self._device)
-        if indices is not None:
-            sums = pool(fetched, lookup, lengths, mode="sum", weights=weights)
-        samples = len(lengths) // len(bags)
-        means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
-        if means.any():
-            divisors = torch.from_numpy(np.where(means, np.maximum(lengths, 1), 1))
-            sums = sums / to_device(divisors, self._device).unsqueeze(1)
-        by_feature = self._cast(sums).view(len(bags), samples, sums.shape[1])
-        return dict(zip(bags, by_feature.unbind(), strict=True))
-
-
-class _Bags(NamedTuple):
-    """One feature: its ids, how many of them each sample has, and maybe a weight for each id."""
-
-    ids: Ids
-    lengths: Ids
-    weights: Tensor | None
-
-
-def _from_tensors(feature: Tensor | tuple[Tensor, ...]) -> _Bags:
-    if isinstance(feature, Tensor):
-        per_sample = feature.shape[1:].numel()
-        return _Bags(host_ids(feature), np.full(len(feature), per_sample), None)
-    ids, offsets, *weights = feature
-    lengths = np.diff(host_ids(offsets), append=len(ids))
-    return _Bags(host_ids(ids), lengths, weights[0] if weights else None)
-
-
-def _from_jagged(jagged: Any) -> dict[str, _Bags]:
-    """Splits a ``KeyedJaggedTensor``, which is ordered by feature and then by sample."""
-    if hasattr(jagged, "variable_stride_per_key") and jagged.variable_stride_per_key():
-        raise ValueError("features with differing batch sizes (variable stride) are not supported")
-    names, ids, weights = jagged.keys(), host_ids(jagged.values()), jagged.weights_or_none()
-    bags, start = {}, 0
-    for name, lengths in zip(names, np.split(host_ids(jagged.lengths()), len(names)), strict=True):
-        end = start + int(lengths.sum())
-        bags[name] = _Bags(ids[start:end], lengths, None if weights is None else weights[start:end])
-        start = end
-    return bags
+    def _pool_with_trained_weights(self, samples: int, bags: list[Bags]) -> Tensor:
+        forms = [
+            regular_form(it.ids.shape, bank.shape[1]) for it, bank in zip(bags, self._banks, strict=True)
+        ]
+        pooled: dict[str, Tensor] = {}
+        outputs = self._pull([(it.ids, it.ends) for it in bags], forms)
+        for names, it, rows in zip(self._features.by_bank, bags, outputs, strict=True):
+            lengths = np.ones(len(it.ids), np.int64) if it.lengths is None else it.lengths
+            offsets = torch.from_numpy(np.cumsum(lengths) - lengths)
+            sums = pool(rows, None, it.ids.shape, offsets, False, "sum", to_device(it.weights, self._device))  # type: ignore[arg-type]
+            pooled.update(zip(names, sums.view(len(names), samples, rows.shape[1]), strict=True))
+        return torch.cat([pooled[it] for it in self._keys], dim=1)

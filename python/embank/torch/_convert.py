@@ -26,7 +26,7 @@ from embank.torch._loading import add_load_hooks
 from embank.torch._ranks import Ranks
 from embank.torch._replaced import note_collections
 from embank.torch._state_dict import keep_last_rows
-from embank.torch._table_module import TableModule, identity, live_modules
+from embank.torch._table_module import identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
 
@@ -146,9 +146,7 @@ def convert(
     note_collections(model)
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
-        inside = [it for it in parent.modules() if isinstance(it, TableModule)]
-        if len(inside) > 1 and type(parent).forward is not nn.Module.forward:
-            FetchTogether(inside).attach(parent)
+        FetchTogether.attach(parent)
     return model
 
 

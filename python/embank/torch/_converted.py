@@ -67,7 +67,9 @@ class Converted(TableModule):
 
     def _fetch(self, call: Call, training: bool) -> None:
         [bank] = self._banks
-        if training or not (bank.may_keep_rows() and bank.snapshot.serve(call.lookups[0])):
+        if not training and bank.may_keep_rows() and (kept := bank.snapshot.serve(call.packs[0])) is not None:
+            call.rows = [kept]
+        else:
             super()._fetch(call, training)
 
     def _before_lookup(self, training: bool) -> None:
@@ -82,7 +84,8 @@ class Converted(TableModule):
                 "Set it before convert."
             )
         super()._before_lookup(training)
-        self._follow_padding(only_if_unsure=True)
+        if self.padding_idx is not None:
+            self._follow_padding(only_if_unsure=True)
 
     def _takes_padding_for_zeros(self) -> bool:
         """A bag never looks its padding up, but its weight shows that row."""

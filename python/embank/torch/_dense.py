@@ -22,7 +22,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 
 from embank.torch._bank import Bank
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
-from embank.torch._gradient import Rows, Sparse, Stage, gradient_of, total, unscale_as_asked
+from embank.torch._gradient import Rows, Stage, gradient_of, total, unscale_as_asked
 from embank.torch._groups import Group
 from embank.torch._table_module import MODULES
 from embank.torch._trainer import Trainer
@@ -173,13 +173,13 @@ def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any]
                 "optimizer has now. Step the dense optimizer first, or give it to embank.torch.Optimizer as "
                 f"`dense`. {LEAVE_IT_OUT}"
             )
-        if source and source.stage is Stage.FRESH and bank.due and len(bank.due.values):
+        if source and source.stage is Stage.FRESH and bank.due and bank.due.has_rows:
             raise WeightError(
                 f"this optimizer holds the rows of {bank.names}, which have not taken its last step. Call "
                 "step() on their embank.torch.Optimizer in every step. To step the rows less often, make "
                 "this one from embank.torch.dense_parameters(model)."
             )
-        if source and len(source.values):
+        if source and source.has_rows:
             if not (ours := bank.trainer and bank.trainer.optimizer()):
                 raise WeightError(
                     f"the rows of {bank.names} have a gradient but are not being trained: make an "
@@ -193,7 +193,7 @@ def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any]
     taken = [it for it in sources.values() if it and it.stage in (Stage.FRESH, Stage.SPENT)]
     unscale_as_asked(rule, taken)
     for source in taken:
-        bank, kept = source.bank, Sparse(source.bank, source.batches, source.values).inherit([source])
+        bank, kept = source.bank, source.twin()
         bank.due, source.stage = total([bank.due, kept] if bank.due else [kept]), Stage.SET_ASIDE
 
 

@@ -17,7 +17,9 @@ import torch.distributed as dist
 from torch import Tensor
 from torch.utils import _foreach_utils
 
-from embank import Batch, _native
+from embank import Batch, _packed
+from embank._batch import Values
+from embank._packed import Packed
 from embank.torch import _device
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
@@ -26,7 +28,8 @@ from embank.torch._tracing import is_in_backward
 if TYPE_CHECKING:
     from embank.torch._bank import Bank
 
-_NO_IDS = Batch(np.empty(0, np.int64))
+# Accumulation adds up this many passes' gradients at a time.
+_MOST_TERMS = 8
 
 
 class Stage(Enum):
@@ -55,7 +58,12 @@ class Reduction(NamedTuple):
 
 
 class Sparse:
-    """The value of ``Rows``: ``values`` in the rows of each table's batch, and elsewhere ``fill``."""
+    """The value of ``Rows``: ``values`` in the rows of ``packed``, and elsewhere ``fill``.
+
+    On the CPU a backward pass leaves its values as an array in the cache's memory, which nobody may write to
+    and a step hands over in place. Sums of such arrays stay ``terms`` until they are needed. Any other use
+    of the values makes them a tensor of their own.
+    """
 
     stage = Stage.FRESH
     is_placeholder = False
@@ -71,17 +79,75 @@ class Sparse:
     origin: tuple[Callable[[], Tensor | None], int] | None = None
     """A weak reference to the tensor that was assigned to ``.grad`` and copied here, and its version."""
 
-    def __init__(self, bank: Bank, batches: Sequence[Batch], values: Tensor, fill: Any = 0) -> None:
-        self.bank, self.batches, self.values, self.fill = bank, batches, values, fill
+    def __init__(
+        self,
+        bank: Bank,
+        packed: Packed,
+        values: Values | Tensor,
+        fill: Any = 0,
+        own_largest: float | None = None,
+    ) -> None:
+        self.bank, self.fill = bank, fill
+        self.terms: list[tuple[Packed, Any]] = [(packed, values)]
+        self.own_largest = own_largest
+        """The largest number in the only term, if that is known."""
 
     @property
     def names(self) -> list[str]:
         return self.bank.names
 
+    @property
+    def has_rows(self) -> bool:
+        return len(self.terms[0][1]) > 0 or any(len(values) for _, values in self.terms[1:])
+
+    @property
+    def is_in_cache(self) -> bool:
+        return type(self.terms[0][1]) is np.ndarray
+
+    @property
+    def packed(self) -> Packed:
+        add_up_terms([self])
+        return self.terms[0][0]
+
+    @property
+    def values(self) -> Tensor:
+        if self.is_in_cache:
+            self.set(self.packed, torch.from_numpy(self.terms[0][1].copy()))
+        return self.terms[0][1]  # type: ignore[no-any-return]
+
+    @values.setter
+    def values(self, values: Tensor) -> None:
+        self.set(self.packed, values)
+
+    def set(self, packed: Packed, values: Tensor) -> None:
+        self.terms, self.own_largest = [(packed, values)], None
+
+    def packed_for(self, bank: Bank) -> Packed:
+        """The same ids in the tables of another bank."""
+        return self.packed if bank is self.bank else Packed.of(bank.packer, self.packed.batches())
+
+    def twin(self) -> Sparse:
+        """A new gradient with the same values."""
+        twin = Sparse(self.bank, *self.terms[0], own_largest=self.own_largest)
+        twin.terms = self.terms
+        return twin.inherit([self])
+
+    def add_term(self, other: Sparse) -> None:
+        """Both must be in the cache."""
+        self.terms, self.own_largest = self.terms + other.terms, None
+        self.inherit([self, other])
+        if len(self.terms) >= _MOST_TERMS:
+            add_up_terms([self])
+
+    def largest_here(self) -> Tensor:
+        add_up_terms([self])
+        if self.own_largest is None:
+            return largest_of([self.values])[0]
+        return torch.tensor(self.own_largest, dtype=torch.float32, device="cpu")
+
     def by_table(self) -> list[tuple[Batch, Tensor]]:
-        if len(self.batches) == 1:
-            return [(self.batches[0], self.values)]
-        return list(zip(self.batches, self.values.split_with_sizes([*map(len, self.batches)]), strict=True))
+        batches = self.packed.batches()
+        return list(zip(batches, self.values.split_with_sizes([*map(len, batches)]), strict=True))
 
     def other_parts(self) -> str | None:
         """Who else has a part of the gradient. Until an optimizer says, any other rank may."""
@@ -112,15 +178,17 @@ class Sparse:
     def whole(self, like: Hollow, what: str) -> Tensor:
         self.need_all_of_it(what)
         bank = self.bank
-        if not bank.is_small or (self.batches[0].distinct >= bank.height).any():
+        if not bank.is_small or (self.packed.batches()[0].distinct >= bank.height).any():
             raise too_large(what, bank)
         whole = self.values.new_full(bank.shape, self.fill).index_copy_(0, self._ids(), self.values)
         return whole.to(like.source_dtype())
 
     def store(self, whole: Tensor) -> None:
         in_use = whole.ne(0).any(1).index_fill_(0, self._ids(), True).nonzero().view(-1)
-        self.values = whole[in_use].to(self.values.dtype)
-        self.batches, self.fill, self.largest = (Batch(in_use.cpu().numpy()),), 0, None
+        self.set(
+            Packed.of(self.bank.packer, [Batch(in_use.cpu().numpy())]), whole[in_use].to(self.values.dtype)
+        )
+        self.fill, self.largest = 0, None
         paddings = [it.padding_idx for it in self.bank.modules if it.padding_idx is not None]
         if not self.bank.trains_padding and whole[paddings].any():
             self.bank.trains_padding = True
@@ -153,7 +221,7 @@ class Sparse:
             )
 
     def _ids(self) -> Tensor:
-        return torch.from_numpy(self.batches[0].distinct.view(np.int64)).to(self.values.device)
+        return torch.from_numpy(self.packed.batches()[0].distinct.view(np.int64)).to(self.values.device)
 
 
 class Rows(Hollow):
@@ -165,7 +233,7 @@ class Rows(Hollow):
     def constant(like: Hollow, fill: Any = 0, dtype: Any = None, device: Any = None) -> Rows:
         bank, dtype, device = like.source.bank, dtype or like.dtype, device or like.device
         values = torch.empty(0, bank.shape[1], dtype=_held_as(dtype), device=device)
-        return Rows.of(Sparse(bank, (_NO_IDS,) * len(bank.tables), values, fill), like.shape, dtype, device)
+        return Rows.of(Sparse(bank, bank.no_ids, values, fill), like.shape, dtype, device)
 
     def fits(self, other: Rows) -> bool:
         """Whether the two can be combined row by row."""
@@ -177,7 +245,7 @@ class Rows(Hollow):
             return NotImplemented
         old = self.source
         rounded = old.values.to(device, old.values.dtype if dtype == self.dtype else dtype, copy=True)
-        new = Sparse(old.bank, old.batches, rounded.to(_held_as(dtype)), old.fill).inherit([old])
+        new = Sparse(old.bank, old.packed, rounded.to(_held_as(dtype)), old.fill).inherit([old])
         new.largest = None if new.largest is None else new.largest.to(device)
         return Rows.of(new, self.shape, dtype, rounded.device)
 
@@ -187,8 +255,8 @@ class Rows(Hollow):
         ours, theirs = self.source, given.source
         if ours is not theirs:
             ours.before_write()
-            ours.batches, ours.fill = theirs.batches, theirs.fill
-            ours.values = theirs.values.to(ours.values, copy=True)
+            ours.set(theirs.packed_for(ours.bank), theirs.values.to(ours.values, copy=True))
+            ours.fill = theirs.fill
             ours.inherit([theirs])
         return self
 
@@ -197,8 +265,8 @@ class Rows(Hollow):
         source = self.source
         source.bank.before_gradient_changes(source)
         source.reduction = None
-        source.batches, source.fill = (_NO_IDS,) * len(source.batches), 0
-        source.values = source.values.new_empty(0, source.values.shape[1])
+        old, source.fill = source.terms[0][1][:0], 0
+        source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
         source.stage = Stage.FRESH
         if getattr(getattr(source.bank.weight(), "grad", None), "source", None) is source:
@@ -223,11 +291,14 @@ def gradient_of(weight: Hollow) -> Sparse | None:
         return None
     if (rows := as_rows(weight, gradient)) is not gradient:
         weight.grad = rows
-    rows.source.check_origin(will_change=False)
-    rows.source.follow_scaler()
-    if rows.source.fill:
-        rows.source.store(rows.source.whole(rows, "a gradient for every row"))
-    return rows.source
+    source = rows.source
+    if source.origin:
+        source.check_origin(will_change=False)
+    if source.bank.unscaled_with is not None:
+        source.follow_scaler()
+    if source.fill:
+        source.store(source.whole(rows, "a gradient for every row"))
+    return source
 
 
 def as_rows(weight: Hollow, gradient: Tensor) -> Rows:
@@ -245,37 +316,39 @@ def total(terms: Sequence[Sparse]) -> Sparse:
     """The sum of gradients of the same tables, none of which has a ``fill``."""
     if len(terms) == 1:
         return terms[0]
-    batches, values = aligned(terms)
-    return Sparse(terms[0].bank, batches, reduce(lambda a, b: a + b.to(a.device), values)).inherit(terms)
+    if all(it.is_in_cache and it.bank is terms[0].bank for it in terms):
+        found = terms[0].twin()
+        for it in terms[1:]:
+            found.add_term(it)
+        return found
+    packed, values = aligned(terms, terms[0].bank)
+    return Sparse(terms[0].bank, packed, reduce(lambda a, b: a + b.to(a.device), values)).inherit(terms)
 
 
-def aligned(sources: Sequence[Sparse]) -> tuple[Sequence[Batch], list[Tensor]]:
-    """Each table's rows that any of them uses, and each one's values in those rows."""
-    first = sources[0]
-    if all(it.batches is first.batches for it in sources):
-        return first.batches, [it.values for it in sources]
-    joint, start = [], 0
-    places: list[list[Any]] = [[] for _ in sources]
-    for batches in zip(*(it.batches for it in sources), strict=True):
-        # The counts are kept, because a row's lease depends on its samples.
-        counts = np.concatenate([it.counts for it in batches]).astype(np.uint32)
-        union = _native.Batch.counted(np.concatenate([it.distinct for it in batches]), counts)
-        joint.append(Batch._of(union, counts.shape))
-        ends = np.cumsum([len(it) for it in batches])
-        for found, part in zip(places, np.split(union.inverse() + start, ends[:-1]), strict=True):
-            found.append(part)
-        start += len(union)
+def add_up_terms(sources: Sequence[Sparse]) -> None:
+    """Leaves each with one."""
+    if several := [it for it in sources if len(it.terms) > 1]:
+        sums, largest = _packed.add_up([it.terms for it in several], torch.get_num_threads())
+        for source, term, size in zip(several, sums, largest.tolist(), strict=True):
+            source.terms, source.own_largest = [term], size
+
+
+def aligned(sources: Sequence[Sparse], bank: Bank) -> tuple[Packed, list[Tensor]]:
+    """The rows that any of them uses, as those of ``bank``, and each one's values in those rows."""
+    if all(it.packed is sources[0].packed for it in sources):
+        return sources[0].packed_for(bank), [it.values for it in sources]
+    joint, places = _packed.merge([it.packed_for(bank) for it in sources])
     values = []
-    for it, parts in zip(sources, places, strict=True):
-        at = _device.to_device(torch.from_numpy(np.concatenate(parts)), it.values.device)
-        values.append(it.values.new_full((start, it.values.shape[1]), it.fill).index_copy_(0, at, it.values))
-    return tuple(joint), values
+    for it, its in zip(sources, places, strict=True):
+        at = _device.to_device(torch.from_numpy(its), it.values.device)
+        values.append(it.values.new_full((len(joint), bank.shape[1]), it.fill).index_copy_(0, at, it.values))
+    return joint, values
 
 
 def largest_of(values: Sequence[Tensor]) -> list[Tensor]:
     """The largest magnitude in each, or NaN. On a GPU it takes one kernel for all."""
     filled = [it if it.numel() else it.new_zeros(1) for it in values]
-    if all(map(_device.is_in_host_memory, filled)):  # There that kernel is not vectorised.
+    if all(_device.is_host(it.device) for it in filled):  # There that kernel is not vectorised.
         return [it.abs().amax() for it in filled]
     return list(torch._foreach_norm(filled, torch.inf))
 

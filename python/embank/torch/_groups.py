@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import operator
+from contextlib import suppress
 from typing import Any
 
 import torch
 
 Group = dict[str, Any]
+
+_PARAMETERS = operator.itemgetter("params")
 
 
 class Groups:
@@ -23,6 +26,8 @@ class Groups:
     def __init__(self, weights: dict[torch.Tensor, int]) -> None:
         """Each of the ``weights`` comes with the number of its first table."""
         self._weights, self._placed = weights, set[torch.Tensor]()
+        self._homeless: list[torch.Tensor] = []
+        self._sizes: list[tuple[int, int]] = []
         self.tables: list[Group] = []
         self.first_table = 0
         self._dense: torch.optim.Optimizer | None = None
@@ -42,6 +47,8 @@ class Groups:
 
     def _place(self, trained: list[torch.Tensor]) -> None:
         held = {it for group in self._dense.param_groups for it in group["params"]} if self._dense else ()
+        known = self._placed.union(trained)
+        self._homeless = [it for it in self._weights if not (it in held or it in known)]
         if (placed := self._placed.union(trained).difference(held)) != self._placed:
             self._placed = placed
             for number, group in enumerate(self.tables):
@@ -54,7 +61,15 @@ class Groups:
             self._all = list(before)  # If the change is refused, it is also undone.
             self.set(ours)
         if self._is_complete:
-            self._place([it for it in self._weights if it.grad is not None])
+            # Only a weight that was frozen, or that a dense group has had, can need a new place.
+            sizes = (
+                [(id(it["params"]), len(it["params"])) for it in self._dense.param_groups]
+                if self._dense
+                else []
+            )
+            if sizes != self._sizes or any(it.grad is not None for it in self._homeless):
+                self._sizes = sizes
+                self._place([it for it in self._weights if it.grad is not None])
         dense = self._dense.param_groups if self._dense else []
         ours[:] = self._as_given_out = dense[: self.first_table] + self.tables + dense[self.first_table :]
         self._all = ours
@@ -72,6 +87,23 @@ class Groups:
         elif dense:
             raise ValueError("only an Optimizer that was given `dense` takes other parameters")
         self.tables, self.first_table = tables, first_table_in(groups)
+
+
+class Seen:
+    """Tells whether any parameter group has changed since the last look, far quicker than reading them."""
+
+    def __init__(self) -> None:
+        self._before: object = None
+
+    def has_changed(self, groups: list[Group], *more: object) -> bool:
+        now = groups, list(map(len, map(_PARAMETERS, groups))), more
+        with suppress(RuntimeError):  # Tensors that are not the same may refuse to be compared.
+            if now == self._before:
+                return False
+        # A rate that is a tensor may change in place.
+        is_plain = not any(isinstance(it.get("lr"), torch.Tensor) for it in groups)
+        self._before = (list(map(dict, groups)), *now[1:]) if is_plain else None
+        return True
 
 
 def first_table_in(groups: list[Group]) -> int:

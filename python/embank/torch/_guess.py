@@ -12,6 +12,7 @@ import dataclasses
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 from threading import get_ident
 from typing import Any
 
@@ -19,9 +20,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from embank.torch._calls import Request, Watch, begin_calls
-from embank.torch._lookup import ID_TYPES, Ids, batches_of, fetch, ids_of, key_of
-from embank.torch._table_module import TableModule, prepare
+from embank.torch._calls import Group, Request, Watch, announce, are_expected, new_calls
+from embank.torch._lookup import ID_TYPES, Asked, Ids
+from embank.torch._table_module import TableModule
 from embank.torch._tracing import is_in_backward, refuse_capture
 
 Path = tuple[Any, ...]
@@ -41,55 +42,67 @@ class _Recipe:
     index: tuple[Any, ...] = ()
     offset: Ids | None = None
 
-    def ids(self, parts: _Parts) -> list[Ids] | None:
+    def ask(self, parts: _Parts) -> Asked | None:
         try:
             if not self.module._takes_tensor:
-                return self.module._ids_by_table(parts.all[self.path])
+                return self.module._ask(parts.at(self.path))
             found = parts.array(self.path)[self.index]
-            return [(found if self.offset is None else found + self.offset).reshape(-1)]
+            found = found if self.offset is None else found + self.offset
+            return [(found if found.ndim == 1 else found.reshape(-1), None)]
         except Exception:  # This batch is of another form.
             return None
 
-    def gives(self, parts: _Parts, wanted: list[Ids]) -> bool:
-        ids = self.ids(parts)
-        return ids is not None and key_of(ids) == key_of(wanted)
+    def gives(self, parts: _Parts, wanted: Asked) -> bool:
+        return (asked := self.ask(parts)) is not None and _are_equal(asked, wanted)
+
+
+def _are_equal(one: Asked, other: Asked) -> bool:
+    return all(
+        np.array_equal(a, b) for pair in zip(one, other, strict=True) for a, b in zip(*pair, strict=True)
+    )  # type: ignore[arg-type]
 
 
 class Guesser:
     """Guesses the calls that a batch will lead to, from the calls that earlier batches led to."""
 
-    def __init__(self, modules: Sequence[TableModule]) -> None:
-        self._modules = list(modules)
+    def __init__(self) -> None:
         self._recipes: list[_Recipe] = []
         self._misses = 0
 
-    def guess(self, batch: Any) -> list[tuple[TableModule, list[Ids]]]:
+    def guess(self, batch: Any) -> list[Request]:
         parts = _Parts(batch)
-        return [(it.module, ids) for it in self._recipes if (ids := it.ids(parts)) is not None]
+        return [(it.module, asked) for it in self._recipes if (asked := it.ask(parts)) is not None]
 
-    def learn(self, batch: Any, seen: list[Request], guessed: list[Request]) -> None:
-        """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
-        if not seen or seen == guessed:
+    def learn(self, batch: Any, seen: list[Request]) -> None:
+        """Learns from the calls that ``batch`` has led to, unless it would have guessed them."""
+        if not seen:
+            return
+        guessed = self.guess(batch) if len(self._recipes) == len(seen) else []
+        if len(guessed) == len(seen) and all(
+            one[0] is other[0] and _are_equal(one[1], other[1])
+            for one, other in zip(guessed, seen, strict=True)
+        ):
             return
         self._misses += 1
         # Ids that the model computes are never found, so search less and less often.
         if self._misses.bit_count() == 1:
             parts = _Parts(batch)
-            searches = (self._search(parts, module, ids_of(key)) for module, key in seen)
-            self._recipes = [found for found in searches if found]
+            self._recipes = [found for module, asked in seen if (found := self._search(parts, module, asked))]
 
-    def _search(self, parts: _Parts, module: TableModule, ids: list[Ids]) -> _Recipe | None:
-        known = [recipe for recipe in self._recipes if recipe.module is module]
-        found = next((recipe for recipe in known if recipe.gives(parts, ids)), None)
-        if found or not len(ids[0]):
+    def _search(self, parts: _Parts, module: TableModule, asked: Asked) -> _Recipe | None:
+        known, ids = [recipe for recipe in self._recipes if recipe.module is module], asked[0][0]
+        found = next((recipe for recipe in known if recipe.gives(parts, asked)), None)
+        if found or not len(ids):
             return found
         if not module._takes_tensor:
-            return next((it for path in parts.all if (it := _Recipe(module, path)).gives(parts, ids)), None)
+            return next(
+                (it for path in parts.paths if (it := _Recipe(module, path)).gives(parts, asked)), None
+            )
         shifted = None
         for path in parts.id_tensors():
-            for index in _slices(parts.array(path).shape, len(ids[0])):
+            for index in _slices(parts.array(path).shape, len(ids)):
                 candidate = parts.array(path)[index]
-                difference = np.atleast_1d(ids[0].reshape(np.shape(candidate)) - candidate)
+                difference = np.atleast_1d(ids.reshape(np.shape(candidate)) - candidate)
                 if not difference.any():
                     return _Recipe(module, path, index)
                 # Many models keep all their fields in one table, and add each field's first row.
@@ -108,21 +121,39 @@ class FetchTogether:
     """The latest job of several hosts in which the model has trained."""
 
     def __init__(self, modules: Sequence[TableModule]) -> None:
-        self._modules, self._guesser, self._evaluation_guesser = (
-            list(modules),
-            Guesser(modules),
-            Guesser(modules),
-        )
+        self._modules, self._guesser, self._evaluation_guesser = list(modules), Guesser(), Guesser()
+        self._follow_modules()
+
+    def _follow_modules(self) -> None:
+        self._by_key: dict[int, TableModule] = {}
         # By thread, while it is in `forward`.
-        self._guessed: dict[int, tuple[Guesser, list[Request], Watch]] = {}
+        self._guessed: dict[int, tuple[Guesser, Watch]] = {}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """A deep copy of the model may have plain modules in place of the tables'."""
         vars(self).update(state, _modules=[it for it in state["_modules"] if isinstance(it, TableModule)])
+        self._follow_modules()
 
-    def attach(self, model: nn.Module) -> None:
-        model.register_forward_pre_hook(self._before, with_kwargs=True)
-        model.register_forward_hook(self._after, with_kwargs=True, always_call=True)
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_by_key": {}, "_guessed": {}}
+
+    @staticmethod
+    def attach(model: nn.Module) -> None:
+        """To any module that has several tables, and a ``forward``."""
+        inside = [it for it in model.modules() if isinstance(it, TableModule)]
+        if len(inside) > 1 and type(model).forward is not nn.Module.forward:
+            hooks = FetchTogether(inside)
+            model.register_forward_pre_hook(hooks._before, with_kwargs=True)
+            model.register_forward_hook(hooks._after, with_kwargs=True, always_call=True)
+
+    @staticmethod
+    def attach_around_all(model: nn.Module, modules: Sequence[TableModule]) -> None:
+        """To the innermost part that calls all the ``modules``, unless ``convert`` has done so."""
+        parts = [it for it in model.modules() if type(it).forward is not nn.Module.forward]
+        inner = next((it for it in reversed(parts) if set(modules) <= set(it.modules())), model)
+        owners = (getattr(it, "__self__", None) for it in inner._forward_pre_hooks.values())
+        if not any(isinstance(it, FetchTogether) and len(it._modules) == len(modules) for it in owners):
+            FetchTogether.attach(inner)
 
     @staticmethod
     def detach(model: nn.Module) -> None:
@@ -141,8 +172,9 @@ class FetchTogether:
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _start(self, args: Any, kwargs: Any) -> None:
-        # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
-        if is_in_backward() or all(module._calls.ready for module in self._modules):
+        by_key = self._by_key = self._by_key or {it._key: it for it in self._modules}
+        # Modules that repeat a call have its rows. Others' may be expected by a loader, or by an outer model.
+        if is_in_backward() or are_expected(by_key.keys(), torch.is_grad_enabled()):
             return
         refuse_capture()
         trains = any(module._is_training_call() for module in self._modules)
@@ -152,84 +184,86 @@ class FetchTogether:
         guesses = guesser.guess((args, kwargs))
         if not (guesses or trains):  # An evaluation needs guesses of its own only if training's are wrong.
             guesses = self._guesser.guess((args, kwargs))
-        guessed = [(module, key_of(ids)) for module, ids in guesses]
-        self._guessed[get_ident()] = guesser, guessed, Watch(self, self._modules)
+        groups: list[Group] = []
+        self._guessed[get_ident()] = guesser, Watch(self, by_key, groups)
         by_mode: dict[bool, list[Request]] = {True: [], False: []}
-        for request in guessed:
-            if not request[0]._calls.ready:
-                by_mode[request[0]._is_training_call()].append(request)
+        for request in guesses:
+            training = request[0]._is_training_call()
+            if not request[0]._calls.is_ready_for(request[1], training):
+                by_mode[training].append(request)
         for training, wanted in by_mode.items():
             if wanted:
-                self._fetch(wanted, training)
+                groups += self._group(wanted, training)
 
     def _forget_in_a_new_job(self) -> None:
         """A job that resumes has learnt nothing yet, and the one that saved must read its rows alike."""
         job = next((job for module in self._modules if (job := module.tables[0].job)), None)
         if job and job.hosts > 1 and job.name != self._job:
-            self._guesser, self._job = Guesser(self._modules), job.name
+            self._guesser, self._job = Guesser(), job.name
 
-    def _fetch(self, wanted: list[Request], training: bool) -> None:
-        calls, modules = begin_calls(wanted, training), [module for module, _ in wanted]
-        client, lookups = modules[0].tables[0].client, [it for call in calls for it in call.lookups]
-
-        def wait() -> None:
-            fetch(lookups, for_training=training)
-            for call in calls:
-                call.wait = None
-            prepare(modules, calls)
-
-        for module, call in zip(modules, calls, strict=True):
-            call.fetched_by, call.is_for_training, call.wait = id(self), training, wait
-            module._calls.ready.append(call)
-        if training and not all(call.was_prefetched for call in calls):
+    @staticmethod
+    def _group(wanted: list[Request], training: bool) -> list[Group]:
+        found = [module._calls.take(asked, training) for module, asked in wanted]
+        made = iter(new_calls([it for it, call in zip(wanted, found, strict=True) if call is None]))
+        calls, modules = [it or next(made) for it in found], [module for module, _ in wanted]
+        if training and not all(it.is_announced for it in calls):
             # The rows then travel while the model computes whatever comes before its first table.
-            client.prefetch_many(batches_of(lookups), steps_ahead=0)
-        else:
-            wait()
+            announce(modules, calls, 0)
+        return Group.by_client(modules, calls, training)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self, args: Any, kwargs: Any) -> None:
-        for module in self._modules:
-            if ready := module._calls.ready:
-                for call in [it for it in ready if it.fetched_by == id(self)]:
-                    call.forget_prepared()  # Its output and its `wait` refer back to it.
-                    ready.remove(call)
-        if (found := self._guessed.pop(get_ident(), None)) is not None:
-            guesser, guessed, watch = found
-            watch.stop()
-            guesser.learn((args, kwargs), watch.calls, guessed)
+        if (found := self._guessed.pop(get_ident(), None)) is not None and not found[1].stop():
+            found[0].learn((args, kwargs), found[1].calls)
 
 
 class _Parts:
-    """Every tensor and container in a batch, by its path."""
+    """The tensors and containers in a batch, by their paths."""
 
     def __init__(self, batch: Any) -> None:
-        self.all: dict[Path, Any] = {}
-        self._add(batch, (), set())
+        self._found: dict[Path, Any] = {(): batch}
         self._arrays: dict[Path, Ids] = {}
 
+    def at(self, path: Path) -> Any:
+        if path not in self._found:
+            parent = self.at(path[:-1])
+            if isinstance(parent, list | tuple | Mapping):
+                self._found[path] = (
+                    parent[path[-1]] if not hasattr(parent, "__missing__") else dict(parent)[path[-1]]
+                )
+            else:
+                self._found.update(((*path[:-1], key), it) for key, it in _children(parent) or ())
+        return self._found[path]
+
+    @cached_property
+    def paths(self) -> list[Path]:
+        paths: list[Path] = []
+        self._add(self._found[()], (), set(), paths)
+        return paths
+
     def id_tensors(self) -> list[Path]:
-        return [path for path in self.all if self._holds_ids(path)]
+        return [path for path in self.paths if self._holds_ids(path)]
 
     def array(self, path: Path) -> Ids:
         """A tensor on a GPU is copied only once, however many modules take their ids from it."""
         if path not in self._arrays:
-            tensor = self.all[path]
+            tensor = self.at(path)
             if not isinstance(tensor, Tensor) or tensor.dtype not in ID_TYPES:
                 raise TypeError("not ids")
-            self._arrays[path] = tensor.cpu().numpy().astype(np.int64, copy=False)
+            self._arrays[path] = tensor.numpy(force=True).astype(np.int64, copy=False)
         return self._arrays[path]
 
-    def _add(self, part: Any, path: Path, containers: set[int]) -> None:
+    def _add(self, part: Any, path: Path, containers: set[int], paths: list[Path]) -> None:
+        self._found[path] = part
         if isinstance(part, Tensor):
-            self.all[path] = part
+            paths.append(path)
         elif id(part) not in containers and len(path) < _MAX_DEPTH:
             with suppress(Exception):  # The model may never look at what cannot be read.
                 if (children := _children(part)) is not None:
-                    self.all[path] = part
+                    paths.append(path)
                     containers.add(id(part))
                     for key, child in children:
-                        self._add(child, (*path, key), containers)
+                        self._add(child, (*path, key), containers, paths)
 
     def _holds_ids(self, path: Path) -> bool:
         with suppress(Exception):  # NumPy has no form for a sparse or nested tensor, or one without values.

@@ -81,7 +81,7 @@ class EarlyPush:
         late = [
             it.names
             for it in map(gradient_of, self._tables)
-            if it and it.stage is Stage.FRESH and len(it.values)
+            if it and it.stage is Stage.FRESH and it.has_rows
         ]
         if has_pushed and late:
             raise RuntimeError(

@@ -2,19 +2,18 @@
 
 from __future__ import annotations
 
-import math
-from functools import partial
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from embank import Table
 from embank.torch._bank import Bank
 from embank.torch._device import to_device
-from embank.torch._lookup import Ids, host_ids
+from embank.torch._kernels import Form, regular_form
+from embank.torch._lookup import Asked, host_ids
 from embank.torch._operator import new_port, traceable_lookup
 from embank.torch._pooling import bag_lengths, pool
 from embank.torch._table_module import TableModule, check_table
@@ -64,8 +63,12 @@ class _OneTable(TableModule):
         padding = "" if self.padding_idx is None else f", padding_idx={self.padding_idx}"
         return f"{self.table.name!r}, {self.table.dim}{padding}"
 
-    def _ids_by_table(self, input: Tensor) -> list[Ids]:
-        return [host_ids(input)]
+    def _ask(self, input: Tensor) -> Asked:
+        return [(host_ids(input), None)]
+
+    def _is_padding(self, input: Tensor) -> Tensor:
+        ids = host_ids(input).view(np.uint64)
+        return to_device(torch.from_numpy(ids == (self.padding_idx or 0) % 2**64), self._device)
 
     def _follow_weights(self) -> None:
         super()._follow_weights()
@@ -107,12 +110,12 @@ class Embedding(_OneTable):
         super().__init__(table, padding_idx, device, dtype, options)
 
     def forward(self, input: Tensor) -> Tensor:
-        if torch.compiler.is_compiling():
+        if is_compiling := torch.compiler.is_compiling():
             output = traceable_lookup(self, input)[0].view(*input.shape, self.embedding_dim)
         else:
             output = self._eager_forward(input)
         output = self._cast(output)
-        may_change = self._follows_padding and torch.compiler.is_compiling()
+        may_change = self._follows_padding and is_compiling
         if self.padding_idx is None or (not may_change and self._pads_with_zeros):
             return output
         is_padding = to_device(input.eq(self.padding_idx), output.device).unsqueeze(-1)
@@ -120,8 +123,8 @@ class Embedding(_OneTable):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor) -> Tensor:
-        [((rows, _), _)] = self._pull([host_ids(input)], [input.shape])
-        return rows
+        asked = [(host_ids(input), None)]
+        return self._pull(asked, [regular_form(input.shape, self._width)], is_regular=True)[0]  # type: ignore[no-any-return,arg-type]
 
 
 class EmbeddingBag(_OneTable):
@@ -189,35 +192,29 @@ class EmbeddingBag(_OneTable):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
-        ids, lengths = host_ids(input), bag_lengths(input, offsets, self.include_last_offset)
-        if weights is None and (lengths is None or (len(lengths) == len(ids) and lengths.all())):
-            [((rows, _), _)] = self._pull([ids], [ids.shape])
-            return rows
-        [pulled] = self._pull([ids], [None])
-        lengths = np.ones(len(ids), np.int64) if lengths is None else lengths
-        return pool(*pulled, lengths, mode=self.mode, weights=weights)
+        asked, lengths = self._ask(input), bag_lengths(input, offsets, self.include_last_offset)
+        ids, dim, mean = len(asked[0][0]), self._width, self.mode == "mean"
+        if weights is not None and self.mode != "sum":
+            raise NotImplementedError(f"per_sample_weights need mode='sum', not {self.mode!r}")
+        if isinstance(lengths, int):
+            form = regular_form(input.shape[:1], dim, lengths, mean)
+        else:
+            form = Form((len(lengths), dim), ids, lengths, mean)
+        if (self.mode == "max" and form.lengths is not None) or (
+            weights is not None and weights.requires_grad
+        ):
+            [rows] = self._pull(asked, [regular_form((ids,), dim)], is_regular=True)
+            return self._pool(rows, self._is_padding(input), input, offsets, weights)
+        if (
+            weights is not None
+        ):  # A copy, since the caller may fill its tensor again before the backward pass.
+            form = replace(form, weights=weights.to(torch.float32, copy=True).contiguous())
+        return self._pull(asked, [form], is_regular=isinstance(lengths, int) and weights is None)[0]  # type: ignore[no-any-return]
 
     def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
         rows, is_padding = traceable_lookup(self, input, (offsets, self.include_last_offset))
-        positions = torch.arange(1, len(rows) + 1, device=rows.device)
-        pool_bags = partial(
-            functional.embedding_bag,
-            offsets=None if offsets is None else offsets.to(rows.device, torch.int64),
-            include_last_offset=self.include_last_offset,
-        )
-        # Given a `padding_idx`, PyTorch would compile anew for each number of ids. So padding gets a row that
-        # changes no sum or maximum, and the other ids are counted.
-        is_padded = self.padding_idx is not None
-        pooled = pool_bags(
-            positions.masked_fill(is_padding, 0).view(input.shape),
-            functional.pad(rows, (0, 0, 1, 0), value=-math.inf if self.mode == "max" else 0.0),
-            mode="sum" if is_padded and self.mode == "mean" and weights is None else self.mode,
-            per_sample_weights=None
-            if weights is None
-            else weights.float().masked_fill(is_padding, 0).view(input.shape),
-        )
-        if not is_padded or self.mode == "sum":
-            return pooled
-        zero_and_one = torch.arange(2, dtype=rows.dtype, device=rows.device).view(2, 1)
-        counts = pool_bags((~is_padding).long().view(input.shape), zero_and_one, mode="sum")
-        return pooled / counts.clamp(min=1) if self.mode == "mean" else pooled.masked_fill(counts == 0, 0)
+        return self._pool(rows, is_padding, input, offsets, weights)
+
+    def _pool(self, rows: Tensor, is_padding: Tensor, input: Tensor, offsets: Any, weights: Any) -> Tensor:
+        padding = None if self.padding_idx is None else is_padding
+        return pool(rows, padding, input.shape, offsets, self.include_last_offset, self.mode, weights)

@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import ClassVar
 from weakref import WeakKeyDictionary
 
 from embank import Client, HistoryChanged, Moment, StalenessChanged, Table, TableDropped, TableNotFound
@@ -25,6 +26,9 @@ REPLACED = HistoryChanged, TableDropped, StalenessChanged
 @dataclass
 class TableRecord:
     """What this job has done to a table. All the handles that one client has of it share this."""
+
+    visits: ClassVar[int] = 0
+    """Rises whenever any record is asked for, and so may change."""
 
     is_own: bool | None = None
     """Whether the job has changed the rows, in this process or before a save. ``None`` if not known."""
@@ -49,6 +53,7 @@ _RECORDS: WeakKeyDictionary[Client, dict[str, TableRecord]] = WeakKeyDictionary(
 
 
 def record_of(table: Table) -> TableRecord:
+    TableRecord.visits += 1
     records = _RECORDS.setdefault(table.client, {})
     return records.get(table.name) or records.setdefault(table.name, TableRecord())
 

@@ -16,16 +16,16 @@ from weakref import WeakValueDictionary
 import torch
 from torch import Tensor
 
-from embank.torch import _device
 from embank.torch._autograd import new_gradient
 from embank.torch._bank import Bank
 from embank.torch._calls import new_calls
 from embank.torch._ddp import SIGNAL_SCALE
-from embank.torch._gradient import Sparse, largest_of, total
-from embank.torch._lookup import host_ids, key_of
+from embank.torch._gradient import Sparse, total
+from embank.torch._kernels import Wanted, kernels_for, regular_form
+from embank.torch._lookup import host_ids
 from embank.torch._pooling import bag_lengths
 from embank.torch._table_module import MODULES
-from embank.torch._tracing import after_backward, refuse_compiled_autograd, refuse_export
+from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, refuse_export
 
 # A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.
 _OPTIONS: dict[str, Any] = (
@@ -55,7 +55,7 @@ def new_port(bank: Bank, key: int) -> Tensor:
 class _Port(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, weight: Any, _signal: Tensor | None, key: int) -> Tensor:
-        ctx.weight, ctx.key = weight.source.bank.weight, key
+        ctx.key = key
         ctx.set_materialize_grads(False)
         return torch.zeros(1, dtype=torch.float32, device=weight.device)
 
@@ -65,8 +65,8 @@ class _Port(torch.autograd.Function):
         if not (parts := _ARRIVED.pop((torch._C._current_graph_task_id(), ctx.key), None)):
             return None, None, None
         found = total(parts)
-        signal = largest_of([found.values])[0].view(1) * SIGNAL_SCALE if ctx.needs_input_grad[1] else None
-        return new_gradient(ctx.weight(), found.batches, found.values), signal, None
+        signal = found.largest_here().view(1) * SIGNAL_SCALE if ctx.needs_input_grad[1] else None
+        return new_gradient(found), signal, None
 
 
 def traceable_lookup(
@@ -100,14 +100,17 @@ def _lookup(
         bag_lengths(ids, offsets, include_last_offset)
     flat, module = host_ids(ids), MODULES[int(key)]
     module._weights()
-    call = module._call_for(key_of([flat]), training, with_grad, has_graph=False)
-    [lookup] = call.lookups
-    if _device.is_in_host_memory(port):
-        rows, indices = torch.from_numpy(lookup.rows), torch.from_numpy(lookup.indices)
-    else:
-        rows, indices = _device.upload([[lookup.rows], [lookup.indices]], port.device)
+    call = module._call_for([(flat, None)], training, with_grad, has_graph=False)
+    call.prepared = module._calls.form = None
+    wanted = Wanted(module._banks[0], call.packs[0], call.rows[0], regular_form(flat.shape, dim))
+    with profiled("embank::lookup"):
+        [rows] = kernels_for([wanted], port.device).forward()
     # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
-    return rows.index_select(0, indices), indices == lookup.size, torch.from_numpy(flat.copy())
+    kept = torch.from_numpy(flat.copy())
+    is_padding = (
+        port.new_zeros(len(flat), dtype=torch.bool) if module._padding() is None else module._is_padding(kept)
+    )
+    return rows, is_padding, kept
 
 
 @_lookup.register_fake
@@ -128,12 +131,16 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) ->
     though each adds to the rows' gradient. So every call has a ``number`` of its own.
     """
     refuse_compiled_autograd()
-    module, flat = MODULES[int(key)], key_of([host_ids(ids)])
-    [lookup] = (module._calls.find_earlier(flat) or new_calls([(module, flat)])[0]).lookups
-    indices = _device.to_device(torch.from_numpy(lookup.indices), gradient.device)
-    sums = gradient.new_zeros(lookup.size + 1, gradient.shape[1]).index_add_(0, indices, gradient)
+    module, asked = MODULES[int(key)], [(host_ids(ids), None)]
+    [packed], [bank] = (
+        (module._calls.find_earlier(asked) or new_calls([(module, asked)])[0]).packs,
+        module._banks,
+    )  # type: ignore[arg-type]
+    wanted = Wanted(bank, packed, None, regular_form(ids.shape, bank.shape[1]))  # type: ignore[arg-type]
+    with profiled("embank::lookup_backward"):
+        [sums], largest = kernels_for([wanted], gradient.device).backward({0: gradient})
     parts = _ARRIVED.setdefault((torch._C._current_graph_task_id(), module._key), _Parts())
-    parts.append(Sparse(lookup.bank, lookup.batches, sums[:-1]))
+    parts.append(Sparse(bank, packed, sums, own_largest=None if largest is None else float(largest[0])))
     after_backward(parts.clear)
     return gradient.new_zeros(1)
 

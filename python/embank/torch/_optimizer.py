@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 from weakref import ref
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -19,7 +20,8 @@ from embank.torch._dense import Step, refuse_closures, tables_in
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
 from embank.torch._gradient import Stage, gradient_of, unscale_as_asked
-from embank.torch._groups import Group, Groups
+from embank.torch._groups import Group, Groups, Seen
+from embank.torch._guess import FetchTogether
 from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
@@ -129,6 +131,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
         all_rows = [it for it in self._banks if it.steps_all_rows]
         self._settings = Settings(self.tables, self._groups.tables, {it.names[0] for it in all_rows})
+        self._rates_seen, self._settings_seen = Seen(), Seen()
         self._pushed_rates = self._rates()
         self._failed: FailedStep | None = None
         self._last_step = LastStep(model)
@@ -139,6 +142,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         else:
             end_earlier_jobs(self.tables, self._ranks)
         self._take_over_tables()
+        FetchTogether.attach_around_all(model, self._table_modules)
         self._early: EarlyPush | None = None
         if in_backward:
             self._early = EarlyPush(model, self._weights, self._push_early, self._cast_vote)
@@ -352,7 +356,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         unscale_as_asked(self, pending)
         if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
             return self._pusher.skip(present)
-        banks = [it.bank for it in pending if it is not it.bank.due and len(it.values)]
+        banks = [it.bank for it in pending if it is not it.bank.due and it.has_rows]
         self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
         self._pusher.push(pending, present, self._rates())
 
@@ -399,7 +403,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._trainer.exchange and self._early.finds_nan():
             self._early.refuse_step(has_pushed)
             raise ValueError(UNSOUND + (ROWS_HAVE_STEPPED if has_pushed else ""))
-        if has_pushed and self._rates() != self._pushed_rates:
+        if has_pushed and (self._rates() != self._pushed_rates).any():
             raise WeightError(
                 "the rows' rate was changed between backward() and step(), but in_backward=True had already "
                 "pushed their gradient at the old one. Set the rate before backward(), or after step()."
@@ -426,18 +430,30 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                     groups[number] = group | {"table": self.tables[number].name}
         return groups
 
-    def _rates(self) -> list[float]:
-        return [float(group["lr"]) for group in self._rate_groups()]
+    def _rates(self) -> Any:
+        """Each table's."""
+        if self._rates_seen.has_changed(self._groups.tables + self._groups.added_later()):
+            self._known_rates = np.array([float(group["lr"]) for group in self._rate_groups()], np.float32)
+        return self._known_rates
 
     def _check_settings(self, banks: list[Bank], holders: Iterable[torch.optim.Optimizer | None]) -> None:
         """Raises if the user has set something for the rows of these banks that they would not get."""
-        self._settings.check_tables(self._groups.tables)
-        for bank in banks:
+        for bank in banks if self._membership else ():
             self._trainer.check_hook(bank)
-        for dense in filter(None, holders):
-            groups = self._rate_groups()
-            tables = {id(it.weight()): [groups[number] for number in self._numbers[it]] for it in banks}
-            self._settings.check(dense, tables)
+        holders = [it for it in holders if it]
+        groups = [*self._groups.tables, *(group for it in holders for group in it.param_groups)]
+        if self._settings_seen.has_changed(groups, banks, [id(it) for it in holders]):
+            try:
+                self._settings.check_tables(self._groups.tables)
+                for dense in holders:
+                    groups = self._rate_groups()
+                    tables = {
+                        id(it.weight()): [groups[number] for number in self._numbers[it]] for it in banks
+                    }
+                    self._settings.check(dense, tables)
+            except BaseException:
+                self._settings_seen = Seen()
+                raise
 
 
 class _Copy(torch.optim.Optimizer):

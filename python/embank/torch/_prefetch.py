@@ -12,9 +12,9 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from embank import Job
-from embank.torch._calls import MAX_BATCHES_AHEAD, Request, Watch, announce, expect_calls
+from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch._guess import Guesser
-from embank.torch._lookup import Call, key_of
+from embank.torch._lookup import Call
 from embank.torch._table_module import TableModule, table_modules
 from embank.torch._untouched import Untouched
 
@@ -130,7 +130,7 @@ class _Prefetcher(Generic[T]):
         depth: int,
         batches_per_step: int,
     ) -> None:
-        self._modules, self._inputs, self._guesser = modules, inputs, Guesser(modules)
+        self._modules, self._inputs, self._guesser = modules, inputs, Guesser()
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
         self._batches_per_step = batches_per_step
 
@@ -160,11 +160,10 @@ class _Prefetcher(Generic[T]):
         wanted = place.training or {it for it in self._modules if it._is_training_call()}
         for ahead in (it for it in batches if not it.calls):
             inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
-            given = [(module, module._ids_by_table(select(ahead.batch))) for module, select in inputs]
-            found = [(it, ids) for it, ids in given or self._guesser.guess(ahead.batch) if it in wanted]
-            if found:
-                ahead.requests = [(it, key_of(ids)) for it, ids in found]
-                ahead.calls = expect_calls(ahead.requests)
+            given = [(module, module._ask(select(ahead.batch))) for module, select in inputs]
+            if found := [it for it in given or self._guesser.guess(ahead.batch) if it[0] in wanted]:
+                ahead.modules, ahead.calls = [module for module, _ in found], new_calls(found)
+                ahead.paddings = [it._padding() for it in ahead.modules]
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""
@@ -179,7 +178,7 @@ class _Prefetcher(Generic[T]):
             # A drain, or a step that a GradScaler skips, moves a batch to another step than was announced.
             wanted = (job.name, job.next_step + steps_ahead) if job else ("", 0)
             if ahead.calls and ahead.announced_for != wanted:
-                announce(ahead.calls, steps_ahead)
+                announce(ahead.modules, ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
 
     def _job(self) -> Job | None:
@@ -192,17 +191,18 @@ class _Prefetcher(Generic[T]):
                 "the loader, or other code, has overwritten a batch before it was used. To look ahead, "
                 "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
             )
-        watch = Watch(place, self._modules, only_training=True)  # An evaluation may use this loader too.
+        is_usable = ahead.announced_for and ahead.paddings == [it._padding() for it in ahead.modules]
+        groups = Group.by_client(ahead.modules, ahead.calls, training=True) if is_usable else []
+        watch = Watch(place, {it._key: it for it in self._modules}, groups, only_training=True)
         try:
             yield ahead.batch
         finally:
-            watch.stop()
-            place.training = watch.in_train_mode
-            if watch.calls and not self._inputs:
-                guessed = ahead.requests or [
-                    (it, key_of(ids)) for it, ids in self._guesser.guess(ahead.batch)
-                ]
-                self._guesser.learn(ahead.batch, watch.calls, guessed)
+            was_right, place.training = watch.stop(), watch.in_train_mode
+            if groups and not any(it.taken for it in groups):  # Another wrapper may be looking ahead too.
+                for module, call in zip(ahead.modules, ahead.calls, strict=True):
+                    module._calls.expect(call)
+            if not (was_right or self._inputs):
+                self._guesser.learn(ahead.batch, watch.calls)
         # What the training loop has done to a part that later batches have too, it would do without us.
         for it in sharing:
             it.is_untouched = Untouched(it.batch)
@@ -214,9 +214,11 @@ class _Ahead(Generic[T]):
 
     batch: T
     is_untouched: Untouched
-    requests: list[Request] = field(default_factory=list)
-    """Copies of the ids that it is expected to look up."""
+    modules: list[TableModule] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
+    """Those that it is expected to lead to, with their ``modules``."""
+    paddings: list[int | None] = field(default_factory=list)
+    """What those took for padding then."""
     announced_for: tuple[str, int] | None = None
     """The job's name and the step. Without a job, a batch is announced just once."""
 

@@ -3,19 +3,22 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import Any
 from weakref import ref
 
 import numpy as np
 import torch
 
-from embank import Batch, Client, Job, Table
-from embank._client import TrackedUpdates
+from embank import Batch, Client, Job, Table, _packed
+from embank._packed import Packed
+from embank.torch import _device
 from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
-from embank.torch._device import download
-from embank.torch._gradient import Sparse, Stage, gradient_of, largest_of, total
+from embank.torch._fsdp import is_fsdp_in_use
+from embank.torch._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_of, total
 from embank.torch._in_backward import UNSOUND
 from embank.torch._table_module import TableModule, identity
+from embank.torch._tracing import profiled
 from embank.torch._trainer import Trainer
 
 # A little less than a table accepts, since DDP may reduce in half precision.
@@ -50,39 +53,58 @@ class Pusher:
         """That of the tables that are trained."""
         self.has_pushed = self._has_agreed = False
         self._trained_clients = set[Client]()
-        self._every_row: dict[tuple[int, int | None], Batch] = {}
+        self._every_row: dict[tuple[Bank, int | None], Packed] = {}
+        self._alone: dict[int, Bank] = {}
+        """A bank of each table that several have."""
+        self._places = {bank: np.array(its) if len(its) > 1 else its[0] for bank, its in self.numbers.items()}
 
     def pending(self, skipped: Collection[Bank] = ()) -> tuple[list[Sparse], list[Sparse]]:
         """The gradients that this step is to push, and those that the weights have now."""
-        held = set(tables_in(self._dense.param_groups)) if self._dense else ()
         pending, present = [it.due for it in self._banks if it.due], []
-        for weight in self._weights:
-            if weight.source.bank not in skipped and (source := gradient_of(weight)):
+        held: set[Any] | None = None
+        for bank, weight in zip(self._banks, self._weights, strict=True):
+            if bank not in skipped and (source := gradient_of(weight)):
                 present.append(source)
-                if source.stage is Stage.FRESH or (source.stage is Stage.SPENT and weight in held):
+                if source.stage is Stage.FRESH:
                     pending.append(source)
+                elif source.stage is Stage.SPENT and self._dense:
+                    held = held or set(tables_in(self._dense.param_groups))
+                    pending += [source] * (weight in held)
         return pending, present
 
-    def by_table(self, sources: Sequence[Sparse]) -> dict[int, Sparse]:
+    def merged(self, sources: Sequence[Sparse]) -> list[Sparse]:
         """Sums the gradients by table and row. Adagrad, Adam and norms are not linear, so they need that."""
-        terms: dict[int, list[Sparse]] = {}
+        terms: dict[Bank, list[Sparse]] = {}
         for source in sources:
-            for number, (batch, values) in zip(self.numbers[source.bank], source.by_table(), strict=True):
-                if len(batch):
-                    terms.setdefault(number, []).append(Sparse(source.bank, (batch,), values))
-        return {number: total(terms[number]) for number in sorted(terms)}
+            for term in self._apart(source) if source.bank in self._trainer.sharing else (source,):
+                if term.has_rows:
+                    terms.setdefault(term.bank, []).append(term)
+        add_up_terms(sums := [total(it) for it in terms.values()])
+        return sums
+
+    def _apart(self, source: Sparse) -> list[Sparse]:
+        """A gradient for each of its tables, since other banks have some of them too."""
+        parts = []
+        for number, (batch, values) in zip(self.numbers[source.bank], source.by_table(), strict=True):
+            if (bank := self._alone.get(number)) is None:
+                bank = self._alone[number] = Bank([self.tables[number]])
+                self._places[bank] = number
+            parts.append(Sparse(bank, Packed.of(bank.packer, [batch]), values))
+        return parts
 
     def is_sound(self, sources: list[Sparse]) -> bool:
-        values = [it.values for it in self.by_table(sources).values()]
-        sizes = [it.to(self._modules[0]._device) for it in largest_of(values)] if values else []
-        return not sizes or bool(torch.stack(sizes).amax() <= self._limit())
+        merged, limit = self.merged(sources), self._limit()
+        unknown = [it.values for it in merged if it.own_largest is None]
+        sizes = [it.to(self._modules[0]._device) for it in largest_of(unknown)] if unknown else []
+        is_sound = all(it.own_largest is None or it.own_largest <= limit for it in merged)
+        return is_sound and (not sizes or bool(torch.stack(sizes).amax() <= limit))
 
     def skip(self, present: list[Sparse]) -> None:
         """Takes an empty step after an overflow. Other ranks may have had none, and would wait for it."""
-        self._send([], present, Stage.USED_UP, [])
+        self._send([], present, Stage.USED_UP, None)
 
-    def push(self, pending: list[Sparse], present: list[Sparse], rates: list[float]) -> None:
-        for module in self._modules:
+    def push(self, pending: list[Sparse], present: list[Sparse], rates: Any) -> None:
+        for module in self._modules if is_fsdp_in_use() else ():
             module._follow_fsdp()
         if self._trainer.needs_vote() and not self._has_agreed:
             self._has_agreed = self._trainer.all_agree(self.is_sound(pending))
@@ -92,45 +114,65 @@ class Pusher:
         stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
         self._send(pending + [self._zeros_for_all_rows(it) for it in stepped], present, Stage.PUSHED, rates)
 
-    def _send(
-        self, sources: list[Sparse], present: list[Sparse], stage: Stage, all_rates: list[float]
-    ) -> None:
+    def _send(self, sources: list[Sparse], present: list[Sparse], stage: Stage, rates: Any) -> None:
         """Takes the rows' step on ``sources``, which brings the ``present`` gradients to ``stage``."""
-        by_table, divisor = self.by_table(sources), self._trainer.divisor()
-        tables, rates = [self.tables[it] for it in by_table], [all_rates[it] for it in by_table]
-        self.client = _only_client(tables) or self.client
-        matrices = [it.values for it in by_table.values()]
-        # What DDP has told all ranks about these gradients shares their copy from the device.
-        if sizes := [it.largest.to(self._modules[0]._device) for it in sources if it.largest is not None]:
-            matrices.append(torch.stack(sizes).view(-1, 1))
-        arrays = download([it if it.dtype is torch.float32 else it.float() for it in matrices], divisor)
-        if (
-            sizes
-            and not np.abs(arrays.pop()).max() * divisor <= self._limit()
-            and not self._trainer.in_backward
-        ):
+        merged, divisor = self.merged(sources), self._trainer.divisor()
+        if len(self._clients) > 1:
+            self.client = _only_client(it.bank.tables[0] for it in merged) or self.client
+            self._trained_clients.update(it.bank.client for it in merged)
+        signals = (
+            [] if self._trainer.in_backward else [it.largest for it in sources if it.largest is not None]
+        )
+        arrays, largest, largest_of_all = self._in_host_memory(merged, signals)
+        if not largest_of_all <= self._limit():
             raise ValueError(UNSOUND)
 
-        self.before_push(list(dict.fromkeys(it.bank for it in sources if len(it.values))))
-        self._trained_clients.update(it.client for it in tables)
+        self.before_push([it.bank for it in sources if it.has_rows])
         for module in self._modules:
             module._calls.forget()
-        batches = [it.batches[0] for it in by_table.values()]
-        updates = TrackedUpdates(list(zip(tables, batches, arrays, strict=True)))
+        updates = [
+            (it.terms[0][0], array, rates[self._places[it.bank]])
+            for it, array in zip(merged, arrays, strict=True)
+        ]
         stages = [(it, self._next_stage(it, stage)) for it in present]
-        job = self.job_on(self.client)
-        handovers = job._native.handovers() if job else 0
+        job, receipts = self.job_on(self.client), list[None]()
         try:
-            if job:
-                job.step(updates, lr=rates)
-            elif updates:
-                self.client.update_many(updates, lr=rates)
+            if job or updates:
+                with profiled("embank::push"):
+                    _packed.push(
+                        self.client, job, updates, divisor=divisor, largest=largest, receipts=receipts
+                    )
             self._note_push(stages)
         except BaseException:
-            # A signal handler may raise after they were taken.
-            if updates.receipts or (job and job._native.handovers() != handovers):
+            if receipts:  # A signal handler may raise after they were taken.
                 self._note_push(stages)
             raise
+
+    def _in_host_memory(
+        self, sources: list[Sparse], signals: list[Any]
+    ) -> tuple[list[Any], float | None, float]:
+        """Their values, the largest of those if that is known, and the largest that DDP has told of."""
+        arrays, sizes = [it.terms[0][1] for it in sources], [it.own_largest for it in sources]
+        on_device = []
+        for place, values in enumerate(arrays):
+            if type(values) is not np.ndarray:
+                arrays[place] = values = values if values.dtype is torch.float32 else values.float()
+                if _device.is_host(values.device):
+                    arrays[place] = values.contiguous().numpy()
+                else:
+                    on_device.append(place)
+        device = self._modules[0]._device
+        told = torch.stack([it.to(device) for it in signals]).abs().amax() if signals else 0.0
+        if on_device:  # The sizes share the gradients' copy.
+            matrices = [arrays[it] for it in on_device]
+            own = [it.to(device) for it in largest_of(matrices)]
+            matrices.append(torch.stack([*own, *[told] * bool(signals)]).view(-1, 1))  # type: ignore[list-item]
+            with profiled("embank::wait_for_gradients"):
+                *found, last = _device.download(matrices, sources[0].bank.packer)
+            for place, array, size in zip(on_device, found, last[:, 0].tolist(), strict=False):
+                arrays[place], sizes[place] = array, size
+            told = last[-1, 0] if signals else 0.0
+        return arrays, None if None in sizes else float(np.max(sizes, initial=0)), float(told)  # type: ignore[arg-type]
 
     def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
         self.has_pushed, self._has_agreed = True, False
@@ -153,12 +195,12 @@ class Pusher:
 
     def _zeros_for_all_rows(self, bank: Bank) -> Sparse:
         """No rule moves a row of zeros that never has a gradient, so an unstored padding is left out."""
-        key = bank.height, next((it.padding_idx for it in bank.modules if it._has_unstored_padding), None)
-        if (batch := self._every_row.get(key)) is None:
+        key = bank, next((it.padding_idx for it in bank.modules if it._has_unstored_padding), None)
+        if (packed := self._every_row.get(key)) is None:
             ids = np.arange(bank.height)
-            batch = self._every_row[key] = Batch(ids[ids != key[1]])
-        zeros = torch.zeros(len(batch), bank.shape[1], dtype=torch.float32, device=bank.weight().device)
-        return Sparse(bank, (batch,), zeros)
+            packed = self._every_row[key] = Packed.of(bank.packer, [Batch(ids[ids != key[1]])])
+        zeros = torch.zeros(len(packed), bank.shape[1], dtype=torch.float32, device=bank.weight().device)
+        return Sparse(bank, packed, zeros)
 
     def _limit(self) -> float:
         return _LARGEST_GRADIENT / (1 if self._trainer.average else self._trainer.ranks.size)
@@ -166,6 +208,8 @@ class Pusher:
     def job_on(self, client: Client) -> Job | None:
         if self._trainer.membership:
             return self._trainer.membership.open_job()
+        if not client._jobs:
+            return None
         return next((table.job for table in self.tables if table.client is client and table.job), None)
 
     def to_flush(self) -> list[Client]:

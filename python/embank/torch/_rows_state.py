@@ -22,7 +22,16 @@ from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._groups import first_table_in
-from embank.torch._moments import UNKNOWN, describe, is_at, is_trained_on, is_untrained, moments_of, record_of
+from embank.torch._moments import (
+    UNKNOWN,
+    TableRecord,
+    describe,
+    is_at,
+    is_trained_on,
+    is_untrained,
+    moments_of,
+    record_of,
+)
 from embank.torch._state_dict import current_visit, moments_to_save
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
 
@@ -46,6 +55,7 @@ class RowsState:
         self._dense = optimizer.dense
         self._banks, self._membership, dense = optimizer._banks, optimizer._membership, optimizer.dense
         self._records = {bank: [record_of(it) for it in bank.tables] for bank in self._banks}
+        self._noted_at: dict[Bank, int] = {}
         self._states = {} if dense is None else _STATES_OF_DENSE.setdefault(dense, {})
         """Each bank's ``state`` at this optimizer's last step."""
         self._goes_on = self._was_accepting = is_accepting()
@@ -85,8 +95,10 @@ class RowsState:
                 self._take_over(bank)
             if bank.saved.array:
                 bank.saved.warn_of_array(bank)
-            for record in self._records[bank]:
-                record.note_step()
+            if self._noted_at.get(bank) != TableRecord.visits:
+                for record in self._records[bank]:
+                    record.note_step()
+                self._noted_at[bank] = TableRecord.visits
 
     def before_dense_step(self, dense: torch.optim.Optimizer, banks: Sequence[Bank]) -> None:
         """Raises what the rows' step would, before a separate optimizer that holds them moves its weights."""

@@ -22,7 +22,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
-from embank.torch._gradient import Rows, Sparse, aligned, unscale
+from embank.torch._gradient import Rows, Sparse, aligned, total, unscale
 from embank.torch._hollow import Hollow, View
 from embank.torch._loading import load_weight
 from embank.torch._state_dict import blank_state, snapshot
@@ -31,6 +31,8 @@ from embank.torch._weight import Live, Weight
 
 Options = dict[str, Any]
 Rule = Callable[[Any, Any, Options], Any]
+
+_ADD = torch.ops.aten.add.Tensor
 
 
 def dispatch(op: Any, args: Any, kwargs: Options) -> Any:
@@ -47,6 +49,8 @@ def dispatch(op: Any, args: Any, kwargs: Options) -> Any:
 @cache
 def _rule_for(op: Any) -> Rule:
     name = _name(op)
+    if op in (_ADD, torch.ops.aten.add_.Tensor):
+        return _add
     if name in _RULES:
         return _RULES[name]
     if name.startswith("_foreach_"):
@@ -97,9 +101,7 @@ def _average_with_itself(op: Any, args: Any, kwargs: Options) -> Any:
     """A copy that shares the rows was made to show them live, while its owner averages the other weights."""
     first, other = args[0], args[1] if len(args) > 1 else None
     bank, name = first.source.bank, _name(op)
-    adds_nothing = (
-        name == "add" and type(other) is Rows and not (len(other.source.values) or other.source.fill)
-    )
+    adds_nothing = name == "add" and type(other) is Rows and not (other.source.has_rows or other.source.fill)
     if bank.is_copy and (adds_nothing or name.endswith("_")):
         return first.alias(first.shape) if adds_nothing else first
     if name == "sub" and type(other) is Weight and other.source.bank.is_copy and not kwargs:
@@ -162,10 +164,12 @@ def _pointwise(op: Any, args: Any, kwargs: Options) -> Any:
     if not is_linear:
         fill = call([torch.full((1,), it.fill, dtype=it.values.dtype, device="cpu") for it in sources]).item()
     held_as = first.source.values.dtype
-    batches, values = aligned(sources)
+    bank = (first if target is None else target).source.bank
+    packed, values = aligned(sources, bank)
     result = call(values)
-    new = Sparse(first.source.bank, batches, result, fill) if target is None else target.source
-    new.batches, new.values, new.fill = batches, result, fill
+    new = Sparse(bank, packed, result) if target is None else target.source
+    new.set(packed, result)
+    new.fill = fill
     if target is None or adds:
         new.inherit(sources)
     if new.largest is not None and not adds:
@@ -173,6 +177,23 @@ def _pointwise(op: Any, args: Any, kwargs: Options) -> Any:
     if target is not None:
         return target
     return Rows.of(new, first.shape, first.dtype if result.dtype == held_as else result.dtype, first.device)
+
+
+def _add(op: Any, args: Any, kwargs: Options) -> Any:
+    """Autograd's sum of two passes' gradients, or of two lookups', costs nothing until it is needed."""
+    one, other = args[:2]
+    if not (type(one) is type(other) is Rows and len(args) == 2 and not kwargs and one.dtype == other.dtype):
+        return _pointwise(op, args, kwargs)
+    ours, theirs = one.source, other.source
+    if not (
+        ours.is_in_cache and theirs.is_in_cache and ours.bank is theirs.bank and one.shape == other.shape
+    ):
+        return _pointwise(op, args, kwargs)
+    if op is _ADD:
+        return Rows.of(total([ours, theirs]), one.shape, one.dtype, one.device)
+    ours.before_write()
+    ours.add_term(theirs)
+    return one
 
 
 def _reduce(op: Any, args: Any, kwargs: Options) -> Any:

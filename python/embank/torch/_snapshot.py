@@ -9,8 +9,9 @@ import numpy as np
 
 from embank import Table
 from embank._batch import Values, Versions
+from embank._packed import Packed
 from embank.torch._job import flush_before_read
-from embank.torch._lookup import Ids, Lookup
+from embank.torch._lookup import Ids
 
 # A request costs about as much as so many more rows in it would.
 _ROWS_A_REQUEST = 1000
@@ -40,19 +41,18 @@ class Snapshot:
                 self._period = _Period(period.state, self._expiry(), rows)
         return rows
 
-    def serve(self, lookup: Lookup) -> bool:
-        """Fills in the lookup's rows, unless it had better read them itself, and says whether it did.
+    def serve(self, packed: Packed) -> Values | None:
+        """The rows of a lookup, unless that had better read them itself.
 
         All rows are read once the lookups before this one have cost as much as that does.
         """
-        period, ids = self._current(), lookup.batches[0].distinct
+        period, ids = self._current(), packed.batches()[0].distinct
         if ids.max(initial=0) >= self._size or not self._may_keep():
-            return False
+            return None
         if period.rows is None and period.rows_spent < self._size + _ROWS_A_REQUEST:
             period.rows_spent += len(ids) + _ROWS_A_REQUEST
-            return False
-        lookup.allocate()[0][:] = self.take()[ids]
-        return True
+            return None
+        return self.take()[ids]
 
     def drop(self) -> None:
         self._period.rows = None

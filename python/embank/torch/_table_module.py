@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import copy
-import math
-from collections.abc import Callable, Mapping, Sequence
-from itertools import count, islice
+from collections.abc import Callable, Mapping
+from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -15,18 +14,19 @@ from torch.nn.parallel import DistributedDataParallel
 
 from embank import Table
 from embank.torch import _device, _rules  # noqa: F401 (`_rules` only installs itself)
-from embank.torch._autograd import Fetched, Wanted, attach
+from embank.torch._autograd import attach
 from embank.torch._bank import Bank
-from embank.torch._calls import WATCHERS, Calls, Shapes, announce, begin_calls, expect_calls
+from embank.torch._calls import WATCHERS, Calls, announce, new_calls
 from embank.torch._errors import LEAVE_IT_OUT, WeightError, is_accepting
 from embank.torch._fsdp import Unit, UnitFinder, is_fsdp_in_use, keep_from_fsdp
+from embank.torch._kernels import Form, Wanted
 from embank.torch._loading import load_module
-from embank.torch._lookup import Call, Ids, Key, Lookup, fetch, key_of
+from embank.torch._lookup import Asked, Call, fetch
 from embank.torch._state_dict import entry_for
 from embank.torch._tracing import is_in_backward, refuse_export
 from embank.torch._weight import Weight, cannot_write, new_weight
 
-_NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor"
+_NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor", "_client"
 _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
@@ -60,7 +60,9 @@ class TableModule(nn.Module):
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            announce(expect_calls([(self, key_of(self._ids_by_table(input)))]), steps_ahead)
+            [call] = new_calls([(self, self._ask(input))])
+            announce([self], [call], steps_ahead)
+            self._calls.expect(call)
 
     def reset_parameters(self) -> None:
         """Does nothing to rows that still have the first values of their table's ``init``, or else raises."""
@@ -102,6 +104,7 @@ class TableModule(nn.Module):
         self._parameters.update(weights)  # type: ignore[arg-type]
         self.tables = tuple(table for it in self._banks for table in it.tables)
         self._table_names = [it.name for it in self.tables]
+        self._client, self._width = self._banks[0].client, self._banks[0].shape[1]
         self._calls, self._fsdp, self._key = Calls(), UnitFinder(), next(_KEYS)
         MODULES[self._key] = self
         for bank in self._banks:
@@ -178,57 +181,63 @@ class TableModule(nn.Module):
     def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
         load_module(self, state_dict, prefix, *args)
 
-    def _ids_by_table(self, input: Any) -> list[Ids]:
-        """The flat ids that ``forward(input)`` looks up in each table of each bank."""
+    def _ask(self, input: Any) -> Asked:
+        """What ``forward(input)`` looks up."""
         raise NotImplementedError
 
-    def _pull(self, ids: list[Ids], shapes: Shapes) -> list[tuple[Fetched, Lookup]]:
-        """The rows of these ids, for each bank."""
-        refuse_export()
-        weights, with_grad = list(self._weights().values()), torch.is_grad_enabled()
-        has_graph = with_grad and any(it.requires_grad for it in weights)
-        call = self._call_for(key_of(ids), self.training and with_grad, with_grad, has_graph)
-        (made_for, fetched), call.prepared = call.prepared or (None, []), None
-        self._calls.shapes = shapes
-        if made_for != _purpose(weights, shapes):
-            fetched = attach(_wanted(weights, call, shapes))
-        return list(zip(fetched, call.lookups, strict=True))
+    def _padding(self) -> int | None:
+        """The id that gives zeros, and is not looked up."""
+        return self.padding_idx if self._pads_with_zeros else None
 
-    def _call_for(self, key: Key, training: bool, with_grad: bool, has_graph: bool) -> Call:
+    def _pull(self, asked: Asked, forms: list[Form], *, is_regular: bool = False) -> Any:
+        """The outputs for these ids, given a form for each bank. A regular one is expected again."""
+        refuse_export()
+        with_grad, has_graph, parameters = torch.is_grad_enabled(), False, self._parameters
+        for name, bank in zip(self._names, self._banks, strict=True):
+            if (weight := bank.weight()) is None or parameters.get(name) is not weight:
+                self._weights()
+            has_graph |= with_grad and weight.requires_grad
+        call = self._call_for(asked, self.training and with_grad, with_grad, has_graph)
+        self._calls.form = forms[0] if is_regular else None
+        if prepared := call.prepared:
+            (made_for, output), call.prepared = prepared, None
+            if made_for == (forms[0], _device.place_of(self._device)) and output.requires_grad == has_graph:
+                return [output]
+        return attach(list(map(Wanted, self._banks, call.packs, call.rows, forms)), call, self._device)
+
+    def _call_for(self, asked: Asked, training: bool, with_grad: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
-        unit, calls = self._follow_fsdp(), self._calls
-        if with_grad:  # A compiled lookup has no graph here, but gets one.
-            self._refuse_other_reductions(unit)
+        unit, calls = self._follow_fsdp() if is_fsdp_in_use() else None, self._calls
+        if with_grad and (trainer := self._banks[0].trainer) and trainer.membership:
+            self._refuse_other_reductions(trainer, unit)  # A compiled lookup has no graph here, but gets one.
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
-        call = calls.find_earlier(key) if is_in_backward() else None
-        if call is None:
-            call = calls.take_ready(key, training)
-            if call is None:
-                [call] = begin_calls([(self, key)], training)
-                self._fetch(call, training)
-            elif call.wait:
-                call.wait()
-            calls.remember(call, self.training, has_graph)
-            for watch in list(WATCHERS.by_id.values()):
-                watch.note(self, call.key, training)
+        if is_in_backward() and (call := calls.find_earlier(asked)):
+            return call
+        call = calls.take(asked, training) or new_calls([(self, asked)])[0]
+        if call.group:
+            call.group.serve(call)
+        if not call.rows:
+            self._fetch(call, training)
+        calls.remember(call, self.training, has_graph)
+        for watch in WATCHERS.by_id.copy().values():
+            watch.note(self, asked, training)
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:
-        fetch(call.lookups, for_training=training)
+        call.rows = fetch(self._banks, call.packs, training)
 
     def _before_lookup(self, training: bool) -> None:
         for bank in self._banks:
             bank.before_use()
             bank.saved.before_lookup(bank)
 
-    def _refuse_other_reductions(self, unit: Unit | None) -> None:
+    def _refuse_other_reductions(self, trainer: Any, unit: Unit | None) -> None:
         """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
-        if (trainer := self._banks[0].trainer) and self._banks[0].weight().requires_grad:
+        if self._banks[0].weight().requires_grad:
             trainer.check_hook(self._banks[0])
-        membership = self._banks[0].membership
-        if not membership or not membership.assumes_all_ranks:
+        if not (membership := trainer.membership).assumes_all_ranks:
             return
         ddp = DistributedDataParallel._active_ddp_module
         size = ddp.process_group.size() if ddp else unit and unit.ranks()
@@ -248,32 +257,6 @@ class TableModule(nn.Module):
 def _dtype_under_fsdp(key: int) -> torch.dtype | None:
     module = MODULES[key]
     return unit.dtype if (unit := module._fsdp.find(module)) else None
-
-
-def prepare(modules: Sequence[TableModule], calls: Sequence[Call]) -> None:
-    """Does together what these modules, whose rows have been fetched, would each do in its ``forward``.
-
-    Each is expected to want its rows in the same form as the last time.
-    """
-    expected, wanted = [], []
-    for module, call in zip(modules, calls, strict=True):
-        pairs = zip(shapes := module._calls.shapes, call.lookups, strict=False)
-        if shapes and all(it is None or math.prod(it) == len(lookup.indices) for it, lookup in pairs):
-            weights = [it.weight() for it in module._banks]
-            expected.append((call, _purpose(weights, shapes)))
-            wanted += _wanted(weights, call, shapes)
-    fetched = iter(attach(wanted))
-    for call, purpose in expected:
-        call.prepared = purpose, list(islice(fetched, len(call.lookups)))
-
-
-def _wanted(weights: list[Weight], call: Call, shapes: Shapes) -> list[Wanted]:
-    return [Wanted(weights[at], call, lookup, shapes[at]) for at, lookup in enumerate(call.lookups)]
-
-
-def _purpose(weights: list[Weight], shapes: Shapes) -> object:
-    """Rows that were made ready for one purpose must not be used for another."""
-    return shapes, _device.place_of(weights[0]), torch.is_grad_enabled(), [it.requires_grad for it in weights]
 
 
 def table_modules(model: nn.Module) -> list[TableModule]:

@@ -12,6 +12,9 @@ from embank.torch._errors import WeightError
 
 _PROXY = torch._C._TorchDispatchModeKey.PROXY
 
+profiled = torch._C._profiler._RecordFunctionFast
+"""A named range in PyTorch's profiler. It costs under a microsecond while none is running."""
+
 
 def is_in_backward() -> bool:
     return bool(torch._C._current_graph_task_id() != -1)

@@ -52,7 +52,10 @@ class Trainer:
         """Whether it has done so since the last backward pass."""
         self._banks = WeakSet(banks)
         users = Counter((it.client, name) for it in banks for name in it.names)
-        self._sharing = WeakSet(it for it in banks if any(users[it.client, name] > 1 for name in it.names))
+        self.sharing = (
+            WeakSet(it for it in banks if any(users[it.client, name] > 1 for name in it.names)) or ()
+        )
+        """The banks that have a table in common with another."""
 
     @cached_property
     def vote(self) -> Vote:
@@ -78,7 +81,7 @@ class Trainer:
     def other_parts(self, bank: Bank) -> str | None:
         if self.ranks.size > 1:
             return "other ranks"
-        if bank in self._sharing:
+        if bank in self.sharing:
             return "other modules"
         return None if self.divisor() == 1 else "FSDP and its divide factor"
 
@@ -89,7 +92,7 @@ class Trainer:
         return dist.get_process_group_ranks(group) == dist.get_process_group_ranks(ours)
 
     def can_find_norm(self, bank: Bank) -> bool:
-        return self.exchange is not None and bank not in self._sharing
+        return self.exchange is not None and bank not in self.sharing
 
     def norms(self, sources: Sequence[Sparse], order: float) -> list[Tensor]:
         """Of each joint gradient. Every rank must ask for the same ones, or all that do ask raise."""
@@ -128,17 +131,17 @@ class Trainer:
                 weight.grad = None
 
 
-def note_gradient(bank: Bank) -> None:
-    """Hears that a backward pass is about to hand autograd a gradient for the bank."""
+def note_gradient(bank: Bank) -> Any:
+    """Hears that a backward pass is about to hand autograd a gradient for the bank. Returns its weight."""
     if bank.trainer and bank.trainer.has_stepped:
         bank.trainer.drop_used_gradients()
-    bank.latest_pass = torch._C._current_graph_task_id()
-    if type(earlier := bank.weight().grad) is Rows:
+    weight, bank.latest_pass = bank.weight(), torch._C._current_graph_task_id()
+    if type(earlier := weight.grad) is Rows:
         earlier.source.check_origin(will_change=True)
-    if type(earlier) is not Rows or not len(earlier.source.values):
+    if type(earlier) is not Rows or not earlier.source.has_rows:
         bank.unscaled_with = None
     if bank.last_gradient_at == Trainer.steps:
-        return
+        return weight
     missed, bank.last_gradient_at = bank.steps_missed, Trainer.steps
     bank.steps_missed += 1
     if missed == (_UNRELATED_STEPS_BEFORE_WARNING if bank.trainer and not bank.due else 2):
@@ -149,3 +152,4 @@ def note_gradient(bank: Bank) -> None:
             RuntimeWarning,
             stacklevel=2,
         )
+    return weight

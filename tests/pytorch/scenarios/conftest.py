@@ -38,7 +38,7 @@ def run(request, shared_client, rank_pools, name, tmp_path, monkeypatch):
     ranks, has_large_tables = request.param
     device = os.environ.get("TEST_DEVICE", "cpu") if request.node.get_closest_marker("on_device") else "cpu"
     if (device := device.rpartition(",")[2]) == "cpu-as-gpu":
-        monkeypatch.setattr("embank.torch._device.is_in_host_memory", lambda _: False)
+        monkeypatch.setattr("embank.torch._device.is_host", lambda _: False)
     options = {"shares_cache": ranks < 3, "device": device.removesuffix("-as-gpu")}
     place = Place(shared_client.address, f"{name}.", str(tmp_path), has_large_tables, **options)
     yield place, rank_pools.get(ranks)
