@@ -18,6 +18,7 @@ CASES = {
         "thread": "The CPU of the trainer's own thread, on 26 modules and on a collection of 400 tables",
         "ordinary": "Converted models that are unlike DLRM, against PyTorch's sparse tables",
     },
+    "on_gpu": {"gpu": "A step on a GPU: a model of 43 ms, DLRM and DCNv2, beside tables in its memory"},
     "step_cost": {"cost": "A step's CPU with up to 480 shards, 800 tables or 250 hosts"},
     "speed": {
         "native": "64 native workers on capped links, against PyTorch RPC and with each part turned off",
