@@ -173,7 +173,7 @@ hooks: .venv/test.installed .venv/hooks.installed ## Have git run the quick chec
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
 	scripts/test-on-gpu tests
 
-bench-cuda: setup ## Time a converted DLRM on a GPU, against tables in its memory
+bench-cuda: setup ## Time models on a GPU, against tables in its memory
 	scripts/test-on-gpu timings
 
 # The default is the oldest that pyproject.toml allows. It takes about 6 GB. test_wheel.py runs the documents.

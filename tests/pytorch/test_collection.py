@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch import Tensor
 from torch.nn.functional import embedding_bag
-from twins import assert_close, loss_of, random_ids, weight_of
+from twins import assert_close, loss_of, random_ids, spy_on, weight_of
 
 import embank
 from embank.torch import EmbeddingBagCollection, Optimizer
@@ -71,20 +71,14 @@ def test_outputs_and_weights_match_pytorch(make_table, device, form, weighted):
         assert_close(weight_of(table), weight)
 
 
-def test_all_tables_are_looked_up_in_one_call(make_table, shared_client, monkeypatch):
+def test_all_tables_are_looked_up_in_one_call(make_table, monkeypatch):
     first, second = make_table(), make_table()
     bags = EmbeddingBagCollection({"a": first, "b": second, "c": first})
     features = {"a": torch.tensor([1, 2]), "b": torch.tensor([[3, 4], [5, 5]]), "c": torch.tensor([2, 6])}
-    calls, lookup_many = [], shared_client.lookup_many
-
-    def spy(wanted, out):
-        calls.append([(table, sorted(batch.distinct)) for table, batch in wanted])
-        return lookup_many(wanted, out=out)
-
-    monkeypatch.setattr(shared_client, "lookup_many", spy)
+    calls = spy_on(monkeypatch, "fetch")
     bags.prefetch(features)
     assert_close(bags(features)["b"][1], 2 * weight_of(second)[5])
-    assert calls == [[(first, [1, 2, 6]), (second, [3, 4, 5])]]
+    assert calls == [[[1, 2, 6], [3, 4, 5]]]
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ import pytest
 import torch
 from ranks import on_ranks
 from torch import nn
-from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, spy_on
 
 import embank
 import embank.torch
@@ -201,13 +201,8 @@ class Fields(nn.Module):
         return sum(it(self.take(batch, field)).view(-1, 4).mean(0) for field, it in enumerate(self.tables))
 
 
-def count_calls(client, method, monkeypatch):
-    """The number of tables in each call, as a list that goes on growing."""
-    calls, original = [], getattr(client, method)
-    monkeypatch.setattr(
-        client, method, lambda wanted, **out: calls.append(len(wanted)) or original(wanted, **out)
-    )
-    return calls
+def sizes(calls):
+    return [len(it) for it in calls]
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
@@ -215,14 +210,13 @@ def test_after_the_first_step_all_tables_share_one_exchange_and_are_prefetched(c
     make, take = LAYOUTS[layout]
     plain, batches = Fields(take), [make(ids) for ids in random_ids(12, 16, 3)]
     model = convert(copy.deepcopy(plain), client, optimizer=SGD)
-    lookups, prefetches, reads = (
-        count_calls(client, f"{it}_many", monkeypatch) for it in ("lookup", "prefetch", "read")
-    )
+    lookups, prefetches = spy_on(monkeypatch, "fetch"), spy_on(monkeypatch, "announce")
+    reads = spy_on(monkeypatch, "fetch", for_training=False)
     train(plain, torch.optim.SGD(plain.parameters(), 0.5), batches)
     train(model, Optimizer(model), prefetch(batches, model))
     assert_close(model.eval()(batches[0]), plain(batches[0]))
     expected = ([1] * 36, [], [1] * 3) if layout == "hashed" else ([1] * 3 + [3] * 11, [3] * 11, [3])
-    assert (lookups, prefetches, reads) == expected
+    assert (sizes(lookups), sizes(prefetches), sizes(reads)) == expected
     assert_same_weights(model, plain)
 
 
@@ -231,11 +225,11 @@ def test_a_wrong_guess_changes_no_result_and_is_corrected(client, monkeypatch):
     batches[0] = batches[0, :, :1]  # Any column might be any table's.
     batches = [*batches, batches[1, :5], batches[2, :1]]
     model = convert(copy.deepcopy(plain), client, optimizer=SGD)
-    lookups = count_calls(client, "lookup_many", monkeypatch)
+    lookups = spy_on(monkeypatch, "fetch")
     train(plain, torch.optim.SGD(plain.parameters(), 0.5), batches)
     train(model, Optimizer(model), batches)
     assert_same_weights(model, plain)
-    assert lookups == [1, 1, 1, 3, 1, 1] + [3] * 12
+    assert sizes(lookups) == [1, 1, 1, 3, 1, 1] + [3] * 12
 
 
 def test_outputs_that_were_worked_out_ahead_are_dropped_if_a_call_differs(client, device):
@@ -306,14 +300,14 @@ def test_rows_that_were_fetched_ahead_do_not_outlive_a_step(client):
 def test_a_converted_model_compiles_to_one_graph_and_is_prefetched(client, device, monkeypatch, backend):
     plain, batches = Mixed().to(device), [*random_ids(10, 16, 4).to(device), random_ids(7, 4).to(device)]
     model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.1))
-    prefetches = count_calls(client, "prefetch_many", monkeypatch)
+    prefetches = spy_on(monkeypatch, "announce")
     train(plain, torch.optim.SGD(plain.parameters(), 0.1), batches)
     optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
     torch.compiler.reset()
     compiled = torch.compile(model, backend=backend, fullgraph=True)
     train(compiled, optimizer, prefetch(batches, compiled))
     assert_same_weights(model, plain)
-    assert prefetches == [8] * 10
+    assert sizes(prefetches) == [8] * 10
     with torch.no_grad():
         assert_close(compiled(batches[0]), plain(batches[0]))
 

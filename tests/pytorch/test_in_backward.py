@@ -61,7 +61,7 @@ def test_a_push_that_fails_raises_in_step_and_keeps_its_gradient(trainer, monkey
         raise embank.Error("no room")
 
     with monkeypatch.context() as patch:
-        patch.setattr(embedding.table.client, "update_many", fail)
+        patch.setattr("embank._packed.push", fail)
         embedding(torch.tensor([3])).sum().backward()
     with pytest.raises(embank.Error, match="no room"):
         sparse.step()

@@ -155,9 +155,9 @@ def test_prefetch_announces_a_batch_two_steps_before_its_use(table, name, batche
     embedding, announced, used = Embedding(table), {}, {}
 
     def note(wanted, steps_ahead):
-        announced[int(wanted[0][1].distinct[0])] = job.next_step, job.next_step + steps_ahead
+        announced[int(wanted[0].batches()[0].distinct[0])] = job.next_step, job.next_step + steps_ahead
 
-    with table.client.job(name, [table]) as job, patch.object(table.client, "prefetch_many", note):
+    with table.client.job(name, [table]) as job, patch("embank._packed.announce", note):
         loader, inputs = torch.arange(12 * batches_per_step).view(-1, 1), {embedding: lambda ids: ids}
         for ids in prefetch(loader, inputs, batches_per_step=batches_per_step):
             used[int(ids)] = job.next_step
@@ -403,7 +403,7 @@ def drop_a_failed_step_and_step_the_other_table(table, rank):
 
         def failed_step(used):
             late = embank.Unavailable("the previous step is not complete")
-            with patch.object(embank.Job, "step", side_effect=late), pytest.raises(embank.Unavailable):
+            with patch("embank._packed.push", side_effect=late), pytest.raises(embank.Unavailable):
                 step(used)
 
         failed_step(0)
@@ -458,7 +458,7 @@ def step_all_rows_beside_a_failing_step(folder, table, rank):
         before, refused = (folder / "store").stat().st_size, False
         if rank == 0:
             with (
-                patch.object(embank.Job, "step", fail_after_the_others_step),
+                patch("embank._packed.push", fail_after_the_others_step),
                 pytest.raises(embank.Unavailable),
             ):
                 step(0)

@@ -142,7 +142,7 @@ def test_a_step_that_is_unavailable_leaves_the_weights_of_any_dense_optimizer_al
     model, plain = small_twins(client)
     optimizer = Optimizer(model, dense=ByHand(embank.torch.dense_parameters(model), {"lr": 1.0}))
     with monkeypatch.context() as patch, pytest.raises(embank.Unavailable):
-        patch.setattr(client, "update_many", time_out)
+        patch.setattr("embank._packed.push", time_out)
         take_step(model, optimizer)
     assert_same_weights(model, plain)
     optimizer.zero_grad()

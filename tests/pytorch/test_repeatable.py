@@ -177,13 +177,13 @@ def train_with_each_evaluation(table, rank):
     """Returns each run's rows, and all that its rank has announced."""
     results, data = {}, batches(rank)[:40]
     with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as client:
-        announced, announce = [], client.prefetch_many
+        announced, announce = [], embank._packed.announce
 
-        def note(wanted, steps_ahead=1):
-            announced.extend((it.name, steps_ahead, hash(ids.distinct.tobytes())) for it, ids in wanted)
-            announce(wanted, steps_ahead)
+        def note(packs, steps_ahead):
+            announced.extend((steps_ahead, hash(it.batches()[0].distinct.tobytes())) for it in packs)
+            announce(packs, steps_ahead)
 
-        client.prefetch_many = note
+        embank._packed.announce = note
         for evaluate in EVALUATIONS:
             model = embank.torch.convert(Towers(), client, optimizer=RULES["users"], if_exists="replace")
             optimizer = embank.torch.Optimizer(model)

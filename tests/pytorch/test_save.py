@@ -336,11 +336,11 @@ def test_replacing_a_table_that_has_buffered_updates_loses_none(client):
 
 
 def test_a_signal_handler_saves_right_after_the_push(client, tmp_path, monkeypatch):
-    model, push = counting_model(client), client.update_many
+    model, push = counting_model(client), embank._packed.push
     optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 1.0))
     state = {"model": model, "optimizer": optimizer}
     with monkeypatch.context() as patch:
-        patch.setattr(client, "update_many", lambda *it, **rates: (push(*it, **rates), save(tmp_path, state)))
+        patch.setattr("embank._packed.push", lambda *it, **rates: (push(*it, **rates), save(tmp_path, state)))
         for _ in range(2):
             count(model, optimizer)
     count(model, optimizer)

@@ -320,7 +320,7 @@ def test_ranks_are_shut_out_before_a_save_and_after_it(client, tmp_path):
 
 def step_with_a_pause(model, optimizer, meanwhile, ids=IDS):
     """The pause comes as soon as its cache has accepted the step."""
-    kind, name = (embank.Job, "step") if model[0].table.job else (embank.Client, "update_many")
+    kind, name = embank._packed, "push"
     hand_over = getattr(kind, name)
 
     def and_pause(*args, **options):

@@ -164,7 +164,7 @@ def test_a_step_that_is_repeated_runs_its_hooks_once_for_a_gradient(
     model, plain = twins
     optimizer = Optimizer(model, dense=hooked(model, halve))
     with monkeypatch.context() as patch:
-        patch.setattr(client, "update_many", time_out)
+        patch.setattr("embank._packed.push", time_out)
         with pytest.raises(embank.Unavailable):
             train(model, [optimizer])
         with pytest.raises(embank.Unavailable):

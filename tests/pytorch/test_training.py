@@ -5,7 +5,7 @@ import torch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader, TensorDataset
-from twins import assert_close, loss_of, plain_embedding, random_ids, versions_of, weight_of
+from twins import assert_close, loss_of, plain_embedding, random_ids, spy_on, versions_of, weight_of
 
 import embank
 import embank.torch
@@ -203,8 +203,7 @@ def test_prefetching_changes_no_result_under_sgd(make_table, device, workers, de
 
 def test_prefetching_asks_for_the_next_batchs_rows(make_table, monkeypatch):
     table = make_table()
-    embedding, asked = Embedding(table), []
-    monkeypatch.setattr(table.client, "prefetch_many", lambda pairs, **_: asked.extend(pairs[0][1].distinct))
+    embedding, asked = Embedding(table), spy_on(monkeypatch, "announce")
     loader = prefetch(torch.arange(4).view(4, 1), {embedding: lambda ids: ids})
     assert [len(asked) for _ in loader] == [3, 4, 4, 4]
     embedding.eval()

@@ -14,7 +14,7 @@ from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
-from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, versions_of, weight_of
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, spy_on, versions_of, weight_of
 
 import embank
 import embank.torch
@@ -119,6 +119,7 @@ def test_an_evaluation_reads_the_weight_once_and_sees_each_write_of_its_client(c
         model, reads, read_many = convert(new_model(), patient, optimizer=SGD), [], patient.read_many
         optimizer, table, best = Optimizer(model), patient.table("0"), copy.deepcopy(model.state_dict())
         monkeypatch.setattr(patient, "read_many", lambda *it, **out: reads.append(1) or read_many(*it, **out))
+        lookups = spy_on(monkeypatch, "fetch", for_training=False)
 
         def step_a_job():
             with patient.job("job", [table]) as job:
@@ -135,25 +136,25 @@ def test_an_evaluation_reads_the_weight_once_and_sees_each_write_of_its_client(c
             step_a_job,
         ):
             write()
-            expected, reads[:] = weight_of(table), []
+            expected, reads[:], lookups[:] = weight_of(table), [], []
             with torch.no_grad():
                 for user in range(3):
                     assert_close(model[0].weight @ model[0](IDS[user]), expected @ expected[user])
-            assert len(reads) <= 2, "the first user's row, and all rows"
+            assert len(reads + lookups) <= 2, "the first user's row, and all rows"
         with torch.no_grad():
             assert_close(model[0](torch.tensor([-1, ROWS])), torch.from_numpy(table.read([-1, ROWS])[0]))
 
 
-def test_many_small_lookups_in_an_evaluation_come_to_share_one_read(client):
+def test_many_small_lookups_in_an_evaluation_come_to_share_one_read(client, monkeypatch):
     with embank.connect(client.address, cache=embank.CacheConfig(max_read_delay=600)) as patient:
         model = convert(new_model(), patient, optimizer=SGD)
         optimizer, table = Optimizer(model), model[0].table
         for _ in range(2):
             train(model, optimizer)
-            expected = weight_of(table)
+            expected, lookups = weight_of(table), spy_on(monkeypatch, "fetch", for_training=False)
             with torch.no_grad(), mock.patch.object(patient, "read_many", wraps=patient.read_many) as read:
                 assert_close(torch.stack([model[0](id) for id in IDS]), expected)
-            assert read.call_count == 3, "two rows, and then all"
+            assert (len(lookups), read.call_count) == (2, 1), "two rows, and then all"
 
 
 @pytest.mark.parametrize(("trains", "delay"), [(True, 0), (False, 600)])

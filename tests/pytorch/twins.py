@@ -5,6 +5,7 @@ import torch
 from torch import Tensor, nn
 
 import embank
+from embank import _packed
 
 ROWS = 50
 
@@ -25,6 +26,19 @@ def plain_embedding(table: embank.Table, **options) -> nn.Embedding:
 
 def plain_bag(table: embank.Table, **options) -> nn.EmbeddingBag:
     return nn.EmbeddingBag.from_pretrained(weight_of(table), freeze=False, **options)
+
+
+def spy_on(monkeypatch, call: str, for_training: bool = True) -> list[list[list[int]]]:
+    """Each table's distinct ids in each `fetch` or `announce` from now on, as a list that goes on growing."""
+    calls, original = [], getattr(_packed, call)
+
+    def spy(packs, option):
+        if call != "fetch" or option == for_training:
+            calls.append([sorted(batch.distinct.tolist()) for it in packs for batch in it.batches()])
+        return original(packs, option)
+
+    monkeypatch.setattr(_packed, call, spy)
+    return calls
 
 
 def random_ids(*shape: int) -> Tensor:

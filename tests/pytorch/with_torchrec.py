@@ -15,7 +15,7 @@ from torchrec.optim import (
     GradientClippingOptimizer,
     KeyedOptimizerWrapper,
 )
-from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, spy_on
 
 import embank
 import embank.torch
@@ -41,8 +41,7 @@ def random_features():
 
 def assert_trains_alike(client, monkeypatch, plain, batches, loss):
     model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
-    lookups, lookup_many = [], client.lookup_many
-    monkeypatch.setattr(client, "lookup_many", lambda it, out: lookups.append(it) or lookup_many(it, out=out))
+    lookups = spy_on(monkeypatch, "fetch")
     first = copy.deepcopy(plain)
     for each, loader in (plain, batches), (model, prefetch(batches, model)):
         optimizer = torch.optim.SGD(each.parameters(), 0.5)

@@ -604,7 +604,8 @@ def constrain_every_parameter(job):
 
 @may_raise
 def penalise_negative_parameters(job):
-    job.train(0.01 * sum((-it).relu().sum() for it in job.model.parameters()))
+    """At a ReLU's kink, a weight that rounding has left at -1e-11 in place of 0 would take a whole step."""
+    job.train(0.01 * sum(torch.nn.functional.softplus(-it, beta=10).sum() for it in job.model.parameters()))
 
 
 @may_raise

@@ -161,7 +161,7 @@ def test_a_hook_that_scales_and_a_step_that_is_repeated(run):
     run.start().dense.register_step_pre_hook(lambda *_: halve(run))
     run.loss().backward()
     if run.is_converted:
-        outage = mock.patch("embank._native.update", side_effect=embank.Unavailable("no answer"))
+        outage = mock.patch("embank._packed.push", side_effect=embank.Unavailable("no answer"))
         with outage, pytest.raises(embank.Unavailable):
             run.step()
     run.step()
