@@ -109,6 +109,15 @@ def as_weights(weights: Any) -> Values:
     return _plain(array, np.float32)
 
 
+def checked_out(out: Values, shape: tuple[int, ...]) -> Values:
+    """Return `out`, after checking that rows of `shape` can be written to it."""
+    if not isinstance(out, np.ndarray) or out.dtype != np.float32:
+        raise TypeError("out must be a NumPy array of float32")
+    if out.shape != shape or not out.flags.carray:
+        raise ValueError(f"out must be writable, C-contiguous and of shape {shape}; its shape is {out.shape}")
+    return out
+
+
 def _plain(array: NDArray[Any], dtype: type[Any]) -> NDArray[Any]:
     """Return `array` contiguous, aligned and of `dtype`. `np.require` is slow to say that it is."""
     is_plain = array.dtype == dtype and array.flags.c_contiguous and array.flags.aligned

@@ -5,7 +5,7 @@ import operator
 import os
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -15,7 +15,7 @@ from typing import Any, Literal
 from numpy.typing import ArrayLike
 
 from embank import _checkpoints, _native
-from embank._batch import Ids, Values, Versions, as_batch, as_ids, as_weights
+from embank._batch import Ids, Values, Versions, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
 from embank._config import (
@@ -37,7 +37,7 @@ from embank._job import Job, Updates
 from embank._moment import Moment
 from embank._restores import Restores
 from embank._stats import parse_shard_stats
-from embank._table import Output, Table
+from embank._table import Table
 
 _Path = str | os.PathLike[str]
 
@@ -113,6 +113,7 @@ class Client:
         self._announced_loads: dict[str, AnnouncedLoad] = {}
         self._restores = Restores()
         self._last_write = object()  # A new one after each write outside a job's steps.
+        self._last_reopening = object()  # A new one whenever a handle moves to another table.
 
     @property
     def address(self) -> str:
@@ -467,17 +468,14 @@ class Client:
         self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[Values]:
         """Do `table.lookup(ids, out=...)` for each pair, in one exchange with each server."""
-        outputs = _outputs(wanted, out)
-        self._restores.following(wanted, lambda: _native.lookup([it.for_native() for it in outputs]))
-        return [output.values for output in outputs]
+        return self._restores.following(wanted, lambda: _native.fetch(wanted, out, False, False))[0]
 
     def read_many(
         self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[tuple[Values, Versions]]:
         """Do `table.read(ids)` for each pair, in one exchange with each server. `out` takes the values."""
-        outputs = _outputs(wanted, out)
-        self._restores.following(wanted, lambda: _native.read([it.for_native() for it in outputs]))
-        return [(output.values, output.versions) for output in outputs]
+        found = self._restores.following(wanted, lambda: _native.fetch(wanted, out, True, True))
+        return list(zip(*found, strict=True))
 
     def update_many(self, updates: Updates, *, lr: Sequence[float | None] | None = None) -> None:
         """Do `table.update(ids, gradients, lr)` for each triple: for all or, if this raises, for none.
@@ -487,23 +485,16 @@ class Client:
         """
         if job := next((table.job for table, _, _ in updates if table.job), None):
             return job._add(updates, lr)
-        rates, prepared = [None] * len(updates) if lr is None else lr, []
-        for (table, ids, gradients), rate in zip(updates, rates, strict=True):
-            prepared.append(table._prepare_update(ids, gradients, rate))
-        try:
-            # Python runs no signal handler between a call that `map` makes and the noting of its result.
-            getattr(updates, "receipts", []).extend(map(_native.update, [prepared]))
-        finally:
-            self._last_write = object()
+        tables = [table for table, _, _ in updates]
+        owner = tables[0].client if tables else self
+        prepared = owner._prepare(tables, lambda: _native.Updates(updates, lr))
+        self._update(prepared, getattr(updates, "receipts", []))
 
     def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]], steps_ahead: int = 1) -> None:
         """Do `table.prefetch(ids, steps_ahead)` for each pair, in one exchange with each server."""
         if not 0 <= operator.index(steps_ahead) < 2**32:
             raise ValueError(f"steps_ahead is negative or too large: {steps_ahead}")
-        batches = [(table, as_batch(ids)._native) for table, ids in wanted]
-        self._restores.following(
-            wanted, lambda: _native.prefetch([(table._open(), it) for table, it in batches], steps_ahead)
-        )
+        self._restores.following(wanted, lambda: _native.prefetch(wanted, steps_ahead))
 
     def flush(self, tables: Sequence[Table] | None = None) -> None:
         """Flush `tables` together: by default, every table that this client has opened.
@@ -542,6 +533,24 @@ class Client:
 
     def __repr__(self) -> str:
         return f"Client({self._address!r})"
+
+    def _prepare(self, tables: Iterable[Table], make: Callable[[], _native.Updates]) -> _native.Updates:
+        """Return the updates of these `tables` that `make` returns, having noted that they are trained."""
+        updates = make()
+        if self._restores.are_any():
+            reopening = self._last_reopening
+            for table in tables:
+                self._restores.note_training(table)
+            updates = updates if reopening is self._last_reopening else make()
+        self._harms.note_updates(updates)  # Before they are accepted: a filter may make a warning an error.
+        return updates
+
+    def _update(self, updates: _native.Updates, receipts: list[None]) -> None:
+        try:
+            # Python runs no signal handler between a call that `map` makes and the noting of its result.
+            receipts.extend(map(_native.update, [updates]))
+        finally:
+            self._last_write = object()
 
     def _transfers(self, progress: bool) -> _native.Transfers:
         return _native.Transfers(self._connect(), progress)
@@ -609,8 +618,3 @@ def _check_shared(cache: CacheConfig) -> None:
     shared = getattr(cache, "shared", False)  # The native module says what is wrong with other objects.
     if shared is not None and shared is not False and not isinstance(shared, str):
         raise TypeError(f"shared must be None, False or a name, not {shared!r}")
-
-
-def _outputs(wanted: Sequence[tuple[Table, Ids]], out: Sequence[Values | None] | None) -> list[Output]:
-    arrays = [None] * len(wanted) if out is None else out
-    return [Output(table, ids, array) for (table, ids), array in zip(wanted, arrays, strict=True)]

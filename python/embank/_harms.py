@@ -1,13 +1,11 @@
 """Warning, once for each table of a client, that it is trained in a way that may hurt the model."""
 
-from collections import Counter
+from collections.abc import Mapping
 from contextlib import suppress
 
 from embank import _native
 from embank._errors import StalenessWarning, warn
 from embank._stats import parse_stats
-
-_UPDATES_BETWEEN_CHECKS = 64
 
 
 class Harms:
@@ -15,21 +13,25 @@ class Harms:
 
     def __init__(self) -> None:
         self._warned: set[tuple[str, str]] = set()
-        self._updates: Counter[str] = Counter()
         self._trained: dict[str, _native.Table] = {}
 
-    def note_update(self, name: str, table: _native.Table) -> None:
-        self._trained[name] = table
-        self._updates[name] += 1
-        if self._updates[name] % _UPDATES_BETWEEN_CHECKS == 0:
+    def note_updates(self, updates: _native.Updates) -> None:
+        """Every so often this checks their tables."""
+        first, harmed = updates.count()
+        self._trained.update(first)
+        for name, table in harmed:
             self.check(name, table)
 
     def check_after_close(self, *, may_raise: bool) -> None:
         """Cover the updates since the last check. Only if it `may_raise` can a filter make that an error."""
         trained, self._trained = self._trained, {}
-        for name, table in list(trained.items()):
+        for name, table in _harmed(trained):
             with suppress(*(() if may_raise else (StalenessWarning,))):
                 self.check(name, table, "may have hurt")
+
+    def check_all(self, tables: Mapping[str, _native.Table]) -> None:
+        for name, table in _harmed(tables):
+            self.check(name, table)
 
     def check(self, name: str, table: _native.Table, verb: str = "may hurt") -> None:
         stats = parse_stats(table.stats(recent=True))  # A paused agent must not cost a second timeout.
@@ -58,3 +60,8 @@ class Harms:
         if (name, guide) not in self._warned:
             self._warned.add((name, guide))
             warn(f"staleness {verb} table {name!r}: {harm}. See docs/guide/{guide}.md.", StalenessWarning)
+
+
+def _harmed(tables: Mapping[str, _native.Table]) -> list[tuple[str, _native.Table]]:
+    named = list(tables.items())
+    return [it for it, is_harmed in zip(named, _native.harmed([it[1] for it in named]), strict=True) if is_harmed]

@@ -7,9 +7,10 @@ from typing import TYPE_CHECKING, NoReturn
 
 from numpy.typing import ArrayLike
 
+from embank import _native
 from embank._batch import Ids
 from embank._errors import Error
-from embank._step import Entry, OpenStep
+from embank._step import OpenStep
 from embank._table import Table
 
 if TYPE_CHECKING:
@@ -77,7 +78,7 @@ class Job:
 
         It rises with each call, so it tells whether one that a signal's exception cut short was taken.
         """
-        return len(self._step.entries())
+        return sum(map(len, self._step.entries()))
 
     @property
     def closed(self) -> bool:
@@ -124,8 +125,7 @@ class Job:
             )
         self._native.drain()
         self._drained_at = self.next_step
-        for table in self.tables:
-            self._client._harms.check(table.name, table._open())
+        self._client._harms.check_all({table.name: table._open() for table in self.tables})
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.
@@ -169,16 +169,13 @@ class Job:
     def _add(self, updates: Updates, lr: Sequence[float | None] | None) -> None:
         self._step.add(self._prepare(updates, lr))
 
-    def _prepare(self, updates: Updates, lr: Sequence[float | None] | None) -> list[Entry]:
+    def _prepare(self, updates: Updates, lr: Sequence[float | None] | None) -> _native.Updates:
         self._check_open()
-        entries = []
-        for (table, ids, gradients), rate in zip(
-            updates, [None] * len(updates) if lr is None else lr, strict=True
-        ):
+        tables = [table for table, _, _ in updates]
+        for table in tables:
             if table.job is not self:
                 raise ValueError(f"table {table.name!r} is not in the job {self.name!r}")
-            entries.append((table.info, table._prepare_update(ids, gradients, rate)))
-        return entries
+        return self._client._prepare(tables, lambda: _native.Updates(updates, lr))
 
     def _check_open(self) -> None:
         if self.closed:

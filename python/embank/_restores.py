@@ -40,6 +40,9 @@ class Restores:
     def latest(self, name: str) -> Restore | None:
         return self._by_table.get(name)
 
+    def are_any(self) -> bool:
+        return bool(self._by_table)
+
     def note_training(self, table: "Table") -> None:
         """Call it before the update is accepted."""
         if table.name in self._by_table:
@@ -51,12 +54,13 @@ class Restores:
         if probes := [(table, [0]) for table in tables if self.may_follow(table)]:
             probes[0][0].client.read_many(probes)
 
-    def following(self, wanted: Sequence[tuple["Table", object]], call: Callable[[], T]) -> T:
+    def following(self, wanted: Iterable[tuple["Table", object]], call: Callable[[], T]) -> T:
         """Make a `call` on these tables, and make it again whenever they have had to be reopened."""
         while True:
             try:
                 return call()
             except (HistoryChanged, TableDropped, Conflict):
+                wanted = list(wanted)
                 if not self._reopen([table for table, _ in wanted if self.may_follow(table)]):
                     raise
 

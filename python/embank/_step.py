@@ -3,14 +3,9 @@
 import threading
 from collections.abc import Callable, Sequence
 
-import numpy as np
-
 from embank import _native
-from embank._config import TableInfo
 from embank._errors import Error, UpdatesLost, warn
 
-# A table's settings, and one update of it.
-Entry = tuple[TableInfo, "_native._Update"]
 # A job's name, and how many updates its close has left refused, and how many of unknown outcome.
 Unstepped = tuple[str, tuple[int, int]]
 
@@ -26,41 +21,39 @@ class OpenStep:
     def __init__(self, name: str, job: _native.Job) -> None:
         self.name, self.job = name, job
         self.is_closed = False
-        self._buffer: tuple[int, list[Entry]] = 0, []
+        self._buffer: tuple[int, list[_native.Updates]] = 0, []
         self._lock = threading.RLock()
         # Whoever gets the lock and finds one of these true is a signal handler, in the middle of that call.
         self._is_adding = self._is_stepping = False
 
-    def entries(self) -> list[Entry]:
+    def entries(self) -> list[_native.Updates]:
         """Return the updates that are waiting for a step."""
         handovers, entries = self._buffer
         return entries if handovers == self.job.handovers() else []
 
-    def add(self, entries: Sequence[Entry]) -> None:
+    def add(self, updates: _native.Updates) -> None:
         """Keep a copy of all of these or, if this raises, of none."""
-        for _, update in entries:
-            _native.check_update(update)
-        copies = [(info, (it[0], it[1], it[2].copy(), it[3], it[4])) for info, it in entries]
+        copies = [updates.kept()] if len(updates) else []
         with self._lock:
             self._check_idle()
             try:
                 self._is_adding = True
                 buffer = self.job.handovers(), self.entries() + copies
-                _by_table(buffer[1])
+                _native.check_step(buffer[1])
                 if self.is_closed:
                     raise Error(f"the job {self.name!r} is closed")
                 self._buffer = buffer
             finally:
                 self._is_adding = False
 
-    def hand_over(self, more: Sequence[Entry]) -> None:
+    def hand_over(self, more: _native.Updates) -> None:
         """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""
         self.job.handovers()  # This raises in a forked child, where the lock may be held for ever.
         with self._lock:
             self._check_idle()
             try:
                 self._is_stepping = True
-                updates = [_merge(it) for it in _by_table([*self.entries(), *more])]
+                updates = [*self.entries(), more]
                 if self.is_closed:
                     raise Error(f"the job {self.name!r} is closed")
                 self.job.step(updates)
@@ -71,7 +64,7 @@ class OpenStep:
     def close(self, lost: list[Unstepped]) -> None:
         """Take no more updates. Those that waited go to `lost`, with no call in between for a signal."""
         with self._lock:
-            count = sum(len(_merge(updates)[1]) for updates in _by_table(self.entries()))
+            count = _native.count_updates(self.entries())
             self._buffer, self.is_closed = (0, []), True
             if count:
                 lost += [(self.name, (0, count) if self._is_stepping else (count, 0))]
@@ -130,31 +123,3 @@ def _close_steps(steps: Sequence[OpenStep], lost: list[Unstepped]) -> UpdatesLos
     why = f"they were given to `update`, but the job {names} was closed before its `step` had taken them"
     what = f"{refused} updates were refused" + (f" and {unknown} may have been" if unknown else "")
     return UpdatesLost(f"{what}: {why}", refused=refused, unknown=unknown, reason=Error(why))
-
-
-def _by_table(entries: Sequence[Entry]) -> list[list["_native._Update"]]:
-    """Group a step's updates by their table, which can have only one rate in it."""
-    tables: dict[str, tuple[float, list[_native._Update]]] = {}
-    for info, update in entries:
-        rate = info.optimizer.lr if update[4] is None else update[4]
-        _native.check_lr(rate)
-        first_rate, updates = tables.setdefault(info.name, (rate, []))
-        if updates and np.float32(rate) != np.float32(first_rate):
-            raise ValueError(
-                f"table {info.name!r} has the rate {first_rate} in this step, so it cannot have {rate}"
-            )
-        updates.append(update)
-    return [updates for _, updates in tables.values()]
-
-
-def _merge(updates: Sequence["_native._Update"]) -> "_native._Update":
-    """Make one update of several to the same table. The native module sums the gradients of equal ids."""
-    if len(updates) == 1:
-        return updates[0]
-    ids, counts = [], []
-    for _, batch, _, per_id, _ in updates:
-        ids.append(batch.distinct()[batch.inverse()] if per_id else batch.distinct())
-        counts.append(np.ones(len(ids[-1]), np.uint32) if per_id else batch.counts().astype(np.uint32))
-    table, _, _, _, rate = updates[0]
-    merged = _native.Batch.counted(np.concatenate(ids), np.concatenate(counts))
-    return table, merged, np.concatenate([it[2] for it in updates]), True, rate

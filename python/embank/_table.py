@@ -6,7 +6,6 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from embank import _generations, _native
@@ -118,9 +117,11 @@ class Table:
         Raises:
             Unavailable: A shard that holds some of the rows did not answer within the timeout.
         """
-        output = Output(self, ids, out)
-        self._client._restores.following([(self, ids)], lambda: _native.lookup([output.for_native()]))
-        return (output.values, output.versions) if versions else output.values
+        wanted = [(self, ids)]
+        values, found = self._client._restores.following(
+            wanted, lambda: _native.fetch(wanted, None if out is None else [out], False, bool(versions))
+        )
+        return (values[0], found[0]) if versions else values[0]
 
     def update(self, ids: Ids, gradients: ArrayLike, lr: float | None = None) -> None:
         """Accept one step's gradients: all of them or, if this raises, none.
@@ -244,7 +245,7 @@ class Table:
         counts are discarded, and with them any updates that the cache held, as a restore or import intends.
         It also lets a worker train on whom another process has shut out, by a load or by `reset_state`.
         """
-        old, self._opened = self._opened, None
+        old, self._opened, self._client._last_reopening = self._opened, None, object()
         new = self._open()
         if old is not None:
             self._client._connect().forget_if_superseded(old, new)
@@ -254,11 +255,11 @@ class Table:
     @contextmanager
     def _as_if_reopened(self) -> Iterator[None]:
         """For reading the table that now has this name, before deciding whether to move to it."""
-        old, self._opened = (self._opened, self._info), None
+        old, self._opened, self._client._last_reopening = (self._opened, self._info), None, object()
         try:
             yield
         finally:
-            self._opened, self._info = old
+            (self._opened, self._info), self._client._last_reopening = old, object()
 
     def _rejoin(self, *, after_load: bool = True) -> None:
         """Drop the cached rows, and have the next update take the table's latest generation."""
@@ -268,19 +269,11 @@ class Table:
         if after_load:
             # An update that gets no answer in time goes by the last generation that the cache has heard of.
             with suppress(HistoryChanged, TableDropped, Unavailable):
-                _native.read([Output(self, [0], None).for_native()])
+                _native.fetch([(self, [0])], None, True, False)
 
     _load = _generations.load
     _enforce_load = _generations.enforce_load
     _check_generation = _generations.check
-
-    def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":
-        batch = as_batch(ids)
-        flat = as_gradients(gradients, (*_shape(ids, batch), self.dim))
-        self._client._restores.note_training(self)
-        opened = self._open()
-        self._client._harms.note_update(self.name, opened)  # First: a filter may make a warning an error.
-        return opened, batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
 
     def _open(self) -> _native.Table:
         if self._opened is None:
@@ -305,31 +298,5 @@ class Table:
         return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer})"
 
 
-class Output:
-    """The arrays that one lookup or read fills."""
-
-    def __init__(self, table: Table, ids: Ids, out: Values | None) -> None:
-        self._table = table
-        self._batch = as_batch(ids)
-        self._per_id = not isinstance(ids, Batch)
-        shape = (*_shape(ids, self._batch), table.dim)
-        self.values = np.empty(shape, np.float32) if out is None else _checked_out(out, shape)
-        self.versions = np.empty(shape[:-1], np.uint64)
-
-    def for_native(self) -> tuple[_native.Table, _native.Batch, Values, Versions, bool]:
-        # An empty slice of a buffer would count as overlapping its neighbours, and could not be borrowed.
-        values = self.values.reshape(-1) if self.values.size else np.empty(0, np.float32)
-        flat = values, self.versions.reshape(-1)
-        return self._table._open(), self._batch._native, *flat, self._per_id
-
-
 def _shape(ids: Ids, batch: Batch) -> tuple[int, ...]:
     return (len(batch),) if isinstance(ids, Batch) else batch.shape
-
-
-def _checked_out(out: Values, shape: tuple[int, ...]) -> Values:
-    if not isinstance(out, np.ndarray) or out.dtype != np.float32:
-        raise TypeError("out must be a NumPy array of float32")
-    if out.shape != shape or not out.flags.carray:
-        raise ValueError(f"out must be writable, C-contiguous and of shape {shape}; its shape is {out.shape}")
-    return out

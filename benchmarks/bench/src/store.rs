@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use embank_admin::Operator;
 use embank_client::agent::AgentCommand;
-use embank_client::{Client, Counts, Options, Table, Update};
+use embank_client::{Client, Counts, Fetch, Options, Table, Values, fetch_many};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
 use embank_wire::transfer::TableStats;
@@ -29,7 +29,8 @@ pub(crate) struct EmbankStore {
     operator: Operator,
     name: String,
     dim: usize,
-    values: Vec<f32>,
+    /// The latest lookup's.
+    rows: Option<Values>,
 }
 
 impl EmbankStore {
@@ -51,7 +52,7 @@ impl EmbankStore {
             operator: Operator::new(&job.address, options)?,
             name: job.table_name.clone(),
             dim: job.table.dim,
-            values: Vec::new(),
+            rows: None,
         })
     }
 
@@ -114,13 +115,13 @@ impl Store for EmbankStore {
     }
 
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]> {
-        self.values.resize(batch.distinct().len() * self.dim, 0.0);
-        self.table.lookup(batch, &mut self.values, None)?;
-        Ok(&self.values)
+        self.rows = None;
+        let found = fetch_many(Fetch::Lookup, &[(&self.table, batch)], false)?.remove(0);
+        Ok(self.rows.insert(found.values).get())
     }
 
     fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], lr: f32) -> Result<()> {
-        Ok(self.training()?.step(&[Update { table: &self.table, batch, gradients, lr: Some(lr) }])?)
+        Ok(self.training()?.step(&[self.table.copy_update(batch, gradients, Some(lr))?])?)
     }
 
     fn skip_step(&mut self) -> Result<()> {

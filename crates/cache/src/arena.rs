@@ -1,7 +1,10 @@
 //! The buffers in which rows and gradients pass between a trainer and the partitions, without being copied on the way.
 //!
-//! A trainer has an [`Arena`], which is one mapping that it may share with its agent. Partitions write its rows straight
-//! into a [`Buffer`] there, and read its gradients from another. Buffers are used again, so a step faults no pages in.
+//! A trainer has an [`Arena`]. The cache writes its rows straight into a [`Buffer`] there, where the model reads them, and
+//! reads its gradients from the one that the backward pass has written. Buffers are used again, the latest first, so a
+//! job goes round a few of them: it faults no pages in, and a GPU can keep them pinned.
+//!
+//! A trainer and its agent each have an arena that the other maps too, and [borrow](Arena::borrow) each other's buffers.
 //!
 //! # Why it is sound
 //!
@@ -9,14 +12,15 @@
 //!   the mapping alive. Any bits are valid floats.
 //! - [`BatchRows`] lets each shard write only the rows at its own positions, under a lock of its own. It lends the
 //!   floats out only after it has taken away every shard's right to write.
-//! - A trainer in another process can write to a shared arena at any time, which Rust's rules cannot describe. But no
-//!   length or index comes from these floats, and gradients are made safe as they are read.
+//! - Another process can write to a shared arena at any time, or lend a range twice, which Rust's rules cannot describe.
+//!   But no length or index comes from these floats, and gradients are made safe as they are read.
 
 #![allow(unsafe_code)]
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use embank_rows::{ShardId, prefetch_at};
@@ -27,6 +31,8 @@ use crate::batch::SplitBatch;
 
 /// A buffer starts on a cache line.
 const LEAST_FLOATS: usize = 16;
+/// One of this size or more starts on a page, and so shares none with another.
+const PAGE_FLOATS: usize = 1024;
 /// A larger buffer gives its pages back after each use, since it is probably for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
 
@@ -36,6 +42,9 @@ pub struct Arena {
     map: Option<MmapRaw>,
     is_shared: bool,
     free: Mutex<Free>,
+    /// The loans whose buffers have been dropped.
+    returned: Mutex<Vec<u64>>,
+    borrowed_floats: AtomicUsize,
 }
 
 /// In floats from the start of the mapping.
@@ -49,11 +58,12 @@ struct Free {
 impl Free {
     /// Only once all the `floats` have been used does it cut up a larger buffer, since that is never whole again.
     fn take(&mut self, size: usize, floats: usize) -> Option<usize> {
+        let fresh = self.never_used.next_multiple_of(size.min(PAGE_FLOATS));
         if let Some(offset) = self.by_size.get_mut(&size).and_then(Vec::pop) {
             return Some(offset);
-        } else if size <= floats - self.never_used {
-            self.never_used += size;
-            return Some(self.never_used - size);
+        } else if size <= floats.saturating_sub(fresh) {
+            self.never_used = fresh + size;
+            return Some(fresh);
         }
         let (larger, offset) =
             self.by_size.range_mut(size..).find_map(|(&it, all)| Some((it, all.pop()?)))?;
@@ -100,6 +110,30 @@ impl Arena {
         })
     }
 
+    /// The buffer that the arena's owner, in another process, has lent under this number, unless there is no such `place`.
+    pub fn borrow(self: &Arc<Self>, loan: u64, place: Range<usize>) -> Option<Buffer> {
+        let map = self.map.as_ref()?;
+        if place.start > place.end || place.end > map.len() / size_of::<f32>() {
+            return None;
+        }
+        self.borrowed_floats.fetch_add(place.len(), Relaxed);
+        Some(Buffer {
+            start: NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(place.start))?,
+            len: place.len(),
+            home: Home::Borrowed(self.clone(), loan),
+        })
+    }
+
+    /// The loans that are over since this was last asked. Their lender must be told.
+    pub fn take_returned(&self) -> Vec<u64> {
+        std::mem::take(&mut self.returned.lock().expect("it is held for no other code"))
+    }
+
+    /// How much of it is borrowed now.
+    pub fn borrowed_bytes(&self) -> usize {
+        self.borrowed_floats.load(Relaxed) * size_of::<f32>()
+    }
+
     fn give_back(&self, offset: usize, size: usize) {
         if let Some(map) = self.map.as_ref().filter(|_| size > MOST_KEPT_FLOATS) {
             let advice = match self.is_shared {
@@ -132,6 +166,7 @@ pub struct Buffer {
 #[derive(Debug)]
 enum Home {
     Arena(Arc<Arena>, usize),
+    Borrowed(Arc<Arena>, u64),
     Heap(#[allow(dead_code, reason = "it owns the floats")] Vec<f32>),
 }
 
@@ -145,8 +180,27 @@ impl Buffer {
     pub fn place(&self) -> Option<Range<usize>> {
         match self.home {
             Home::Arena(_, offset) => Some(offset..offset + self.len),
-            Home::Heap(_) => None,
+            Home::Borrowed(..) | Home::Heap(_) => None,
         }
+    }
+
+    /// Whether it was taken from the mapping of this `arena`.
+    pub fn is_in(&self, arena: &Arc<Arena>) -> bool {
+        matches!(&self.home, Home::Arena(own, _) if Arc::ptr_eq(own, arena))
+    }
+
+    /// The addresses of the whole pages that it and its successors lie in, unless those may move or hold something else.
+    /// They stay mapped for as long as the arena that comes with them.
+    pub fn pages(&self) -> Option<(Arc<Arena>, Range<usize>)> {
+        let (Home::Arena(arena, _) | Home::Borrowed(arena, _)) = &self.home else { return None };
+        let (start, size) = (self.start.addr().get(), size_for(self.len));
+        let is_stable = (PAGE_FLOATS..=MOST_KEPT_FLOATS).contains(&size);
+        is_stable.then(|| (arena.clone(), start..start + size * size_of::<f32>()))
+    }
+
+    /// Its first float, for code that shares it out as no reference could.
+    pub fn as_raw(&self) -> *mut f32 {
+        self.start.as_ptr()
     }
 }
 
@@ -177,20 +231,34 @@ impl DerefMut for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Home::Arena(arena, offset) = &self.home {
-            arena.give_back(*offset, size_for(self.len));
+        match &self.home {
+            Home::Arena(arena, offset) => arena.give_back(*offset, size_for(self.len)),
+            Home::Borrowed(arena, loan) => {
+                arena.borrowed_floats.fetch_sub(self.len, Relaxed);
+                arena.returned.lock().expect("it is held for no other code").push(*loan);
+            }
+            Home::Heap(_) => {}
         }
     }
 }
 
 /// Some of a buffer's floats.
 #[derive(Clone, Debug)]
-pub(crate) struct Values(pub Arc<Buffer>, pub Range<usize>);
+pub struct Values(pub Arc<Buffer>, pub Range<usize>);
 
 impl Values {
+    /// # Panics
+    /// If they are not within the buffer.
     #[inline]
     pub fn get(&self) -> &[f32] {
         &self.0[self.1.clone()]
+    }
+}
+
+impl From<Buffer> for Values {
+    fn from(buffer: Buffer) -> Self {
+        let all = 0..buffer.len();
+        Self(buffer.into(), all)
     }
 }
 
@@ -198,7 +266,7 @@ impl Values {
 #[derive(Debug)]
 pub(crate) struct BatchRows {
     batch: Arc<SplitBatch>,
-    buffer: Buffer,
+    buffer: Arc<Buffer>,
     /// For each shard, whether it may still write.
     is_open: Box<[Mutex<bool>]>,
 }
@@ -206,15 +274,11 @@ pub(crate) struct BatchRows {
 impl BatchRows {
     pub fn new(batch: Arc<SplitBatch>, arena: &Arc<Arena>) -> Self {
         let is_open = (0..batch.shard_count()).map(|_| Mutex::new(true)).collect();
-        Self { buffer: arena.take(batch.rows() * batch.dim()), batch, is_open }
+        Self { buffer: arena.take(batch.rows() * batch.dim()).into(), batch, is_open }
     }
 
     pub fn batch(&self) -> &Arc<SplitBatch> {
         &self.batch
-    }
-
-    pub fn place(&self) -> Option<Range<usize>> {
-        self.buffer.place()
     }
 
     /// Has `fill` write these of a shard's `rows`, each with its number, until it returns `None`.
@@ -240,7 +304,7 @@ impl BatchRows {
     }
 
     /// Ends the writing.
-    pub fn values(&self) -> &[f32] {
+    pub fn buffer(&self) -> &Arc<Buffer> {
         self.is_open.iter().for_each(|it| *it.lock().expect("its shard has reported") = false);
         &self.buffer
     }
@@ -275,6 +339,25 @@ mod tests {
         let arena = Arc::new(Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into()));
         assert!(arena.take_mapped(1 << 50).is_none());
         assert_eq!(arena.take_mapped(2048).unwrap().place(), Some(0..2048));
+    }
+
+    #[test]
+    fn a_loan_is_over_when_its_buffer_is_dropped_and_none_lies_outside_the_mapping() {
+        let arena = Arc::new(Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into()));
+        assert!(arena.borrow(1, 2000..2049).is_none());
+        let buffer = arena.borrow(2, 2000..2048).unwrap();
+        assert_eq!((arena.take_returned(), arena.borrowed_bytes()), (vec![], 192));
+        drop(buffer);
+        assert_eq!((arena.take_returned(), arena.borrowed_bytes()), (vec![2], 0));
+    }
+
+    #[test]
+    fn buffers_that_can_be_pinned_share_no_page() {
+        let arena = Arc::new(Arena::private());
+        let [small, first, _, second] = [20, 1000, 20, 5000].map(|len| arena.take(len));
+        let [first, second] = [first, second].map(|it| it.pages().unwrap().1);
+        assert!(small.pages().is_none() && first.end <= second.start);
+        assert!([first.start, first.end, second.start, second.end].iter().all(|it| it % 4096 == 0));
     }
 
     #[test]

@@ -1,9 +1,8 @@
 //! What a trainer can ask of its host's cache.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
+use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr, require};
 use embank_wire::{Claim, Error, History, TableInfo, Time};
 use serde::{Deserialize, Serialize};
 
@@ -95,21 +94,21 @@ impl Gradients {
     /// `values` has a gradient for each distinct row of `batch`. Refuses those that could harm a row.
     pub fn new(table: Handle, batch: Arc<Batch>, values: Vec<f32>, lr: f32) -> Result<Self, Invalid> {
         check_gradients(&values)?;
-        let all = 0..values.len();
-        Self::in_place(table, batch, Arc::new(values.into()), all, lr)
+        Self::in_place(table, batch, Buffer::from(values).into(), lr, 1.0)
     }
 
-    /// The same for gradients that their trainer has checked, and that stay `at` some place in a `buffer`.
-    /// If it has put a harmful float there all the same, that counts as zero.
-    pub fn in_place(
-        table: Handle,
-        batch: Arc<Batch>,
-        buffer: Arc<Buffer>,
-        at: Range<usize>,
-        lr: f32,
-    ) -> Result<Self, Invalid> {
+    /// The same gradients, checked, in memory that nobody else can write.
+    pub fn checked_copy(&self) -> Result<Self, Invalid> {
+        Self::new(self.table, self.batch.clone(), self.values.get().to_vec(), self.lr)
+    }
+
+    /// Like [`Self::new`], for gradients that their trainer has checked, and that count `scale` times. If it has put a harmful
+    /// float there all the same, that counts as zero.
+    pub fn in_place(table: Handle, batch: Arc<Batch>, values: Values, lr: f32, scale: f32) -> Result<Self, Invalid> {
         check_lr(lr)?;
-        Ok(Self { table, batch, values: Values(buffer, at), lr })
+        require!(scale > 0.0 && scale.is_finite(), "gradients cannot be scaled by {scale}");
+        let scaled = || Buffer::from(Vec::from_iter(values.get().iter().map(|it| it * scale))).into();
+        Ok(Self { table, batch, values: if scale == 1.0 { values } else { scaled() }, lr })
     }
 }
 
@@ -123,12 +122,13 @@ pub struct FetchedRows {
 impl FetchedRows {
     /// The values of each of the batch's distinct rows.
     pub fn values(&self) -> &[f32] {
-        self.rows.values()
+        self.rows.buffer()
     }
 
-    /// Where those lie in the trainer's [`crate::Arena`], unless it had no room.
-    pub fn place(&self) -> Option<Range<usize>> {
-        self.rows.place()
+    /// The same, in the trainer's [`crate::Arena`] unless that had no room. They never change.
+    pub fn in_place(&self) -> Values {
+        let buffer = self.rows.buffer();
+        Values(buffer.clone(), 0..buffer.len())
     }
 
     /// Writes the version of each of the batch's distinct rows.
@@ -140,6 +140,11 @@ impl FetchedRows {
             let positions = &self.rows.batch().positions(piece.shard)[piece.offset..];
             positions.iter().zip(&piece.versions).for_each(|(&at, &version)| versions[at as usize] = version);
         }
+    }
+
+    /// How many rows there are.
+    pub fn rows(&self) -> usize {
+        self.rows.batch().rows()
     }
 
     /// The shards whose rows have not all come.

@@ -28,7 +28,7 @@ mod shard;
 mod stats;
 mod stream;
 
-pub use arena::{Arena, Buffer};
+pub use arena::{Arena, Buffer, Values};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};

@@ -118,7 +118,7 @@ counters! {
         rows_pushed: u64 => rows_pushed,
         /// Rows sent before their lease ended, because they had turned hot or the cache was full.
         pushed_early: u64,
-        /// Rows pulled and pushed, for each shard.
+        /// Rows pulled and pushed, for each shard, of all the cache's tables together.
         rows_moved: Vec<u64> => rows_moved,
 
         /// Rows that the cache keeps now, besides those that only pass through it.

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_cache::{CacheConfig, Control, Count, Handle};
+use embank_cache::{CacheConfig, Control, Count, Handle, Stats};
 use embank_rows::TableId;
 use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
-use crate::error::{Error, Result};
+use crate::errands::Errands;
+use crate::error::{Error, Result, worse};
 use crate::host::{RunningHost, Trainer};
 use crate::session::{Answer, Counts, Operation, Session};
 use crate::side_by_side;
@@ -24,9 +25,18 @@ pub(crate) type TableKey = (TableId, History);
 /// A cache, and a table's name in it.
 pub(crate) type Route = (Arc<dyn Session>, Handle);
 
+/// The routes of many tables.
+pub(crate) struct Routed {
+    /// Their caches, each with its job if it has one.
+    pub sessions: Vec<(Arc<dyn Session>, Option<String>)>,
+    /// For each table, which of those it is in, and its name there.
+    pub tables: Vec<(usize, Handle)>,
+}
+
 pub(crate) struct Caches {
     pub control: Arc<ControlClient>,
     pub config: CacheConfig,
+    pub errands: Errands,
     state: Mutex<State>,
 }
 
@@ -54,11 +64,16 @@ struct OpenTable {
 impl Caches {
     pub fn new(control: Arc<ControlClient>, config: CacheConfig) -> Result<Self> {
         let (routes, (own, jobs, tables, past, is_closed)) = (control.routes()?, Default::default());
-        Ok(Self { control, config, state: Mutex::new(State { routes, own, jobs, tables, past, is_closed }) })
+        Ok(Self { control, config, errands: Errands::default(), state: Mutex::new(State { routes, own, jobs, tables, past, is_closed }) })
     }
 
     pub fn timeout(&self) -> Duration {
         self.control.options().timeout
+    }
+
+    /// Waits until the batches that were announced in the background have reached their caches.
+    pub fn catch_up(&self) -> Result<()> {
+        self.errands.wait(self.control.options().interrupted)
     }
 
     pub fn routes(&self) -> Routes {
@@ -98,23 +113,41 @@ impl Caches {
         Ok(key)
     }
 
-    /// Where a table is trained now, and the job that it is in, if any.
-    pub fn route(&self, key: TableKey) -> Result<(Route, Option<String>)> {
+    /// Where a table is trained now.
+    pub fn route(&self, key: TableKey) -> Result<Route> {
+        let mut routed = self.route_all([key].into_iter(), false)?;
+        Ok((routed.sessions.remove(0).0, routed.tables[0].1))
+    }
+
+    /// The same for many. Those that are `only_read` do without the agent of a job that is over, which may have gone
+    /// with the trainer that ended it.
+    pub fn route_all(&self, keys: impl Iterator<Item = TableKey>, only_read: bool) -> Result<Routed> {
         let mut state = self.state.lock();
         if state.is_closed {
             return Err(Error::Closed);
-        } else if let Some((job, handle)) = &state.tables[&key].job {
-            return Ok(((state.jobs[job].clone(), *handle), Some(job.clone())));
         }
-        Ok((self.own_route(&mut state, key)?, None))
-    }
-
-    /// Where its rows are looked up. A job's agent may have gone with the trainer that ended the job.
-    pub fn route_for_reading(&self, key: TableKey) -> Result<Route> {
-        match self.route(key)?.0 {
-            (session, _) if session.has_retired() => self.own_route(&mut self.state.lock(), key),
-            route => Ok(route),
+        let is_retired = |(name, session): (&String, &Arc<dyn Session>)| session.has_retired().then(|| name.clone());
+        let retired = Vec::from_iter(state.jobs.iter().filter(|_| only_read).filter_map(is_retired));
+        let mut routed = Routed { sessions: Vec::new(), tables: Vec::with_capacity(keys.size_hint().0) };
+        for key in keys {
+            let mut table = &state.tables[&key];
+            let is_in_job = table.job.as_ref().is_some_and(|(job, _)| !retired.contains(job));
+            if !is_in_job && table.own.is_none() {
+                self.own_route(&mut state, key)?;
+                table = &state.tables[&key];
+            }
+            let (job, handle) = match &table.job {
+                Some((job, handle)) if is_in_job => (Some(job), *handle),
+                _ => (None, table.own.expect("it was just opened")),
+            };
+            let known = routed.sessions.iter().position(|it| it.1.as_ref() == job);
+            routed.tables.push((known.unwrap_or(routed.sessions.len()), handle));
+            if known.is_none() {
+                let session = job.map_or(state.own.as_ref(), |job| state.jobs.get(job));
+                routed.sessions.push((session.expect("a table's cache is open").clone(), job.cloned()));
+            }
         }
+        Ok(routed)
     }
 
     fn own_route(&self, state: &mut State, key: TableKey) -> Result<Route> {
@@ -174,6 +207,7 @@ impl Caches {
         keys: &[TableKey],
         start: impl FnOnce() -> Result<Arc<dyn Session>>,
     ) -> Result<Arc<dyn Session>> {
+        self.catch_up()?;
         let state = self.state.lock();
         state.check_free(name, keys)?;
         let infos = Vec::from_iter(keys.iter().map(|key| state.tables[key].info.clone()));
@@ -205,15 +239,19 @@ impl Caches {
         if !is_open(&self.state.lock()) {
             return Ok(());
         }
-        let closed = session.call(&Operation::Close, &mut [], timeout);
+        let untold = self.errands.hurry().err();
+        let closed = session.call(&Operation::Close, &mut [], timeout).err();
+        let closed = closed.into_iter().chain(untold).reduce(worse).map_or(Ok(()), Err);
         let mut state = self.state.lock();
         if is_open(&state) {
             state.jobs.remove(name);
             state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
-            let mut claims = Vec::new();
+            let (mut claims, all) = (Vec::new(), session.all_counts(timeout));
+            let rows_moved = session.counts(Some(Handle(0)), timeout).table.rows_moved;
             for table in state.tables.values_mut() {
                 if let Some((_, handle)) = table.job.take_if(|(job, _)| job == name) {
-                    let counts = session.counts(Some(handle), timeout);
+                    let mut counts = all.get(handle.0 as usize).cloned().unwrap_or_default();
+                    counts.table.rows_moved.clone_from(&rows_moved);
                     table.claim = table.claim.merge(counts.claim);
                     claims.extend(table.own.map(|own| (own, table.claim)));
                     table.past.add(counts);
@@ -223,7 +261,7 @@ impl Caches {
                 return closed.and(self.give_claims(&**own, claims));
             }
         }
-        closed.map(drop)
+        closed
     }
 
     /// Forgets a table in every cache, with its updates. The table that has replaced it may have the same id.
@@ -241,6 +279,7 @@ impl Caches {
     }
 
     pub fn flush(&self) -> Result<()> {
+        self.catch_up()?;
         let state = self.state.lock();
         let sessions = if state.is_closed { return Err(Error::Closed) } else { state.sessions() };
         drop(state);
@@ -267,6 +306,18 @@ impl Caches {
             }
         }
         total
+    }
+
+    /// Whether each table's counts meet a `test`, in any cache or in a job that is over. It waits for no agent.
+    pub fn test_counts(&self, keys: &[TableKey], test: impl Fn(&Stats) -> bool) -> Vec<bool> {
+        let sessions = self.state.lock().sessions();
+        let all = Vec::from_iter(sessions.iter().map(|it| (it, it.all_counts(Duration::ZERO))));
+        let meets = |(session, handle): Route| {
+            let of_session = all.iter().find(|it| Arc::ptr_eq(it.0, &session));
+            of_session.and_then(|it| it.1.get(handle.0 as usize)).is_some_and(|it| test(&it.table))
+        };
+        let state = self.state.lock();
+        keys.iter().map(|key| test(&state.tables[key].past.table) || state.all_routes(*key).into_iter().any(meets)).collect()
     }
 
     pub fn is_closed(&self) -> bool {

@@ -7,9 +7,10 @@ use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
 use crate::caches::Caches;
+use crate::calls::{Update, route_updates};
 use crate::error::{Error, Result};
 use crate::session::{Answer, Operation, Session};
-use crate::table::{Table, Update};
+use crate::table::Table;
 
 /// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
 ///
@@ -74,7 +75,7 @@ impl Job {
 
     /// Has [`Self::step`] make that check, for those of these `tables` that any of the host's trainers steps.
     pub fn steps_all_rows(&self, tables: &[(&Table, u64)]) -> Result<()> {
-        let handles = tables.iter().map(|(table, rows)| Ok((table.route()?.0.1, *rows)));
+        let handles = tables.iter().map(|(table, rows)| Ok((self.caches.route(table.key)?.1, *rows)));
         let operation = Operation::Control(Control::StepsAllRows(handles.collect::<Result<_>>()?));
         self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
@@ -84,14 +85,18 @@ impl Job {
     ///
     /// It waits only until the trainer's previous step has been sent, and not for the other trainers to reach this one.
     pub fn step(&self, updates: &[Update<'_>]) -> Result<()> {
-        let operands = updates.iter().map(|update| match update.table.route()? {
-            ((session, handle), _) if Arc::ptr_eq(&session, &self.session) => Ok(update.operand(handle)),
-            _ => Err(Error::Invalid(format!(
-                "table {:?} is not in the job {:?}",
-                update.table.description.name, self.spec.name
-            ))),
-        });
-        let mut operands = operands.collect::<Result<Vec<_>>>()?;
+        let not_in_job = |update: &Update<'_>| {
+            let (table, job) = (&update.table.description.name, &self.spec().name);
+            Err(Error::Invalid(format!("table {table:?} is not in the job {job:?}")))
+        };
+        if let Some(update) = updates.iter().find(|it| !Arc::ptr_eq(&it.table.caches, &self.caches)) {
+            return not_in_job(update);
+        }
+        let (routed, mut operands) = route_updates(&self.caches, updates)?;
+        let is_elsewhere = |&(session, _): &(usize, _)| !Arc::ptr_eq(&routed.sessions[session].0, &self.session);
+        if let Some(place) = routed.tables.iter().position(is_elsewhere) {
+            return not_in_job(&updates[place]);
+        }
         let stepped = self.session.call(&Operation::Step, &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {
@@ -115,6 +120,7 @@ impl Job {
     /// larger than usual. The timeout applies to each of those steps. If the call fails, repeating it goes on from where it stopped.
     /// Other jobs simply flush.
     pub fn drain(&self) -> Result<()> {
+        self.caches.catch_up()?;
         let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
             return call(Operation::Control(Control::Flush(None))).map(drop);

@@ -22,8 +22,10 @@
 
 pub mod agent;
 mod caches;
+mod calls;
 mod client;
 mod control;
+mod errands;
 mod error;
 mod host;
 mod job;
@@ -34,10 +36,11 @@ mod table;
 
 pub use client::Client;
 pub use control::ControlClient;
-pub use embank_cache::{CacheConfig, JobSpec, Rank, Stats};
+pub use embank_cache::{Arena, Buffer, Values, CacheConfig, JobSpec, Rank, Stats};
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
-pub use session::{AgentStats, Counts, NetworkStats};
-pub use table::{Lookup, Table, Update, flush_many, lookup_many, prefetch_many, read_many, update_many};
+pub use session::{AgentStats, Counts, NetworkStats, Rows};
+pub use table::Table;
+pub use calls::{Fetch, Update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, update_many};

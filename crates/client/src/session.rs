@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Call, Control, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
+use embank_cache::{Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Outcome, Stats, Values};
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
 use embank_wire::{Claim, Generation};
@@ -14,7 +14,10 @@ use crate::error::{Error, Result};
 /// The way to a cache.
 pub trait Session: Send + Sync {
     /// Makes a call on some batches, and waits for `timeout` at most.
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer>;
+    fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer>;
+
+    /// Room for so many floats of gradients, where the cache can read them.
+    fn buffer(&self, floats: usize) -> Buffer;
 
     /// See [`crate::Job::confirm`]. It does not wait.
     fn confirm(&self) {}
@@ -61,6 +64,8 @@ pub enum Operation {
     StepsToDrain,
     /// For the [`Answer::Counts`] of the cache, and of one table if one is given. They can be had after closing too.
     Counts(Option<Handle>),
+    /// For [`Answer::AllCounts`], likewise.
+    AllCounts,
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
 }
@@ -72,7 +77,7 @@ impl Operation {
             |it: &Control| matches!(it, Control::Open { .. } | Control::Claim(_) | Control::StepsAllRows(_));
         match self {
             Self::Control(control) => !is_declaring(control),
-            other => !matches!(other, Self::Counts(_)),
+            other => !matches!(other, Self::Counts(_) | Self::AllCounts),
         }
     }
 
@@ -91,27 +96,37 @@ impl Operation {
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Control(control) => control.into(),
             Self::Close => Control::Leave.into(),
-            Self::StepsToDrain | Self::Counts(_) => return Ok(None),
+            Self::StepsToDrain | Self::Counts(_) | Self::AllCounts => return Ok(None),
         }))
     }
 }
 
 /// One table's part in a call.
-pub struct Operand<'a> {
+pub struct Operand {
     /// Which table.
     pub table: Handle,
     /// Which rows.
     pub batch: Arc<Batch>,
     /// A vector for each of those.
-    pub floats: Floats<'a>,
+    pub floats: Floats,
 }
 
 /// The array of an [`Operand`].
-#[allow(missing_docs, reason = "they are the arguments of `Table::update` and `Table::lookup`")]
-pub enum Floats<'a> {
+#[allow(missing_docs, reason = "they are described in `embank_cache::Gradients`")]
+pub enum Floats {
     None,
-    Gradients { values: &'a [f32], lr: f32 },
-    Rows { values: &'a mut [f32], versions: Option<&'a mut [Version]> },
+    Gradients { values: Values, lr: f32, scale: f32 },
+    /// A lookup or a read replaces it with [`Self::Found`].
+    Wanted { versions: bool },
+    Found(Rows),
+}
+
+/// A batch's distinct rows, where the cache has put them. They never change.
+pub struct Rows {
+    /// One row's after another.
+    pub values: Values,
+    /// Each row's, if they were asked for.
+    pub versions: Vec<Version>,
 }
 
 /// What a call returns, apart from rows.
@@ -126,6 +141,8 @@ pub enum Answer {
     /// How many empty steps end every row lease, if the job is a synchronous one of several hosts.
     StepsToDrain(Option<u32>),
     Counts(Box<Counts>),
+    /// Each table's by handle, but without [`Stats::rows_moved`].
+    AllCounts(Vec<Counts>),
 }
 
 impl Answer {
@@ -181,6 +198,14 @@ impl dyn Session {
         match self.call(&Operation::Counts(table), &mut [], timeout) {
             Ok(Answer::Counts(counts)) => *counts,
             _ => Counts::default(),
+        }
+    }
+
+    /// See [`Answer::AllCounts`].
+    pub(crate) fn all_counts(&self, timeout: Duration) -> Vec<Counts> {
+        match self.call(&Operation::AllCounts, &mut [], timeout) {
+            Ok(Answer::AllCounts(all)) => all,
+            _ => Vec::new(),
         }
     }
 }

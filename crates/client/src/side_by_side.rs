@@ -18,6 +18,11 @@ pub(crate) fn is_interrupted(interrupted: fn() -> bool) -> bool {
     passed_on.ok().flatten().unwrap_or_else(interrupted)
 }
 
+/// Has this thread's calls give up when the `flag` is set, and never otherwise.
+pub(crate) fn wait_on_behalf(flag: Arc<AtomicBool>) {
+    INTERRUPTION.with(|cell| drop(cell.set(flag)));
+}
+
 /// Makes a `call` for each of the `items`. If updates are lost, the error counts them all.
 pub(crate) fn for_each<T: Sync>(
     items: &[T],
@@ -34,7 +39,7 @@ pub(crate) fn for_each<T: Sync>(
             let (running, flag, call) = (running.clone(), flag.clone(), &call);
             std::thread::Builder::new().name("embank-close".into()).spawn_scoped(scope, move || {
                 let _running = running;
-                INTERRUPTION.with(|cell| drop(cell.set(flag)));
+                wait_on_behalf(flag);
                 call(item)
             })
         }));

@@ -6,18 +6,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Arena, FetchedRows};
+use embank_cache::{Arena, Control, FetchedRows, Handle};
 use embank_client::Result;
-use embank_client::agent::protocol::Request;
+use embank_client::agent::loans::{Loans, Place, Transfer};
+use embank_client::agent::protocol::{Part, Payload, Request};
 use embank_client::agent::service::Service;
 use embank_client::session::{Answer, Calls, Given, Operation};
+use embank_rows::{Init, Optimizer, TableSpec};
+use embank_wire::{History, TableInfo};
 use memmap2::MmapOptions;
 
-struct NoCalls;
+struct OnlyOpens;
 
-impl Calls for NoCalls {
+impl Calls for OnlyOpens {
     fn make(&self, _: &Operation, _: Given, _: Duration) -> Result<(Answer, Vec<FetchedRows>)> {
-        unreachable!("the test makes none")
+        Ok((Answer::Opened(Handle(0)), Vec::new()))
     }
 }
 
@@ -28,12 +31,21 @@ fn peak_mib() -> u64 {
 }
 
 #[test]
-fn an_area_that_is_refused_takes_no_memory() {
-    let arena = Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into());
-    let service = Service::new(NoCalls, Arc::new(arena));
-    let (mut lent, before) = (service.connect(), peak_mib());
-    assert!(service.serve(&Request::Resize(256 << 20), &mut lent).unwrap().answer.is_err());
+fn a_call_beyond_the_shared_memory_is_refused_and_takes_none() {
+    let arena = || Arc::new(Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into()));
+    let service = Service::new(OnlyOpens, Loans::new(arena(), arena()));
+    let call = |operation, parts, floats| {
+        let transfer = Transfer { lent: vec![(1, 0..floats)], returned: Vec::new() };
+        let request = Request::Call { operation, parts, ids: Place::default(), transfer, timeout: Duration::ZERO };
+        service.serve(&request).unwrap().answer
+    };
+    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(0.1), init: Init::Zeros };
+    let table = TableInfo::new(Default::default(), "t".into(), spec);
+    let open = Operation::Control(Control::Open { table, history: History(0) });
+    call(open.clone(), Vec::new(), 0).unwrap();
+    let (before, large) = (peak_mib(), Part { table: Handle(0), rows: 32 << 20, payload: Payload::None });
+    assert!([2048, 96 << 20].into_iter().all(|floats| call(Operation::Lookup, vec![large], floats).is_err()));
     let grown = peak_mib().saturating_sub(before);
     assert!(grown < 64, "it took {grown} MiB");
-    service.serve(&Request::Resize(1024), &mut lent).unwrap().answer.unwrap();
+    call(open, Vec::new(), 2048).unwrap();
 }

@@ -7,9 +7,7 @@ use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
-mod raised {
-    pyo3::import_exception!(embank, Error);
-}
+pub(crate) use crate::unforked::Unforked;
 
 thread_local! {
     /// What a signal handler raised, on its way up through the client as [`Error::Interrupted`].
@@ -121,34 +119,3 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
     }
 }
 
-/// A value that works only in the process that made it.
-///
-/// A forked child has the client's memory and sockets but not its thread, and its locks may be held
-/// for ever. So the child gets an error instead, and never runs the destructor.
-pub(crate) struct Unforked<T> {
-    pid: u32,
-    value: Option<T>,
-}
-
-impl<T> Unforked<T> {
-    pub fn new(value: T) -> Self {
-        Self { pid: std::process::id(), value: Some(value) }
-    }
-
-    pub fn get(&self) -> PyResult<&T> {
-        self.value.as_ref().filter(|_| self.pid == std::process::id()).ok_or_else(|| {
-            raised::Error::new_err(
-                "this client was made before a fork and cannot be used in the child: \
-                 call embank.connect there, or start the child with the \"spawn\" method",
-            )
-        })
-    }
-}
-
-impl<T> Drop for Unforked<T> {
-    fn drop(&mut self) {
-        if self.pid != std::process::id() {
-            std::mem::forget(self.value.take());
-        }
-    }
-}

@@ -3,16 +3,17 @@
 use pyo3::prelude::*;
 
 use crate::errors::{Unforked, detached};
-use crate::table::{Gradients, Table, hand_over};
+use crate::table::Table;
+use crate::updates::{Updates, by_table, hand_over};
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Job(pub Unforked<embank_client::Job>);
 
 #[pymethods]
 impl Job {
-    fn step(&self, py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()> {
+    fn step(&self, py: Python<'_>, updates: Vec<Py<Updates>>) -> PyResult<()> {
         let job = self.0.get()?;
-        hand_over(py, &updates, |updates| job.step(updates))
+        hand_over(py, &by_table(&updates)?, |updates| job.step(updates))
     }
 
     fn check_dense_step(&self, py: Python<'_>, tables: Vec<(Py<Table>, u64)>) -> PyResult<()> {

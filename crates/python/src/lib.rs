@@ -1,8 +1,10 @@
 //! `embank._native`: the client and the command line, for the typed package in `python/embank`.
 //!
-//! That package checks shapes and dtypes and passes flat arrays. This module converts settings and
-//! errors, and lets go of the GIL for anything that computes or waits.
+//! That package converts arguments that are not plain arrays. This module does all that a step does for each table or id,
+//! converts settings and errors, and lets go of the GIL for anything that computes or waits.
 
+mod arrays;
+mod bags;
 mod batch;
 mod checkpoints;
 mod client;
@@ -11,10 +13,15 @@ mod errors;
 mod fork_gate;
 mod job;
 mod logs;
+mod named;
+mod pack;
+mod packed;
 mod pooling;
 mod serving;
 mod spread;
 mod table;
+mod unforked;
+mod updates;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -55,6 +62,11 @@ mod _native {
         pooling::{gather, sum_by_row},
         run_command,
         serving::Reader,
-        table::{Table, check_update, counters, flush, lookup, prefetch, read, update},
+        table::{Table, counters, flush, harmed},
+        arrays::{Slot, slot_of},
+        bags::{pool, sum_rows},
+        named::{fetch, prefetch},
+        packed::{OpenTables, Packed, announce, fetch_packed, merge, pack, packed_updates},
+        updates::{Updates, check_step, count_updates, update},
     };
 }

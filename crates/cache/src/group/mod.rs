@@ -238,6 +238,11 @@ impl Group {
         self.tables.stats().nth(table.0 as usize)
     }
 
+    /// See [`Stats::rows_moved`], which the tables' own counts leave empty.
+    pub fn rows_moved(&self) -> &[u64] {
+        &self.tables.rows_moved
+    }
+
     /// The latest generation of a table that the host has heard of. No trainer will take a lower one.
     pub fn heard_generation(&self, table: Handle) -> Generation {
         self.generations.heard(table)

@@ -25,6 +25,8 @@ pub(super) struct Tables {
     steps_to_drain: u32,
     /// How often a trainer has been told of a table's losses.
     reports: u64,
+    /// See [`Stats::rows_moved`].
+    pub rows_moved: Vec<u64>,
 }
 
 struct OpenTable {
@@ -64,13 +66,14 @@ impl Tables {
         let Some(open) = self.all.get_mut(handle.0 as usize) else {
             check_room_for_rates(handle.0 as usize + 1, config)?;
             self.is_history_in_use = true;
+            self.rows_moved.resize(config.shards as usize, 0);
             self.steps_to_drain = self.steps_to_drain.max(table.longest_lease);
             self.all.push(OpenTable {
                 table: table.clone(),
                 failure: None,
                 are_bounds_changed: false,
                 is_abandoned: false,
-                stats: Stats { rows_moved: vec![0; config.shards as usize], ..Stats::default() },
+                stats: Stats::default(),
                 untold: vec![None; config.trainers() as usize],
                 told: vec![None; config.trainers() as usize],
             });
@@ -208,7 +211,7 @@ impl Tables {
     pub fn count(&mut self, handle: Handle, shard: ShardId, counts: &Stats) {
         let stats = &mut self.all[handle.0 as usize].stats;
         stats.add(counts);
-        stats.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
+        self.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
         self.pending -= counts.updates_acknowledged;
     }
 

@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Enough for a call on fifty thousand tables.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
 /// One end of a connection between two processes of the same user.
 pub(super) struct Channel {
@@ -82,6 +82,15 @@ impl Channel {
 
     /// The next message, and the file that came with it.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Option<OwnedFd>)> {
+        self.receive_at_most(MAX_MESSAGE_BYTES)
+    }
+
+    /// The same from the agent, which its trainers trust.
+    pub fn receive_any_size<T: DeserializeOwned>(&self) -> io::Result<(T, Option<OwnedFd>)> {
+        self.receive_at_most(usize::MAX)
+    }
+
+    fn receive_at_most<T: DeserializeOwned>(&self, bytes: usize) -> io::Result<(T, Option<OwnedFd>)> {
         while self.process.get().is_some() && !self.is_ready(None) {}
         let mut length = [0; 4];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -96,7 +105,7 @@ impl Channel {
         });
         (&self.socket).read_exact(&mut length[got.bytes..])?;
         let length = u32::from_le_bytes(length) as usize;
-        if length > MAX_MESSAGE_BYTES {
+        if length > bytes {
             return Err(ErrorKind::InvalidData.into());
         }
         let mut body = vec![0; length];

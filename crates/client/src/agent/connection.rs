@@ -1,42 +1,32 @@
 //! A trainer's end of one connection to its agent. It carries one call at a time.
 
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use embank_wire::Cause;
-use memmap2::MmapMut;
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
-use zerocopy::FromBytes;
 
 use super::channel::Channel;
-use super::memory;
+use super::loans::{Place, Transfer};
 use super::offer::Offer;
-use super::protocol::{Arrays, BUILD, Hello, MAX_MEMORY_BYTES, Part, Reply, Request};
+use super::protocol::{BUILD, Hello, Reply, Request};
 use super::wait::Wait;
 use crate::error::{Error, Result};
 use crate::options::INTERRUPT_CHECK_INTERVAL;
 use crate::session::{Answer, Operation};
 
-/// An area is given back when a call needs less than this share of it, unless it is small anyway.
-const LEAST_USE: usize = 64;
-const SMALL_BYTES: usize = 256 << 20;
-
 /// An `io::Error` from any of its methods means that the agent is lost.
 pub(super) struct Connection {
     channel: Channel,
-    memory: MmapMut,
     offer: Offer,
-    /// As the latest [`Reply`] has given them.
-    area: Range<usize>,
-    rows: Vec<Range<usize>>,
     /// A request was given up, and its answer has yet to be received.
     is_overdue: bool,
 }
 
 impl Connection {
-    /// Says hello, and returns the connection with the agent's process id.
-    pub fn open(channel: Channel, hello: &Hello, wait: &mut Wait<'_>) -> io::Result<Result<(Self, u32)>> {
+    /// Says hello, and returns the connection with the agent's process id and the file of their memory.
+    pub fn open(channel: Channel, hello: &Hello, wait: &mut Wait<'_>) -> io::Result<Result<(Self, u32, OwnedFd)>> {
         channel.send(&BUILD, pidfd_open(getpid(), PidfdFlags::empty()).ok().as_ref())?;
         // The agent would take a cancellation for the hello.
         if !await_answer(&channel, wait, false)? {
@@ -58,62 +48,36 @@ impl Connection {
             return Ok(Err(wait.error()));
         }
         let (joined, file) = channel.receive::<Result<u32>>()?;
-        let joined = explain(joined, wait);
-        Ok(joined.and_then(|pid| {
-            let memory = file.ok_or_else(|| ErrorKind::NotFound.into()).and_then(|file| memory::map(&file));
-            let memory =
-                memory.map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
-            Ok((Self { channel, memory, offer, area: 0..0, rows: Vec::new(), is_overdue: false }, pid))
+        Ok(explain(joined, wait).and_then(|pid| {
+            let file = file.ok_or_else(|| {
+                Cause::CannotShare(format!("cannot map the agent's memory: {}", ErrorKind::NotFound))
+            })?;
+            Ok((Self { channel, offer, is_overdue: false }, pid, file))
         }))
-    }
-
-    /// Makes sure that the area for the next call has at least so many `bytes`.
-    pub fn reserve(&mut self, bytes: usize, wait: &mut Wait<'_>) -> io::Result<Result<()>> {
-        let held = self.area.len() * size_of::<f32>();
-        if bytes == 0 || (bytes..=SMALL_BYTES.max(LEAST_USE * bytes)).contains(&held) {
-            return Ok(Ok(()));
-        }
-        // Pages that are never touched cost nothing.
-        let request = Request::Resize((2 * bytes).next_power_of_two().clamp(1 << 20, MAX_MEMORY_BYTES));
-        Ok(self.call(&request, wait)?.map(drop))
-    }
-
-    /// The arrays of these parts, whose rows have so many floats. Their memory must have been reserved.
-    pub fn arrays(&mut self, parts: &[Part], dims: &[usize]) -> impl Iterator<Item = Arrays<'_>> {
-        let mut memory = &mut self.memory[in_bytes(&self.area)];
-        parts.iter().zip(dims).map(move |(part, &dim)| part.take(dim, &mut memory).expect("it was reserved"))
-    }
-
-    /// The values of each batch of the latest call, if that was for rows.
-    pub fn rows(&self) -> impl Iterator<Item = &[f32]> {
-        self.rows.iter().map(|at| <[f32]>::ref_from_bytes(&self.memory[in_bytes(at)]).expect("it is aligned"))
     }
 
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
     /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
-    pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Result<Answer>> {
+    pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Reply> {
         let is_step = matches!(request, Request::Call { operation: Operation::Step, .. });
         if is_step {
             self.offer.make()?;
         }
         self.channel.send(request, None)?;
         if await_answer(&self.channel, wait, true)? {
-            return Ok(explain(self.receive()?, wait));
+            let reply = self.receive()?;
+            return Ok(Reply { answer: explain(reply.answer, wait), ..reply });
         }
         self.is_overdue = true;
         let is_accepted = is_step && !self.offer.take();
         // For all that this trainer knows, every update is still pending.
-        Ok(if is_accepted { Ok(Answer::Accepted { pending: u64::MAX }) } else { Err(wait.error()) })
+        let answer = if is_accepted { Ok(Answer::Accepted { pending: u64::MAX }) } else { Err(wait.error()) };
+        Ok(Reply { answer, rows: Vec::new(), versions: Place::default(), transfer: Transfer::default() })
     }
 
     /// An agent that is lost is left for the next call to find.
     pub fn confirm(&self) {
         let _ = self.channel.send(&Request::Confirm, None);
-    }
-
-    /// See [`memory::write_receipt`].
-    pub fn receipt(&self) -> Option<u64> {
-        memory::read_receipt(&self.memory)
     }
 
     /// Whether it can carry no call until its [late answer](Self::late_answer) has come.
@@ -122,7 +86,7 @@ impl Connection {
     }
 
     /// The answer to the call that was given up, if it has come now.
-    pub fn late_answer(&mut self) -> io::Result<Option<Result<Answer>>> {
+    pub fn late_answer(&mut self) -> io::Result<Option<Reply>> {
         if !self.is_overdue || !self.channel.is_ready(Some(Duration::ZERO)) {
             return Ok(None);
         }
@@ -130,15 +94,9 @@ impl Connection {
         self.receive().map(Some)
     }
 
-    fn receive(&mut self) -> io::Result<Result<Answer>> {
-        let (Reply { answer, rows, area }, _) = self.channel.receive()?;
-        (self.rows, self.area) = (rows, area);
-        Ok(answer)
+    fn receive(&mut self) -> io::Result<Reply> {
+        Ok(self.channel.receive_any_size()?.0)
     }
-}
-
-fn in_bytes(floats: &Range<usize>) -> Range<usize> {
-    floats.start * size_of::<f32>()..floats.end * size_of::<f32>()
 }
 
 /// Returns whether the answer has come, or else the call is given up.
@@ -170,11 +128,12 @@ mod tests {
     fn step_without_an_answer(is_paused_after_accepting: bool) -> (Result<Answer>, bool) {
         let (own, theirs) = UnixStream::pair().unwrap();
         let (channel, agent) = (Channel::new(own).unwrap(), Channel::new(theirs).unwrap());
-        let (memory, offer) = (MmapMut::map_anon(1).unwrap(), Offer::new().unwrap());
+        let offer = Offer::new().unwrap();
         let offered = Offer::received(offer.file().try_clone().unwrap()).unwrap();
         let mut connection =
-            Connection { channel, memory, offer, area: 0..0, rows: Vec::new(), is_overdue: false };
-        let step = Request::Call { operation: Operation::Step, parts: Vec::new(), timeout: Duration::MAX };
+            Connection { channel, offer, is_overdue: false };
+        let (parts, ids, transfer) = Default::default();
+        let step = Request::Call { operation: Operation::Step, parts, ids, transfer, timeout: Duration::MAX };
         let has_accepted = std::sync::OnceLock::new();
         // The trainer asks this while it waits, which is the agent's turn.
         let is_lost = || {
@@ -183,7 +142,7 @@ mod tests {
             });
             false
         };
-        let answer = connection.call(&step, &mut Wait::new(Duration::MAX, || true, &is_lost)).unwrap();
+        let answer = connection.call(&step, &mut Wait::new(Duration::MAX, || true, &is_lost)).unwrap().answer;
         assert!(connection.is_overdue());
         (answer, has_accepted.get() == Some(&true) || offered.take())
     }

@@ -12,12 +12,15 @@ mod channel;
 mod connection;
 #[cfg(target_os = "linux")]
 mod discovery;
+pub mod loans;
 #[cfg(target_os = "linux")]
 mod memory;
 #[cfg(target_os = "linux")]
 mod note;
 #[cfg(target_os = "linux")]
 mod offer;
+#[cfg(target_os = "linux")]
+mod operands;
 #[cfg(target_os = "linux")]
 mod process;
 pub mod protocol;

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{
@@ -24,10 +24,12 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::channel::Channel;
 use super::discovery::{listen, name_of};
+use super::loans::Loans;
+use super::memory::Memory;
 use super::offer::Offer;
 use super::protocol::{BUILD, Declaration, Hello, Reply, Request};
 use super::service::Service;
-use super::{memory, note};
+use super::note;
 use crate::control::ControlClient;
 use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
@@ -52,9 +54,9 @@ thread_local! {
 
 /// A trainer's secret, its service for as long as it has a connection, and whether it has confirmed its place.
 type Joined = (u128, Weak<Served>, Arc<AtomicBool>);
-/// A trainer's service, the file of the memory that they share, whether it has confirmed its place, and how many
+/// A trainer's service, the memory that they share, whether it has confirmed its place, and how many
 /// of its steps were accepted.
-type Served = (Service<Trainer>, OwnedFd, Arc<AtomicBool>, AtomicU64);
+type Served = (Service<Trainer>, Memory, Arc<AtomicBool>, AtomicU64);
 
 #[derive(Default)]
 struct Agent {
@@ -160,9 +162,8 @@ impl Agent {
             OFFER.with(|cell| drop(cell.set(offer)));
         }
         let joined = self.join(&hello);
-        channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1))?;
+        channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1.file))?;
         let Ok((service, _, is_confirmed, steps)) = joined.as_deref() else { return Ok(()) };
-        let mut lent = service.connect();
         loop {
             let (request, _) = channel.receive()?;
             let confirms = match &request {
@@ -170,7 +171,7 @@ impl Agent {
                 other => matches!(other, Request::Confirm),
             };
             is_confirmed.fetch_or(confirms, SeqCst);
-            if let Some(reply) = service.serve(&request, &mut lent) {
+            if let Some(reply) = service.serve(&request) {
                 if let Request::Call { operation, .. } = &request {
                     match (operation, &reply) {
                         (Operation::Step, Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
@@ -196,7 +197,7 @@ impl Agent {
         let counted = Vec::from_iter(counted);
         let host = self.host.lock().as_ref().map(|it| it.0.clone());
         if host.is_some_and(|host| host.has_delivered_all()) {
-            counted.iter().for_each(|(steps, served)| memory::write_receipt(&served.1, *steps));
+            counted.iter().for_each(|(steps, served)| served.1.write_receipt(*steps));
         }
     }
 
@@ -232,11 +233,11 @@ impl Agent {
             None if interrupted() => Err(Error::Interrupted),
             None => {
                 let failed = |why| Cause::CannotShare(format!("the agent cannot share memory: {why}"));
-                let (arena, file) =
-                    memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
+                let memory = Memory::create().map_err(failed)?;
+                let loans = Loans::new(memory.agents.clone(), memory.trainers.clone());
                 let is_confirmed = Arc::<AtomicBool>::default();
-                let trainer = Trainer::new(host, *rank, arena.clone(), take_offer, is_confirmed.clone());
-                let service = Arc::new((Service::new(trainer, arena), file, is_confirmed.clone(), 0.into()));
+                let trainer = Trainer::new(host, *rank, memory.agents.clone(), take_offer, is_confirmed.clone());
+                let service = Arc::new((Service::new(trainer, loans), memory, is_confirmed.clone(), 0.into()));
                 trainers.insert(*rank, (*secret, Arc::downgrade(&service), is_confirmed));
                 Ok(service)
             }

@@ -11,13 +11,15 @@ use std::io::ErrorKind::{
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Control, Handle, JobSpec, Rank};
-use embank_rows::copy_gradients;
+use embank_cache::{Buffer, Control, Handle, JobSpec, Rank};
 use embank_wire::{Cause, Claim, Lost};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
-use super::protocol::{Arrays, Declaration, Hello, Identity, Part, Payload, Request};
+use super::loans::Loans;
+use super::memory::Memory;
+use super::operands;
+use super::protocol::{Declaration, Hello, Identity, Reply};
 use super::service::check_size;
 use super::wait::Wait;
 use super::{AgentCommand, discovery, note};
@@ -34,6 +36,8 @@ struct AgentSession {
     hello: Hello,
     interrupted: fn() -> bool,
     pid: u32,
+    memory: Memory,
+    loans: Loans,
     state: Mutex<State>,
 }
 
@@ -44,6 +48,7 @@ struct State {
     dims: BTreeMap<Handle, usize>,
     /// As the agent last told them.
     counts: BTreeMap<Option<Handle>, Counts>,
+    rows_moved: Vec<u64>,
     /// The tables in this trainer's steps since it last gave a claim for them.
     stepped: BTreeSet<Handle>,
     /// How many of this trainer's updates the agent has accepted so far.
@@ -52,8 +57,6 @@ struct State {
     settled: u64,
     /// How many of its steps the agent has accepted.
     steps: u64,
-    /// How many of those the agent had found acknowledged when another trainer closed, as a broken connection has it.
-    receipt: Option<u64>,
     /// A write that is no step has failed, so it may be under way without any receipt's knowing.
     has_failed_write: bool,
     /// The losses that the agent has reported to calls which were given up.
@@ -94,9 +97,11 @@ pub(crate) fn join(
         let wait = &mut Wait::new(options.timeout, interrupted, &|| false);
         let trouble = match found.and_then(|channel| Connection::open(channel, &hello, wait)) {
             Ok(opened) => {
-                let (connection, pid) = opened?;
+                let (connection, pid, file) = opened?;
+                let memory = Memory::map(file).map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
+                let loans = Loans::new(memory.trainers.clone(), memory.agents.clone());
                 let state = Mutex::new(State { idle: vec![connection], ..State::default() });
-                return Ok(Arc::new(AgentSession { hello, interrupted, pid, state }));
+                return Ok(Arc::new(AgentSession { hello, interrupted, pid, memory, loans, state }));
             }
             Err(trouble) => trouble,
         };
@@ -111,12 +116,13 @@ pub(crate) fn join(
 }
 
 impl Session for AgentSession {
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
+    fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         match operation {
             Operation::Counts(table) => Ok(Answer::Counts(self.last_counts(*table, timeout).into())),
+            Operation::AllCounts => Ok(Answer::AllCounts(self.all_counts(timeout))),
             Operation::Close => self.close(timeout).map(|()| Answer::Done),
             Operation::Control(Control::Flush(_)) => match self.exchange(operation, operands, timeout) {
-                Err(Error::Refused(Cause::AgentLost { .. })) if self.state.lock().has_receipt() => {
+                Err(Error::Refused(Cause::AgentLost { .. })) if self.has_receipt(&self.state.lock()) => {
                     Ok(Answer::Done)
                 }
                 answer => answer,
@@ -133,6 +139,10 @@ impl Session for AgentSession {
         }
     }
 
+    fn buffer(&self, floats: usize) -> Buffer {
+        self.loans.own.take(floats)
+    }
+
     fn confirm(&self) {
         let mut state = self.state.lock();
         (state.is_confirmed, state.owes_confirmation) = (true, true);
@@ -141,7 +151,7 @@ impl Session for AgentSession {
 
     fn has_retired(&self) -> bool {
         let state = self.state.lock();
-        state.loss_of_agent().is_some() && state.has_receipt()
+        state.loss_of_agent().is_some() && self.has_receipt(&state)
     }
 }
 
@@ -150,7 +160,7 @@ impl AgentSession {
     fn exchange(
         &self,
         operation: &Operation,
-        operands: &mut [Operand<'_>],
+        operands: &mut [Operand],
         timeout: Duration,
     ) -> Result<Answer> {
         let updates = match operation {
@@ -199,20 +209,19 @@ impl AgentSession {
         answer
     }
 
-    /// Puts the operands in shared memory, makes the call, and copies its rows out. The outer error means that the
+    /// Lends the operands to the agent, makes the call, and borrows its rows. The outer error means that the
     /// agent is lost.
     fn send(
         &self,
         operation: &Operation,
-        operands: &mut [Operand<'_>],
+        operands: &mut [Operand],
         timeout: Duration,
     ) -> io::Result<Result<Answer>> {
         let is_lost = || self.state.lock().loss_of_agent().is_some();
         let wait = &mut Wait::new(timeout, self.interrupted, &is_lost);
         // A close has no later call to leave the news of its updates to.
         let is_close = matches!(operation, Operation::Close);
-        let parts = Vec::from_iter(operands.iter().map(part_of));
-        let prepared = match self.dims(operands).and_then(|dims| check_size(&parts, &dims).map(|()| dims)) {
+        let prepared = match self.dims(operands) {
             Ok(dims) => match self.connection(wait)? {
                 Err(_) if is_close => return Err(ErrorKind::TimedOut.into()),
                 found => found.map(|connection| (dims, connection)),
@@ -220,21 +229,15 @@ impl AgentSession {
             Err(error) => Err(error),
         };
         let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
-        let bytes = parts.iter().zip(&dims).map(|(part, &dim)| part.bytes(dim)).sum();
-        let written = connection
-            .reserve(bytes, wait)
-            .inspect_err(|_| self.keep_receipt(&connection))?
-            .and_then(|()| self.check_before_sending(operation, wait))
-            .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
-        let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout };
-        let answer = match written {
-            Ok(()) => connection.call(&request, wait).inspect_err(|_| self.keep_receipt(&connection))?,
+        let request = self
+            .check_before_sending(operation, wait)
+            .and_then(|()| operands::request(operation, operands, timeout, &self.loans));
+        let answer = match request {
+            Ok(request) => operands::answer(connection.call(&request, wait)?, operands, &dims, &self.loans)?,
             Err(error) => Err(error),
         };
         if is_close && connection.is_overdue() {
             return Err(ErrorKind::TimedOut.into());
-        } else if answer.is_ok() {
-            read(operands, &parts, &dims, &mut connection);
         }
         let mut state = self.state.lock();
         if state.ended.is_none() {
@@ -244,9 +247,9 @@ impl AgentSession {
         Ok(answer)
     }
 
-    fn keep_receipt(&self, broken: &Connection) {
-        let mut state = self.state.lock();
-        state.receipt = state.receipt.max(broken.receipt());
+    /// Whether the agent has left word that all of this trainer's updates are acknowledged.
+    fn has_receipt(&self, state: &State) -> bool {
+        !state.has_failed_write && self.memory.read_receipt() == Some(state.steps)
     }
 
     /// Fails a call that was cancelled before it began, or that the agent would have told of an untold loss.
@@ -263,26 +266,28 @@ impl AgentSession {
     }
 
     /// The width of each batch's rows.
-    fn dims(&self, operands: &[Operand<'_>]) -> Result<Vec<usize>> {
+    fn dims(&self, operands: &[Operand]) -> Result<Vec<usize>> {
         let state = self.state.lock();
         state.ended.clone().map_or(Ok(()), Err)?;
         let dims = operands.iter().map(|Operand { table, batch, floats }| {
             let (rows, dim) = (batch.distinct().len(), *state.dims.get(table).ok_or(Error::Closed)?);
             match floats {
-                Floats::Gradients { values, .. } if values.len() != rows * dim => Err(Error::Invalid(
-                    format!("the batch needs {} floats of gradients; got {}", rows * dim, values.len()),
+                Floats::Gradients { values, .. } if values.1.len() != rows * dim => Err(Error::Invalid(
+                    format!("the batch needs {} floats of gradients; got {}", rows * dim, values.1.len()),
                 )),
                 _ => Ok(dim),
             }
         });
-        dims.collect()
+        let dims = dims.collect::<Result<Vec<_>>>()?;
+        check_size(operands.iter().map(|it| it.batch.distinct().len()).zip(dims.iter().copied()))?;
+        Ok(dims)
     }
 
     /// A trainer whose threads make calls at the same time has a connection for each.
     fn connection(&self, wait: &mut Wait<'_>) -> io::Result<Result<Connection>> {
         loop {
             let mut state = self.state.lock();
-            if state.catch_up()? {
+            if state.catch_up(&self.loans)? {
                 match (state.ended.clone(), state.idle.pop()) {
                     (Some(ended), _) => return Ok(Err(ended)),
                     (None, Some(connection)) => return Ok(Ok(connection)),
@@ -297,10 +302,10 @@ impl AgentSession {
         }
         match Connection::open(discovery::find(&self.hello.identity)?, &self.hello, wait)? {
             // Another agent has taken the name since.
-            Ok((_, pid)) if pid != self.pid => Err(UnexpectedEof.into()),
+            Ok((_, pid, _)) if pid != self.pid => Err(UnexpectedEof.into()),
             // The agent has taken the trainer for dead.
             Err(Error::Closed) => Err(ConnectionAborted.into()),
-            opened => Ok(opened.map(|(connection, _)| connection)),
+            opened => Ok(opened.map(|(connection, ..)| connection)),
         }
     }
 
@@ -308,23 +313,29 @@ impl AgentSession {
     fn last_counts(&self, table: Option<Handle>, timeout: Duration) -> Counts {
         let told = self.send(&Operation::Counts(table), &mut [], timeout);
         let mut state = self.state.lock();
-        if let Ok(Ok(Answer::Counts(counts))) = told {
+        if let Ok(Ok(Answer::Counts(mut counts))) = told {
+            if table.is_some() {
+                state.rows_moved = std::mem::take(&mut counts.table.rows_moved);
+            }
             state.counts.insert(table, *counts);
         }
-        let mut counts = state.counts.get(&table).cloned().unwrap_or_default();
-        if state.loss_of_agent().is_some()
-            && table.is_some_and(|it| state.stepped.contains(&it))
-            && !matches!(counts.claim, Claim::Settled(_))
-        {
-            // It may have taken one unbeknown. One that is too low gets it refused, and never past a load.
-            counts.claim = Claim::Settled(counts.heard);
-        }
+        let mut counts = state.last_counts(table);
+        counts.table.rows_moved.clone_from(&state.rows_moved);
         counts
     }
 
-    fn refresh_counts(&self, tables: Vec<Option<Handle>>, timeout: Duration) {
-        let is_answering = |_: &Option<Handle>| !self.state.lock().idle.iter().any(Connection::is_overdue);
-        tables.into_iter().take_while(is_answering).for_each(|table| drop(self.last_counts(table, timeout)));
+    fn all_counts(&self, timeout: Duration) -> Vec<Counts> {
+        let told = self.send(&Operation::AllCounts, &mut [], timeout);
+        let mut state = self.state.lock();
+        if let Ok(Ok(Answer::AllCounts(all))) = told {
+            state.counts.extend((0..).map(|table| Some(Handle(table))).zip(all));
+        }
+        let tables = state.dims.keys().next_back().map_or(0, |last| last.0 + 1);
+        (0..tables).map(|table| state.last_counts(Some(Handle(table)))).collect()
+    }
+
+    fn is_answering(&self) -> bool {
+        !self.state.lock().idle.iter().any(Connection::is_overdue)
     }
 
     /// The generations that a trainer has taken must outlive the agent, or it would be shut out without a load. It asks
@@ -334,9 +345,11 @@ impl AgentSession {
         if state.steps.is_power_of_two() {
             let is_known =
                 |table| state.counts.get(&table).is_some_and(|it| matches!(it.claim, Claim::Settled(_)));
-            let unknown = Vec::from_iter(state.dims.keys().copied().map(Some).filter(|&it| !is_known(it)));
+            let are_known = state.dims.keys().copied().map(Some).all(is_known);
             drop(state);
-            self.refresh_counts(unknown, timeout);
+            if !are_known && self.is_answering() {
+                self.all_counts(timeout);
+            }
         }
     }
 
@@ -357,8 +370,13 @@ impl AgentSession {
             }
             Err(error) => Some(error),
         };
-        let tables = Vec::from_iter(self.state.lock().dims.keys().copied().map(Some).chain([None]));
-        self.refresh_counts(tables, timeout);
+        let first = self.state.lock().dims.keys().next().copied();
+        for table in [first, None].into_iter().take_while(|_| self.is_answering()) {
+            self.last_counts(table, timeout);
+        }
+        if self.is_answering() {
+            self.all_counts(timeout);
+        }
         let mut state = self.state.lock();
         state.ended.get_or_insert(Error::Closed);
         state.idle.clear();
@@ -372,7 +390,7 @@ impl AgentSession {
             _ if error.kind() == ErrorKind::TimedOut => "has stopped answering".to_owned(),
             _ if error.kind() == ConnectionAborted => "has lost its connection to this trainer".to_owned(),
             Some(note) => format!("has failed: {note}"),
-            None if self.state.lock().has_receipt() => {
+            None if self.has_receipt(&self.state.lock()) => {
                 "has ended, perhaps with the container of a trainer that closed the job, after it had delivered this \
                  trainer's steps: close the job here too"
                     .to_owned()
@@ -384,9 +402,8 @@ impl AgentSession {
         if let Some(ended) = &state.ended {
             return if updates == 0 { ended.clone() } else { in_doubt(updates, reason) };
         }
-        state.receipt = state.latest_receipt();
         (state.ended, state.idle) = (Some(reason.clone()), Vec::new());
-        if state.has_receipt() && state.untold.is_none() {
+        if self.has_receipt(&state) && state.untold.is_none() {
             for Counts { table, .. } in state.counts.values_mut() {
                 table.updates_acknowledged += table.updates_pending();
             }
@@ -409,13 +426,16 @@ impl State {
         }
     }
 
-    fn latest_receipt(&self) -> Option<u64> {
-        self.idle.iter().map(Connection::receipt).fold(self.receipt, Option::max)
-    }
-
-    /// Whether the agent has left word that all of this trainer's updates are acknowledged.
-    fn has_receipt(&self) -> bool {
-        !self.has_failed_write && self.latest_receipt() == Some(self.steps)
+    fn last_counts(&self, table: Option<Handle>) -> Counts {
+        let mut counts = self.counts.get(&table).cloned().unwrap_or_default();
+        if self.loss_of_agent().is_some()
+            && table.is_some_and(|it| self.stepped.contains(&it))
+            && !matches!(counts.claim, Claim::Settled(_))
+        {
+            // It may have taken one unbeknown. One that is too low gets it refused, and never past a load.
+            counts.claim = Claim::Settled(counts.heard);
+        }
+        counts
     }
 
     fn loss_of_agent(&self) -> Option<&Error> {
@@ -423,9 +443,11 @@ impl State {
     }
 
     /// Takes the answers that have come for calls that were given up, and returns whether all have.
-    fn catch_up(&mut self) -> io::Result<bool> {
+    fn catch_up(&mut self, loans: &Loans) -> io::Result<bool> {
         for connection in &mut self.idle {
-            if let Some(Err(Error::UpdatesLost(lost))) = connection.late_answer()?
+            let Some(Reply { answer, transfer, .. }) = connection.late_answer()? else { continue };
+            loans.receive(&transfer);
+            if let Err(Error::UpdatesLost(lost)) = answer
                 && !lost.is_counted_elsewhere()
             {
                 self.untold = self.untold.take().into_iter().chain([lost.into()]).reduce(worse);
@@ -437,35 +459,4 @@ impl State {
 
 fn in_doubt(updates: u64, reason: Error) -> Error {
     Lost { refused: 0, unknown: updates, reason: reason.into() }.into()
-}
-
-fn part_of(Operand { table, batch, floats }: &Operand<'_>) -> Part {
-    let payload = match floats {
-        Floats::Gradients { lr, .. } => Payload::Gradients(*lr),
-        Floats::Rows { versions: Some(_), .. } => Payload::Versions,
-        Floats::Rows { versions: None, .. } | Floats::None => Payload::None,
-    };
-    Part { table: *table, rows: batch.distinct().len() as u32, payload }
-}
-
-fn write((Operand { batch, floats, .. }, arrays): (&Operand<'_>, Arrays<'_>)) -> Result<()> {
-    arrays.ids.copy_from_slice(batch.distinct());
-    arrays.counts.copy_from_slice(batch.counts());
-    if let Floats::Gradients { values, .. } = floats {
-        copy_gradients(values, arrays.gradients)?;
-    }
-    Ok(())
-}
-
-fn read(operands: &mut [Operand<'_>], parts: &[Part], dims: &[usize], connection: &mut Connection) {
-    for (operand, rows) in operands.iter_mut().zip(connection.rows()) {
-        if let Floats::Rows { values, .. } = &mut operand.floats {
-            values.copy_from_slice(rows);
-        }
-    }
-    for (operand, arrays) in operands.iter_mut().zip(connection.arrays(parts, dims)) {
-        if let Floats::Rows { versions: Some(versions), .. } = &mut operand.floats {
-            versions.copy_from_slice(arrays.versions);
-        }
-    }
 }

@@ -7,136 +7,120 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Arena, Buffer, Control, FetchedRows, Gradients, Handle};
-use embank_rows::Batch;
+use embank_cache::{Control, FetchedRows, Gradients, Handle};
+use embank_rows::{Batch, RowId, Version};
 use parking_lot::Mutex;
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
-use super::protocol::{MAX_MEMORY_BYTES, Part, Payload, Reply, Request};
+use super::loans::{Borrowed, Loans, Offered, Place};
+use super::protocol::{FLOATS_FOR_AN_ID, MAX_MEMORY_BYTES, Part, Payload, Reply, Request};
 use crate::error::{Error, Result};
 use crate::session::{Answer, Calls, Given, Operation};
 
 /// One trainer, as its connections' threads share it.
 pub struct Service<C> {
     calls: C,
-    arena: Arc<Arena>,
+    loans: Loans,
     /// The width of each table that it has opened.
     dims: Mutex<BTreeMap<Handle, usize>>,
 }
 
-/// The parts of the shared memory that are one connection's until its next request.
-pub struct Lent {
-    /// For the arrays of that request.
-    area: Buffer,
-    rows: Vec<FetchedRows>,
+/// The arrays of a [`Reply`].
+#[derive(Default)]
+struct Found {
+    rows: Vec<Place>,
+    versions: Place,
+    buffers: Offered,
 }
 
 impl<C: Calls> Service<C> {
-    /// Serves the trainer that makes these `calls`, and whose rows are written to this `arena`.
-    pub fn new(calls: C, arena: Arc<Arena>) -> Self {
-        Self { calls, arena, dims: Mutex::default() }
-    }
-
-    /// What a new connection has.
-    pub fn connect(&self) -> Lent {
-        Lent { area: Vec::new().into(), rows: Vec::new() }
+    /// Serves the trainer that makes these `calls`, and whose rows are written to the own arena of the `loans`.
+    pub fn new(calls: C, loans: Loans) -> Self {
+        Self { calls, loans, dims: Mutex::default() }
     }
 
     /// Carries out a request, and returns the reply if it gets one.
-    pub fn serve(&self, request: &Request, lent: &mut Lent) -> Option<Reply> {
-        let answer = match request {
-            Request::Cancel | Request::Confirm => return None,
-            Request::Resize(bytes) => self.new_area(*bytes.min(&MAX_MEMORY_BYTES)).map(|area| {
-                (lent.area, lent.rows) = (area, Vec::new());
-                Answer::Done
-            }),
-            Request::Call { operation, parts, timeout } => self.call(operation, parts, *timeout, lent),
+    pub fn serve(&self, request: &Request) -> Option<Reply> {
+        let Request::Call { operation, parts, ids, transfer, timeout } = request else { return None };
+        let given = self.loans.receive(transfer).ok_or_else(malformed).and_then(|it| self.take(parts, *ids, &it));
+        let (answer, found) = match given.and_then(|given| self.call(operation, parts, given, *timeout)) {
+            Ok((answer, found)) => (Ok(answer), found),
+            Err(error) => (Err(error), Found::default()),
         };
-        let rows = lent.rows.iter().flat_map(FetchedRows::place).collect();
-        Some(Reply { answer, rows, area: lent.area.place().unwrap_or_default() })
+        Some(Reply { answer, rows: found.rows, versions: found.versions, transfer: self.loans.lend(found.buffers) })
     }
 
-    fn call(
-        &self,
-        operation: &Operation,
-        parts: &[Part],
-        timeout: Duration,
-        lent: &mut Lent,
-    ) -> Result<Answer> {
-        lent.rows.clear();
-        let dims = self.dims_of(parts)?;
-        let given = self.take_arrays(operation, parts, &dims, &mut lent.area)?;
-        let (answer, rows) = self.calls.make(operation, given, timeout)?;
-        if let (Operation::Control(Control::Open { table, .. }), Answer::Opened(handle)) =
-            (operation, &answer)
-        {
-            self.dims.lock().entry(*handle).or_insert(table.spec.dim);
-        }
-        let mut memory = lent.area.as_mut_bytes();
-        for ((part, &dim), rows) in parts.iter().zip(&dims).zip(&rows) {
-            let arrays = part.take(dim, &mut memory).ok_or_else(malformed)?;
-            rows.place().ok_or_else(no_room)?;
-            if part.payload == Payload::Versions {
-                rows.copy_versions_to(arrays.versions);
-            }
-        }
-        lent.rows = rows;
-        Ok(answer)
-    }
-
-    fn dims_of(&self, parts: &[Part]) -> Result<Vec<usize>> {
+    fn take(&self, parts: &[Part], ids: Place, borrowed: &Borrowed) -> Result<Given> {
         let known = self.dims.lock();
         let dims = parts.iter().map(|part| known.get(&part.table).copied().ok_or(Error::Closed));
         let dims = dims.collect::<Result<Vec<_>>>()?;
-        check_size(parts, &dims).map(|()| dims)
-    }
-
-    /// If a step's gradients lie in the `area`, they keep it, and another takes its place.
-    fn take_arrays(
-        &self,
-        operation: &Operation,
-        parts: &[Part],
-        dims: &[usize],
-        area: &mut Buffer,
-    ) -> Result<Given> {
-        let (mut given, mut in_place) = (Given::default(), Vec::new());
-        let (start, mut memory) = (area.as_ptr().addr(), area.as_mut_bytes());
-        for (part, &dim) in parts.iter().zip(dims) {
-            let arrays = part.take(dim, &mut memory).ok_or_else(malformed)?;
-            let batch = Batch::from_counts(arrays.ids.to_vec(), arrays.counts.to_vec());
-            let (batch, floats) = (Arc::new(batch.ok_or_else(malformed)?), arrays.gradients);
-            match (part.payload, operation) {
-                (Payload::None | Payload::Versions, _) => given.batches.push((part.table, batch)),
-                (Payload::Gradients(lr), Operation::Step) if !floats.is_empty() => {
-                    let first = (floats.as_ptr().addr() - start) / size_of::<f32>();
-                    in_place.push((part.table, batch, first..first + floats.len(), lr));
-                }
-                (Payload::Gradients(lr), Operation::Step | Operation::Overwrite) => {
-                    given.gradients.push(Gradients::new(part.table, batch, floats.to_vec(), lr)?)
-                }
-                (Payload::Gradients(_), _) => return Err(malformed()),
-            }
-        }
-        if !in_place.is_empty() {
-            let next = self.new_area(size_of_val(&**area))?;
-            let kept = Arc::new(std::mem::replace(area, next));
-            for (table, batch, at, lr) in in_place {
-                given.gradients.push(Gradients::in_place(table, batch, kept.clone(), at, lr)?);
+        drop(known);
+        check_size(parts.iter().map(|part| part.rows as usize).zip(dims.iter().copied()))?;
+        let (mut given, rows) = (Given::default(), parts.iter().map(|part| part.rows as usize).sum::<usize>());
+        let arrays = borrowed.get(ids, rows * FLOATS_FOR_AN_ID).ok_or_else(malformed)?;
+        let (mut ids, mut counts) = arrays.get().as_bytes().split_at(rows * size_of::<RowId>());
+        for (part, dim) in parts.iter().zip(dims) {
+            let rows = part.rows as usize;
+            let batch = take_array(&mut ids, rows).zip(take_array(&mut counts, rows));
+            let batch = Arc::new(batch.and_then(|it| Batch::from_counts(it.0, it.1)).ok_or_else(malformed)?);
+            if let Payload::Gradients { at, lr, scale } = part.payload {
+                let values = borrowed.get(at, rows * dim).ok_or_else(malformed)?;
+                given.gradients.push(Gradients::in_place(part.table, batch, values, lr, scale)?);
+            } else {
+                given.batches.push((part.table, batch));
             }
         }
         Ok(given)
     }
 
-    fn new_area(&self, bytes: usize) -> Result<Buffer> {
-        self.arena.take_mapped(bytes / size_of::<f32>()).ok_or_else(no_room)
+    fn call(&self, operation: &Operation, parts: &[Part], mut given: Given, timeout: Duration) -> Result<(Answer, Found)> {
+        match operation {
+            Operation::Step => {}
+            // Nothing makes these values safe as it reads them.
+            Operation::Overwrite => {
+                given.gradients = given.gradients.iter().map(Gradients::checked_copy).collect::<Result<_, _>>()?
+            }
+            _ if given.gradients.is_empty() => {}
+            _ => return Err(malformed()),
+        }
+        let (answer, rows) = self.calls.make(operation, given, timeout)?;
+        if let (Operation::Control(Control::Open { table, .. }), Answer::Opened(handle)) = (operation, &answer) {
+            self.dims.lock().entry(*handle).or_insert(table.spec.dim);
+        }
+        Ok((answer, self.offer(parts, &rows).ok_or_else(no_room)?))
+    }
+
+    fn offer(&self, parts: &[Part], fetched: &[FetchedRows]) -> Option<Found> {
+        let (mut found, mut versions) = (Found::default(), Vec::new());
+        for (part, rows) in parts.iter().zip(fetched) {
+            found.rows.push(self.loans.offer(&rows.in_place(), &mut found.buffers)?);
+            if part.payload == Payload::Versions {
+                let first = versions.len();
+                versions.resize(first + rows.rows(), Version(0));
+                rows.copy_versions_to(&mut versions[first..]);
+            }
+        }
+        if !versions.is_empty() {
+            let mut buffer = self.loans.own.take_mapped(size_of_val(&versions[..]) / size_of::<f32>())?;
+            buffer.as_mut_bytes().copy_from_slice(versions.as_bytes());
+            found.versions = self.loans.offer(&buffer.into(), &mut found.buffers)?;
+        }
+        Some(found)
     }
 }
 
-/// Refuses a call whose rows, of so many floats each, would take more memory than one call may.
-pub(super) fn check_size(parts: &[Part], dims: &[usize]) -> Result<()> {
-    let with_floats =
-        |(part, &dim): (&Part, &usize)| Part { payload: Payload::Gradients(0.0), ..*part }.bytes(dim);
-    if parts.iter().zip(dims).map(with_floats).fold(0, usize::saturating_add) > MAX_MEMORY_BYTES {
+/// Copies so many items from the front of `bytes`, if they are there and aligned.
+pub(super) fn take_array<T: FromBytes + zerocopy::Immutable + Copy>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> {
+    if len == 0 {
+        return Some(Vec::new());
+    }
+    <[T]>::ref_from_bytes(bytes.split_off(..len * size_of::<T>())?).ok().map(<[T]>::to_vec)
+}
+
+/// Refuses a call whose batches, of so many rows and floats in each, would take more memory than one call may.
+pub(super) fn check_size(batches: impl Iterator<Item = (usize, usize)>) -> Result<()> {
+    let floats = batches.map(|(rows, dim)| rows * (dim + FLOATS_FOR_AN_ID)).fold(0, usize::saturating_add);
+    if floats > MAX_MEMORY_BYTES / size_of::<f32>() {
         return Err(Error::Invalid("one call on a shared cache takes at most 2 GiB of rows".into()));
     }
     Ok(())
@@ -146,6 +130,6 @@ fn malformed() -> Error {
     Error::Invalid("the call does not fit its shared memory, or its batch is damaged".into())
 }
 
-fn no_room() -> Error {
+pub(super) fn no_room() -> Error {
     Error::Invalid("this trainer's calls have used up the memory that it shares with its agent".into())
 }

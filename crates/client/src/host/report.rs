@@ -24,6 +24,7 @@ impl Reporter {
         }
         self.due = shared.now() + REPORT_INTERVAL;
         let mut total = Activity { step_wait_us: shared.step_wait_us.lock().clone(), ..Activity::default() };
+        total.rows_moved = shared.state.lock().group.rows_moved().to_vec();
         shared.traffic.lock().add_to(&mut total);
         let workers = shared.config.job.as_ref().map_or(1, |job| job.trainers.into());
         let mut held = Holdings { workers, caches: 1, ..Holdings::default() };

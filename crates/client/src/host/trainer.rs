@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Arena, Call, Control, FetchedRows, Gradients, Handle, Rank};
-use embank_rows::copy_gradients;
+use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Gradients, Handle, Rank};
+use embank_rows::Version;
 use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{ONLY_RANK, RunningHost};
 use crate::error::{Error, Result, worse};
-use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Session};
+use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Rows, Session};
 
 /// A trainer of a [`RunningHost`]. If it is dropped without being closed, its job ends, but a shared cache still
 /// delivers its updates.
@@ -60,16 +60,35 @@ impl Trainer {
     }
 
     fn counts(&self, table: Option<Handle>) -> Counts {
-        let (shared, trainers) = (&self.host.shared, self.trainers());
-        let heard = table.map(|table| shared.state.lock().group.heard_generation(table)).unwrap_or_default();
-        let claim = table.map(|table| shared.state.lock().group.claim(self.rank, table)).unwrap_or_default();
-        let table =
-            table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
+        let mut counts = self.common_counts();
+        if let Some(table) = table {
+            let group = &self.host.shared.state.lock().group;
+            (counts.heard, counts.claim) = (group.heard_generation(table), group.claim(self.rank, table));
+            counts.table = group.stats(table).cloned().unwrap_or_default();
+            counts.table.rows_moved = group.rows_moved().to_vec();
+        }
+        counts
+    }
+
+    fn all_counts(&self) -> Vec<Counts> {
+        let (common, state) = (self.common_counts(), self.host.shared.state.lock());
+        let all = (0..).map(Handle).zip(state.group.all_stats()).map(|(table, stats)| Counts {
+            table: stats.clone(),
+            heard: state.group.heard_generation(table),
+            claim: state.group.claim(self.rank, table),
+            ..common.clone()
+        });
+        all.collect()
+    }
+
+    /// Those that are of no table.
+    fn common_counts(&self) -> Counts {
+        let trainers = self.trainers();
         let agent = (trainers > 1).then(|| {
             let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
             AgentStats { pid: std::process::id(), trainers, cpu_us: cpu.as_micros() as u64 }
         });
-        Counts { table, traffic: *shared.traffic.lock(), agent, claim, heard }
+        Counts { traffic: *self.host.shared.traffic.lock(), agent, ..Counts::default() }
     }
 
     fn count_wait(&self, operation: &Operation, wait: Duration) {
@@ -117,6 +136,7 @@ impl Calls for Trainer {
         let (shared, began) = (&self.host.shared, self.host.shared.now());
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
+            Operation::AllCounts => Answer::AllCounts(self.all_counts()),
             Operation::Close if self.is_closed.swap(true, Relaxed) => {
                 // The first close may still be flushing, as when a signal handler makes this one.
                 match shared.call(self.rank, Call::Control(Control::Leave), timeout) {
@@ -146,31 +166,29 @@ impl Calls for Trainer {
 }
 
 impl Session for Trainer {
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
+    fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let mut given = Given::default();
         for Operand { table, batch, floats } in &*operands {
-            if let &Floats::Gradients { values, lr } = floats {
-                let mut copy = self.arena.take(values.len());
-                copy_gradients(values, &mut copy)?;
-                given.gradients.push(Gradients::in_place(
-                    *table,
-                    batch.clone(),
-                    copy.into(),
-                    0..values.len(),
-                    lr,
-                )?);
+            if let Floats::Gradients { values, lr, scale } = floats {
+                given.gradients.push(Gradients::in_place(*table, batch.clone(), values.clone(), *lr, *scale)?);
             } else {
                 given.batches.push((*table, batch.clone()));
             }
         }
         let (answer, fetched) = self.make(operation, given, timeout)?;
         for (rows, operand) in fetched.iter().zip(operands) {
-            if let Floats::Rows { values, versions } = &mut operand.floats {
-                values.copy_from_slice(rows.values());
-                versions.iter_mut().for_each(|versions| rows.copy_versions_to(versions));
+            let mut versions = Vec::new();
+            if let Floats::Wanted { versions: true } = operand.floats {
+                versions.resize(rows.rows(), Version(0));
+                rows.copy_versions_to(&mut versions);
             }
+            operand.floats = Floats::Found(Rows { values: rows.in_place(), versions });
         }
         Ok(answer)
+    }
+
+    fn buffer(&self, floats: usize) -> Buffer {
+        self.arena.take(floats)
     }
 }
 

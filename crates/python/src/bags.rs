@@ -1,0 +1,302 @@
+//! The two passes of embeddings and bags on the CPU, for all the tables of a width at once.
+//!
+//! Each is the other's mirror, and both are one loop: every vector of the output is the sum of some vectors of the input.
+//! It is added up in registers and written once, in an order that depends on neither the processor nor the threads.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use embank_client::Values;
+use numpy::{PyArray1, PyArrayDyn};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::arrays::{Array, show};
+use crate::errors::detached;
+use crate::pack::Pack;
+use crate::packed::Packed;
+use crate::spread;
+
+/// How many terms ahead memory is asked for one.
+const TERMS_AHEAD: usize = 12;
+/// A thread takes about so many floats of terms at a time.
+const FLOATS_IN_A_PIECE: usize = 1 << 18;
+/// An id's worth of work, as [`spread`] counts it.
+const FLOATS_LIKE_AN_ID: usize = 128;
+
+type Any<'py> = Bound<'py, PyAny>;
+type Maybe<'py> = Option<Any<'py>>;
+/// A pack, its rows, the arguments of [`Bags::new`], and the output.
+type ToPool<'py> = (Py<Packed>, Any<'py>, Maybe<'py>, Maybe<'py>, Any<'py>, Maybe<'py>, Any<'py>);
+/// A pack, the arguments of [`Bags::new`], and the output's gradient.
+type ToSum<'py> = (Py<Packed>, Maybe<'py>, Maybe<'py>, Any<'py>, Maybe<'py>, Any<'py>);
+/// Each pack's gradients, and the largest magnitude in each or NaN.
+type Sums<'py> = (Vec<Bound<'py, PyArrayDyn<f32>>>, Bound<'py, PyArray1<f32>>);
+
+/// How a pack's ids form bags, and where each bag's vector lies in a matrix.
+struct Bags<'a> {
+    pack: &'a Pack,
+    dim: usize,
+    /// Where each bag's ids start and where the last one's end, unless each has one.
+    starts: Option<Vec<u32>>,
+    weights: Option<Array<f32>>,
+    /// What each bag's sum is divided by, unless none is a mean.
+    divisors: Option<Vec<f32>>,
+    matrix: Array<f32>,
+    /// Where each bag's vector starts there.
+    offsets: Vec<usize>,
+}
+
+impl<'a> Bags<'a> {
+    /// Bags have these `lengths`, or else one id each. They are in order of feature and then of sample. A feature begins in
+    /// one of the `columns`, or else there is one. `mean` is for all of them, or for each.
+    fn new(
+        (pack, dim): (&'a Pack, usize),
+        [lengths, weights, columns]: [&Maybe<'_>; 3],
+        mean: &Any<'_>,
+        matrix: Array<f32>,
+    ) -> PyResult<Self> {
+        let misfit = || PyValueError::new_err("the bags do not fit their ids or their matrix");
+        let integers = |given: &Maybe<'_>| given.as_ref().map(Array::<i64>::contiguous).transpose();
+        let weights = weights.as_ref().map(Array::<f32>::contiguous).transpose()?;
+        let starts = integers(lengths)?.map(|it| starts_of(it.get(), pack.ids.len()).ok_or_else(misfit)).transpose()?;
+        let columns = integers(columns)?.map_or(vec![0], |it| it.get().iter().map(|&it| it as usize).collect());
+        let means = match Array::<bool>::exactly(mean) {
+            Some(means) => means.get().to_vec(),
+            None => vec![mean.is_truthy()?; columns.len()],
+        };
+        let &[samples, width] = &matrix.shape[..] else { return Err(misfit()) };
+        let count = starts.as_ref().map_or(pack.ids.len(), |it| it.len() - 1);
+        let fits = count == samples * columns.len()
+            && means.len() == columns.len()
+            && columns.iter().all(|&column| column.saturating_add(dim) <= width)
+            && weights.as_ref().is_none_or(|it| it.span() == pack.ids.len());
+        if !fits {
+            return Err(misfit());
+        }
+        let mut offsets = Vec::with_capacity(count);
+        for column in columns {
+            offsets.extend((0..samples).map(|sample| sample * matrix.stride + column));
+        }
+        let mut bags = Self { pack, dim, starts, weights, divisors: None, matrix, offsets };
+        if bags.starts.is_some() && means.contains(&true) {
+            let divisor = |bag| if means[bag / samples] { bags.real_ids(bag).max(1) as f32 } else { 1.0 };
+            bags.divisors = Some((0..count).map(divisor).collect());
+        }
+        Ok(bags)
+    }
+
+    #[inline(always)]
+    fn ids_of(&self, bag: usize) -> Range<usize> {
+        self.starts.as_ref().map_or(bag..bag + 1, |starts| starts[bag] as usize..starts[bag + 1] as usize)
+    }
+
+    fn real_ids(&self, bag: usize) -> usize {
+        let distinct = self.pack.distinct();
+        let rows = &distinct.indices[self.ids_of(bag)];
+        if self.pack.has_padding() { rows.iter().filter(|&&it| it as usize != distinct.rows).count() } else { rows.len() }
+    }
+
+    /// Cuts so many outputs into the pieces that threads take.
+    fn pieces(&self, outputs: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let size = outputs.div_ceil((self.floats() / FLOATS_IN_A_PIECE).max(1)).max(1);
+        (0..outputs).step_by(size).map(move |start| start..outputs.min(start + size))
+    }
+
+    fn floats(&self) -> usize {
+        self.pack.ids.len() * self.dim
+    }
+
+    /// Writes the vectors of these `bags`. Padding lies beyond the `rows`, and so adds nothing.
+    #[allow(unsafe_code)]
+    fn pool(&self, rows: &[f32], bags: Range<usize>) {
+        let (indices, dim, span) = (&self.pack.distinct().indices[..], self.dim, self.matrix.span());
+        // SAFETY: each bag has a place of its own, and is in one piece.
+        let out = |bag: usize| unsafe { self.matrix.part_mut(span, self.offsets[bag], dim) };
+        let runs = bags.map(|bag| (out(bag), self.ids_of(bag), self.divisors.as_ref().map(|it| it[bag])));
+        let start = |id: usize| indices.get(id).map_or(0, |&row| row as usize * dim);
+        match self.weights.as_ref().map(Array::get) {
+            Some(weights) => add_up::<false>(rows, dim, runs, start, |id| weights[id]),
+            None => add_up::<false>(rows, dim, runs, start, |_| 1.0),
+        };
+    }
+
+    /// For each id in order of row: where its bag's gradient starts, and how much of that it gets unless it is all.
+    fn terms(&self) -> (Vec<usize>, Option<Vec<f32>>) {
+        let positions = self.pack.by_row().positions.iter().map(|&it| it as usize);
+        let mut bag_of = Vec::new();
+        if let Some(starts) = &self.starts {
+            bag_of.reserve(self.pack.ids.len());
+            (0..).zip(&starts[1..]).for_each(|(bag, &end): (u32, _)| bag_of.resize(end as usize, bag));
+        }
+        let bag = |id: usize| bag_of.get(id).map_or(id, |&bag| bag as usize);
+        let shares = match (self.weights.as_ref().map(Array::get), &self.divisors) {
+            (None, None) => None,
+            (weights, divisors) => Some(positions.clone().map(move |id| {
+                weights.map_or(1.0, |it| it[id]) / divisors.as_ref().map_or(1.0, |it| it[bag(id)])
+            })),
+        };
+        (positions.map(|id| self.offsets[bag(id)]).collect(), shares.map(Iterator::collect))
+    }
+}
+
+/// Writes each bag's vector, from its pack's rows.
+#[pyfunction]
+pub(crate) fn pool(py: Python<'_>, given: Vec<ToPool<'_>>, threads: usize) -> PyResult<()> {
+    let work = given.iter().map(|(packed, rows, lengths, weights, mean, columns, out)| {
+        let (pack, rows) = (packed.get().deduplicated(py)?, Array::<f32>::contiguous(rows)?);
+        let out = Array::matrix(out).filter(|it| it.stride >= it.shape[1] || it.shape[0] <= 1);
+        match (&rows.shape[..], out) {
+            (&[count, dim], Some(out)) if count == pack.distinct().rows => {
+                Ok((Bags::new((pack, dim), [lengths, weights, columns], mean, out.check_writable(py)?)?, rows))
+            }
+            _ => Err(PyValueError::new_err("the rows and the output must be matrices that fit their pack")),
+        }
+    });
+    let work = work.collect::<PyResult<Vec<_>>>()?;
+    py.detach(|| {
+        let mut pieces = Vec::from_iter(work.iter().flat_map(|it| it.0.pieces(it.0.offsets.len()).map(move |bags| (it, bags))));
+        let ids = work.iter().map(|it| it.0.floats()).sum::<usize>() / FLOATS_LIKE_AN_ID;
+        spread::for_each(&mut pieces, ids, threads, |((all, rows), bags)| all.pool(rows.get(), bags.clone()));
+    });
+    Ok(())
+}
+
+/// Adds up each row's gradient from those of its bags, straight into a buffer that the cache can read.
+#[pyfunction]
+pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: usize) -> PyResult<Sums<'py>> {
+    let open = given.iter().map(|it| it.0.get().open_tables(py)).collect::<PyResult<Vec<_>>>()?;
+    let work = given.iter().zip(&open).map(|((packed, lengths, weights, mean, columns, gradient), open)| {
+        let gradient = Array::matrix(gradient).map_or_else(|| Array::contiguous(gradient), Ok)?;
+        Bags::new((packed.get().deduplicated(py)?, open.get().dim), [lengths, weights, columns], mean, gradient)
+    });
+    let work = work.collect::<PyResult<Vec<_>>>()?;
+    let (sizes, mut largest) = (Vec::from_iter(work.iter().map(|it| it.pack.distinct().rows * it.dim)), vec![0; work.len()]);
+    let table = open.first().map(|it| it.get().first()).transpose()?;
+    let buffer = detached(py, || {
+        let mut buffer = table.map_or(Ok(Vec::new().into()), |it| it.buffer(sizes.iter().sum()))?;
+        let (terms, mut rest, mut pieces) = (Vec::from_iter(work.iter().map(Bags::terms)), &mut buffer[..], Vec::new());
+        for (number, bags) in work.iter().enumerate() {
+            for rows in bags.pieces(bags.pack.distinct().rows) {
+                let sums = rest.split_off_mut(..rows.len() * bags.dim).expect("the buffer has all rows");
+                pieces.push((number, rows, sums, 0));
+            }
+        }
+        let ids = work.iter().map(Bags::floats).sum::<usize>() / FLOATS_LIKE_AN_ID;
+        spread::for_each(&mut pieces, ids, threads, |(number, rows, sums, largest)| {
+            let (Bags { pack, dim, matrix, .. }, (offsets, shares)) = (&work[*number], &terms[*number]);
+            let starts = pack.by_row().starts[rows.start..=rows.end].windows(2);
+            let runs = sums.chunks_exact_mut(*dim).zip(starts).map(|(sum, it)| (sum, it[0] as usize..it[1] as usize, None));
+            let start = |term: usize| offsets.get(term).copied().unwrap_or(0);
+            *largest = match shares {
+                Some(shares) => add_up::<true>(matrix.get(), *dim, runs, start, |term| shares[term]),
+                None => add_up::<true>(matrix.get(), *dim, runs, start, |_| 1.0),
+            };
+        });
+        pieces.iter().for_each(|piece| largest[piece.0] = piece.3.max(largest[piece.0]));
+        Ok(Arc::new(buffer))
+    })?;
+    let mut end = 0;
+    let sums = work.iter().zip(sizes).map(|(bags, size)| {
+        end += size;
+        show(py, Values(buffer.clone(), end - size..end), &[size / bags.dim, bags.dim])
+    });
+    Ok((sums.collect::<PyResult<_>>()?, PyArray1::from_iter(py, largest.into_iter().map(f32::from_bits))))
+}
+
+/// Where each bag starts and where the last one ends, if their `lengths` add up to so many `ids`.
+fn starts_of(lengths: &[i64], ids: usize) -> Option<Vec<u32>> {
+    let (mut starts, mut end) = (Vec::with_capacity(lengths.len() + 1), 0usize);
+    starts.push(0);
+    starts.extend(lengths.iter().map(|&length| {
+        end = end.saturating_add(length as usize);
+        end as u32
+    }));
+    (end == ids).then_some(starts)
+}
+
+/// Sets each of the `runs`' vectors to the sum of its terms, over its divisor. A term is `dim` floats of the `source` from
+/// its `start` on, times its `weight`. If it `CHECKS`, it returns the bits of the largest magnitude, or of NaN.
+fn add_up<'a, const CHECKS: bool>(
+    source: &[f32],
+    dim: usize,
+    runs: impl Iterator<Item = (&'a mut [f32], Range<usize>, Option<f32>)>,
+    start: impl Fn(usize) -> usize,
+    weight: impl Fn(usize) -> f32,
+) -> u32 {
+    // Rust never fuses or reorders floating-point operations, so every width of vectors gives the same bits.
+    pulp::Arch::new().dispatch(
+        #[inline(always)]
+        move || {
+            let mut sum = Sum::<_, _, CHECKS> { source, start, weight, largest: [0; 16] };
+            macro_rules! by_width {
+                ($($usual:literal),*) => {
+                    match dim {
+                        $($usual => for (out, terms, divisor) in runs {
+                            sum.columns::<$usual>(out, 0, terms, divisor);
+                        })*
+                        _ => for (out, terms, divisor) in runs {
+                            sum.any_width(out, terms, divisor);
+                        }
+                    }
+                };
+            }
+            by_width!(1, 4, 8, 16, 32, 64, 128);
+            sum.largest.into_iter().max().unwrap_or(0)
+        },
+    )
+}
+
+struct Sum<'a, S, W, const CHECKS: bool> {
+    source: &'a [f32],
+    start: S,
+    weight: W,
+    /// Without their signs, floats sort as their bits do, with NaN above infinity.
+    largest: [u32; 16],
+}
+
+impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, W, CHECKS> {
+    #[inline(always)]
+    fn any_width(&mut self, out: &mut [f32], terms: Range<usize>, divisor: Option<f32>) {
+        let mut column = 0;
+        macro_rules! by_chunk {
+            ($($chunk:literal),*) => {$(
+                while out.len() - column >= $chunk {
+                    self.columns::<$chunk>(out, column, terms.clone(), divisor);
+                    column += $chunk;
+                }
+            )*};
+        }
+        by_chunk!(64, 16, 8, 4, 1);
+    }
+
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "these loops become single instructions")]
+    fn columns<const N: usize>(&mut self, out: &mut [f32], first: usize, terms: Range<usize>, divisor: Option<f32>) {
+        let mut sum = [0.0; N];
+        for term in terms {
+            if N >= 8 {
+                let later = self.source.as_ptr().wrapping_add((self.start)(term + TERMS_AHEAD) + first);
+                embank_rows::prefetch_at(later.cast(), N * size_of::<f32>());
+            }
+            let floats = self.source.get((self.start)(term) + first..).and_then(<[f32]>::first_chunk::<N>);
+            if let Some(floats) = floats {
+                let weight = (self.weight)(term);
+                for i in 0..N {
+                    sum[i] += weight * floats[i];
+                }
+            }
+        }
+        if let Some(divisor) = divisor {
+            for i in 0..N {
+                sum[i] /= divisor;
+            }
+        }
+        if CHECKS {
+            for i in 0..N {
+                self.largest[i % 16] = self.largest[i % 16].max(sum[i].abs().to_bits());
+            }
+        }
+        out[first..][..N].copy_from_slice(&sum);
+    }
+}

@@ -1,0 +1,105 @@
+"""A step's calls for the PyTorch layer, whose cost in Python does not grow with the tables.
+
+The tables of one width go together as `Tables`, and one call's ids for them as a `Packed`. Its rows are each
+table's distinct ids in order of first occurrence, one table's after another. Rows and gradients are matrices
+in memory that the cache shares. That is used again once no array refers to it and the cache has done with it.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING, Any
+
+from embank import _native
+from embank._batch import Values
+from embank._native import Packed as Packed
+from embank._native import Slot as Slot
+from embank._native import merge as merge
+from embank._native import pack as pack
+from embank._native import pool as gather
+from embank._native import slot_of as slot_of
+from embank._native import sum_rows as sum_by_row
+from embank._table import Table
+
+if TYPE_CHECKING:
+    from embank._client import Client
+    from embank._job import Job
+
+__all__ = [
+    *("Packed", "Slot", "Tables", "announce", "buffer", "fetch", "gather", "merge", "pack", "push"),
+    *("slot_of", "sum_by_row"),
+]
+
+
+class Tables:
+    """Some tables of one width and one client."""
+
+    def __init__(self, tables: Sequence[Table]) -> None:
+        self.tables, self.client = tuple(tables), tables[0].client
+        self._opened: tuple[object, _native.OpenTables] | None = None
+
+    def __len__(self) -> int:
+        return len(self.tables)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Tables, (self.tables,)
+
+    def _open(self) -> _native.OpenTables:
+        if self._opened is None or self._opened[0] is not self.client._last_reopening:
+            self._opened = self.client._last_reopening, _native.OpenTables([it._open() for it in self.tables])
+        return self._opened[1]
+
+
+def announce(packs: Sequence[Packed], steps_ahead: int) -> None:
+    """`Client.prefetch_many`, on another thread. Any error is left to the lookup or the step."""
+    _native.announce(packs, steps_ahead)
+
+
+def fetch(packs: Sequence[Packed], for_training: bool, threads: int = 1) -> list[Values]:
+    """Each pack's rows, as by `Client.lookup_many` or else `read_many`. They never change.
+
+    They lie side by side, and nothing has copied them, if the same packs were announced together.
+    """
+    if not packs:
+        return []
+    return packs[0].tables.client._restores.following(
+        _pairs(packs), lambda: _native.fetch_packed(packs, not for_training, threads)
+    )
+
+
+def buffer(tables: Tables, floats: int) -> Values:
+    """Room for gradients that `push` hands over without a copy."""
+    return tables._open().buffer(floats)
+
+
+def push(
+    client: "Client",
+    job: "Job | None",
+    gradients: Sequence[tuple[Packed, Values, Values | float]],
+    *,
+    divisor: float = 1,
+    largest: float | None = None,
+    receipts: list[None] | None = None,
+) -> None:
+    """`Job.step`, or without a job `Client.update_many`.
+
+    Args:
+        client: That of the tables.
+        job: The job that they are in.
+        gradients: Packs of different tables, their rows' gradients, and a rate for all their tables or for
+            each. What lies in a `buffer` or comes from `sum_by_row` is not copied, and must never change.
+        divisor: The cache divides the gradients by this.
+        largest: The largest magnitude among them, if it is known.
+        receipts: Without a job, it gets an item if they were accepted, whatever is raised.
+    """
+    updates = client._prepare(
+        (table for table, _ in _pairs([it[0] for it in gradients])),
+        lambda: _native.packed_updates(gradients, 1 / divisor, largest),
+    )
+    if job:
+        job._check_open()
+        job._step.hand_over(updates)
+    else:
+        client._update(updates, [] if receipts is None else receipts)
+
+
+def _pairs(packs: Sequence[Packed]) -> Iterator[tuple[Table, None]]:
+    return ((table, None) for it in packs for table in it.tables.tables)
