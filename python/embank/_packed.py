@@ -12,6 +12,7 @@ from embank import _native
 from embank._batch import Values
 from embank._native import Packed as Packed
 from embank._native import Slot as Slot
+from embank._native import add_up as add_up
 from embank._native import merge as merge
 from embank._native import pack as pack
 from embank._native import pool as gather
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     *("Packed", "Slot", "Tables", "announce", "buffer", "fetch", "gather", "merge", "pack", "push"),
-    *("slot_of", "sum_by_row"),
+    *("add_up", "slot_of", "sum_by_row"),
 ]
 
 

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from embank import _native
 from embank._errors import Error, UpdatesLost, warn
@@ -88,7 +89,11 @@ def close_and_report(
     report: UpdatesLost | None = None
     try:
         try:
-            close()
+            try:
+                if cause is not None:
+                    _leave_rounds(steps)
+            finally:
+                close()
         except UpdatesLost as lost:
             report = lost
         if more := _close_steps(steps, unstepped):
@@ -111,6 +116,13 @@ def close_and_report(
         if more := _close_steps(steps, unstepped):
             warn(str(more), RuntimeWarning)
         report = None  # Its traceback holds this frame.
+
+
+def _leave_rounds(steps: Sequence[OpenStep]) -> None:
+    """Have a close wait for no other host or trainer. After an error, those may never come."""
+    for step in list(steps):
+        with suppress(Error):  # The close reports whatever is wrong.
+            step.job.leave_rounds()
 
 
 def _close_steps(steps: Sequence[OpenStep], lost: list[Unstepped]) -> UpdatesLost | None:

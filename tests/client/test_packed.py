@@ -133,6 +133,10 @@ def test_merged_packs_have_each_row_once_with_all_its_occurrences(new_table):
     assert (rows[places[1]][second.indices()] == second_ids.ravel()).all()
     assert [it.counts.sum() for it in merged.batches()] == [80] * 3
     assert merged.sizes().tolist() == [len({*a, *b}) for a, b in zip(first_ids, second_ids, strict=True)]
+    terms = [(it, np.full((len(it), 2), term, np.float32)) for it, term in [(first, 1), (second, -4)]]
+    [(_, sums)], largest = _packed.add_up([terms], 1)
+    assert (sums.T == np.isin(np.arange(len(rows)), places[0]) - 4 * np.isin(np.arange(len(rows)), places[1])).all()
+    assert largest.tolist() == [4]
     ends = np.array([40, 80, 120])
     assert first.matches(np.asfortranarray(first_ids), ends)
     assert not first.matches(second_ids, ends)

@@ -64,7 +64,12 @@ struct OpenTable {
 impl Caches {
     pub fn new(control: Arc<ControlClient>, config: CacheConfig) -> Result<Self> {
         let (routes, (own, jobs, tables, past, is_closed)) = (control.routes()?, Default::default());
-        Ok(Self { control, config, errands: Errands::default(), state: Mutex::new(State { routes, own, jobs, tables, past, is_closed }) })
+        Ok(Self {
+            control,
+            config,
+            errands: Errands::default(),
+            state: Mutex::new(State { routes, own, jobs, tables, past, is_closed }),
+        })
     }
 
     pub fn timeout(&self) -> Duration {
@@ -126,7 +131,8 @@ impl Caches {
         if state.is_closed {
             return Err(Error::Closed);
         }
-        let is_retired = |(name, session): (&String, &Arc<dyn Session>)| session.has_retired().then(|| name.clone());
+        let is_retired =
+            |(name, session): (&String, &Arc<dyn Session>)| session.has_retired().then(|| name.clone());
         let retired = Vec::from_iter(state.jobs.iter().filter(|_| only_read).filter_map(is_retired));
         let mut routed = Routed { sessions: Vec::new(), tables: Vec::with_capacity(keys.size_hint().0) };
         for key in keys {
@@ -317,7 +323,9 @@ impl Caches {
             of_session.and_then(|it| it.1.get(handle.0 as usize)).is_some_and(|it| test(&it.table))
         };
         let state = self.state.lock();
-        keys.iter().map(|key| test(&state.tables[key].past.table) || state.all_routes(*key).into_iter().any(meets)).collect()
+        keys.iter()
+            .map(|key| test(&state.tables[key].past.table) || state.all_routes(*key).into_iter().any(meets))
+            .collect()
     }
 
     pub fn is_closed(&self) -> bool {

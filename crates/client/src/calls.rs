@@ -59,10 +59,11 @@ pub fn prefetch_later(
 /// Each batch's rows, and their `versions` if those are wanted. Batches that were announced together lie side by side.
 pub fn fetch_many(fetch: Fetch, wanted: &[(&Table, &Arc<Batch>)], versions: bool) -> Result<Vec<Rows>> {
     let operation = if fetch == Fetch::Lookup { Operation::Lookup } else { Operation::Read };
-    let found = read_only(&operation, wanted, || Floats::Wanted { versions })?.into_iter().map(|it| match it {
-        Floats::Found(rows) => Ok(rows),
-        _ => Err(Cause::Internal("the cache has left out a batch's rows".into()).into()),
-    });
+    let found =
+        read_only(&operation, wanted, || Floats::Wanted { versions })?.into_iter().map(|it| match it {
+            Floats::Found(rows) => Ok(rows),
+            _ => Err(Cause::Internal("the cache has left out a batch's rows".into()).into()),
+        });
     found.collect()
 }
 
@@ -128,17 +129,25 @@ pub(crate) fn route_updates(caches: &Caches, updates: &[Update<'_>]) -> Result<(
 }
 
 /// Makes a call that changes no row on each cache that has some of the tables. Returns what became of their `floats`.
-fn read_only(operation: &Operation, wanted: &[(&Table, &Arc<Batch>)], floats: impl Fn() -> Floats) -> Result<Vec<Floats>> {
+fn read_only(
+    operation: &Operation,
+    wanted: &[(&Table, &Arc<Batch>)],
+    floats: impl Fn() -> Floats,
+) -> Result<Vec<Floats>> {
     let mut all = Vec::from_iter(wanted.iter().map(|_| Floats::None));
     for (caches, places) in by_client(wanted.iter().map(|it| it.0)) {
         let routed = caches.route_all(places.iter().map(|&it| wanted[it].0.key), true)?;
         for (number, (session, _)) in routed.sessions.iter().enumerate() {
             let own = || places.iter().zip(&routed.tables).filter(|it| it.1.0 == number);
-            let mut operands = Vec::from_iter(
-                own().map(|(&place, &(_, table))| Operand { table, batch: wanted[place].1.clone(), floats: floats() }),
-            );
+            let mut operands = Vec::from_iter(own().map(|(&place, &(_, table))| Operand {
+                table,
+                batch: wanted[place].1.clone(),
+                floats: floats(),
+            }));
             match session.call(operation, &mut operands, caches.timeout()) {
-                Err(error) if has_just_retired(&error, &**session) => return read_only(operation, wanted, floats),
+                Err(error) if has_just_retired(&error, &**session) => {
+                    return read_only(operation, wanted, floats);
+                }
                 answer => answer?,
             };
             own().zip(operands).for_each(|((&place, _), operand)| all[place] = operand.floats);

@@ -49,7 +49,8 @@ impl Errands {
         let mut state = self.0.state.lock();
         if !state.has_thread {
             let shared = self.0.clone();
-            state.has_thread = std::thread::Builder::new().name("embank-ahead".into()).spawn(move || shared.run()).is_ok();
+            state.has_thread =
+                std::thread::Builder::new().name("embank-ahead".into()).spawn(move || shared.run()).is_ok();
         }
         if !state.has_thread {
             drop(state);

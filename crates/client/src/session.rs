@@ -115,9 +115,15 @@ pub struct Operand {
 #[allow(missing_docs, reason = "they are described in `embank_cache::Gradients`")]
 pub enum Floats {
     None,
-    Gradients { values: Values, lr: f32, scale: f32 },
+    Gradients {
+        values: Values,
+        lr: f32,
+        scale: f32,
+    },
     /// A lookup or a read replaces it with [`Self::Found`].
-    Wanted { versions: bool },
+    Wanted {
+        versions: bool,
+    },
     Found(Rows),
 }
 

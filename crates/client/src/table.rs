@@ -57,7 +57,12 @@ impl Table {
     }
 
     /// Checks `gradients`, and copies them to where the cache reads them.
-    pub fn copy_update<'a>(&'a self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<Update<'a>> {
+    pub fn copy_update<'a>(
+        &'a self,
+        batch: &Arc<Batch>,
+        gradients: &[f32],
+        lr: Option<f32>,
+    ) -> Result<Update<'a>> {
         let mut copy = self.buffer(gradients.len())?;
         copy_gradients(gradients, &mut copy)?;
         Ok(Update { table: self, batch: batch.clone(), gradients: copy.into(), lr, scale: 1.0 })
@@ -83,7 +88,11 @@ impl Table {
         let ((session, table), timeout) = (self.route()?, self.caches.timeout());
         let mut copy = session.buffer(values.len());
         copy.copy_from_slice(values);
-        let rows = Operand { table, batch: batch.clone(), floats: Floats::Gradients { values: copy.into(), lr: 0.0, scale: 1.0 } };
+        let rows = Operand {
+            table,
+            batch: batch.clone(),
+            floats: Floats::Gradients { values: copy.into(), lr: 0.0, scale: 1.0 },
+        };
         session.call(&Operation::Overwrite, &mut [rows], timeout)?;
         self.evict()
     }
@@ -155,10 +164,18 @@ impl Table {
         self.caches.route(self.key)
     }
 
-    fn copy_rows(&self, fetch: Fetch, batch: &Arc<Batch>, values: &mut [f32], versions: Option<&mut [Version]>) -> Result<()> {
+    fn copy_rows(
+        &self,
+        fetch: Fetch,
+        batch: &Arc<Batch>,
+        values: &mut [f32],
+        versions: Option<&mut [Version]>,
+    ) -> Result<()> {
         let (rows, dim) = (batch.distinct().len(), self.description.spec.dim);
         if values.len() != rows * dim || versions.as_ref().is_some_and(|it| it.len() != rows) {
-            return Err(Error::Invalid(format!("the outputs must have room for exactly {rows} rows of {dim}")));
+            return Err(Error::Invalid(format!(
+                "the outputs must have room for exactly {rows} rows of {dim}"
+            )));
         }
         let found = fetch_many(fetch, &[(self, batch)], versions.is_some())?.remove(0);
         values.copy_from_slice(found.values.get());

@@ -45,7 +45,9 @@ impl<T: Element + Copy> Array<T> {
     pub fn contiguous(any: &Bound<'_, PyAny>) -> PyResult<Self> {
         let copy = || Self::exactly(&any.cast::<PyUntypedArray>().ok()?.call_method1("copy", ("C",)).ok()?);
         let wanted = || T::get_dtype(any.py());
-        Self::exactly(any).or_else(copy).ok_or_else(|| PyTypeError::new_err(format!("an array of {} is needed", wanted())))
+        Self::exactly(any)
+            .or_else(copy)
+            .ok_or_else(|| PyTypeError::new_err(format!("an array of {} is needed", wanted())))
     }
 
     /// `any` as it is, if it is a matrix of `T` with contiguous rows.
@@ -67,7 +69,13 @@ impl<T: Element + Copy> Array<T> {
     fn with_stride(array: &Bound<'_, PyArrayDyn<T>>, stride: usize) -> Option<Self> {
         let (start, shape) = (array.data(), array.shape().to_vec());
         let (owner, items) = (array.clone().into_any().unbind(), PhantomData);
-        (start.is_aligned() || array.is_empty()).then(|| Self { owner, start: start.expose_provenance(), shape, stride, items })
+        (start.is_aligned() || array.is_empty()).then(|| Self {
+            owner,
+            start: start.expose_provenance(),
+            shape,
+            stride,
+            items,
+        })
     }
 
     /// From its first item to its last, with whatever lies between its rows.
@@ -141,7 +149,11 @@ impl Drop for Entry {
 }
 
 /// An array of this `shape` that shares the memory of `values`.
-pub(crate) fn show<'py>(py: Python<'py>, values: Values, shape: &[usize]) -> PyResult<Bound<'py, PyArrayDyn<f32>>> {
+pub(crate) fn show<'py>(
+    py: Python<'py>,
+    values: Values,
+    shape: &[usize],
+) -> PyResult<Bound<'py, PyArrayDyn<f32>>> {
     static SERIAL: AtomicU64 = AtomicU64::new(0);
     assert_eq!(values.get().len(), shape.iter().product::<usize>());
     if values.1.is_empty() {

@@ -59,8 +59,11 @@ impl<'a> Bags<'a> {
         let misfit = || PyValueError::new_err("the bags do not fit their ids or their matrix");
         let integers = |given: &Maybe<'_>| given.as_ref().map(Array::<i64>::contiguous).transpose();
         let weights = weights.as_ref().map(Array::<f32>::contiguous).transpose()?;
-        let starts = integers(lengths)?.map(|it| starts_of(it.get(), pack.ids.len()).ok_or_else(misfit)).transpose()?;
-        let columns = integers(columns)?.map_or(vec![0], |it| it.get().iter().map(|&it| it as usize).collect());
+        let starts = integers(lengths)?
+            .map(|it| starts_of(it.get(), pack.ids.len()).ok_or_else(misfit))
+            .transpose()?;
+        let columns =
+            integers(columns)?.map_or(vec![0], |it| it.get().iter().map(|&it| it as usize).collect());
         let means = match Array::<bool>::exactly(mean) {
             Some(means) => means.get().to_vec(),
             None => vec![mean.is_truthy()?; columns.len()],
@@ -94,7 +97,11 @@ impl<'a> Bags<'a> {
     fn real_ids(&self, bag: usize) -> usize {
         let distinct = self.pack.distinct();
         let rows = &distinct.indices[self.ids_of(bag)];
-        if self.pack.has_padding() { rows.iter().filter(|&&it| it as usize != distinct.rows).count() } else { rows.len() }
+        if self.pack.has_padding() {
+            rows.iter().filter(|&&it| it as usize != distinct.rows).count()
+        } else {
+            rows.len()
+        }
     }
 
     /// Cuts so many outputs into the pieces that threads take.
@@ -147,15 +154,18 @@ pub(crate) fn pool(py: Python<'_>, given: Vec<ToPool<'_>>, threads: usize) -> Py
         let (pack, rows) = (packed.get().deduplicated(py)?, Array::<f32>::contiguous(rows)?);
         let out = Array::matrix(out).filter(|it| it.stride >= it.shape[1] || it.shape[0] <= 1);
         match (&rows.shape[..], out) {
-            (&[count, dim], Some(out)) if count == pack.distinct().rows => {
-                Ok((Bags::new((pack, dim), [lengths, weights, columns], mean, out.check_writable(py)?)?, rows))
-            }
+            (&[count, dim], Some(out)) if count == pack.distinct().rows => Ok((
+                Bags::new((pack, dim), [lengths, weights, columns], mean, out.check_writable(py)?)?,
+                rows,
+            )),
             _ => Err(PyValueError::new_err("the rows and the output must be matrices that fit their pack")),
         }
     });
     let work = work.collect::<PyResult<Vec<_>>>()?;
     py.detach(|| {
-        let mut pieces = Vec::from_iter(work.iter().flat_map(|it| it.0.pieces(it.0.offsets.len()).map(move |bags| (it, bags))));
+        let mut pieces = Vec::from_iter(
+            work.iter().flat_map(|it| it.0.pieces(it.0.offsets.len()).map(move |bags| (it, bags))),
+        );
         let ids = work.iter().map(|it| it.0.floats()).sum::<usize>() / FLOATS_LIKE_AN_ID;
         spread::for_each(&mut pieces, ids, threads, |((all, rows), bags)| all.pool(rows.get(), bags.clone()));
     });
@@ -168,14 +178,21 @@ pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: us
     let open = given.iter().map(|it| it.0.get().open_tables(py)).collect::<PyResult<Vec<_>>>()?;
     let work = given.iter().zip(&open).map(|((packed, lengths, weights, mean, columns, gradient), open)| {
         let gradient = Array::matrix(gradient).map_or_else(|| Array::contiguous(gradient), Ok)?;
-        Bags::new((packed.get().deduplicated(py)?, open.get().dim), [lengths, weights, columns], mean, gradient)
+        Bags::new(
+            (packed.get().deduplicated(py)?, open.get().dim),
+            [lengths, weights, columns],
+            mean,
+            gradient,
+        )
     });
     let work = work.collect::<PyResult<Vec<_>>>()?;
-    let (sizes, mut largest) = (Vec::from_iter(work.iter().map(|it| it.pack.distinct().rows * it.dim)), vec![0; work.len()]);
+    let (sizes, mut largest) =
+        (Vec::from_iter(work.iter().map(|it| it.pack.distinct().rows * it.dim)), vec![0; work.len()]);
     let table = open.first().map(|it| it.get().first()).transpose()?;
     let buffer = detached(py, || {
         let mut buffer = table.map_or(Ok(Vec::new().into()), |it| it.buffer(sizes.iter().sum()))?;
-        let (terms, mut rest, mut pieces) = (Vec::from_iter(work.iter().map(Bags::terms)), &mut buffer[..], Vec::new());
+        let (terms, mut rest, mut pieces) =
+            (Vec::from_iter(work.iter().map(Bags::terms)), &mut buffer[..], Vec::new());
         for (number, bags) in work.iter().enumerate() {
             for rows in bags.pieces(bags.pack.distinct().rows) {
                 let sums = rest.split_off_mut(..rows.len() * bags.dim).expect("the buffer has all rows");
@@ -186,7 +203,10 @@ pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: us
         spread::for_each(&mut pieces, ids, threads, |(number, rows, sums, largest)| {
             let (Bags { pack, dim, matrix, .. }, (offsets, shares)) = (&work[*number], &terms[*number]);
             let starts = pack.by_row().starts[rows.start..=rows.end].windows(2);
-            let runs = sums.chunks_exact_mut(*dim).zip(starts).map(|(sum, it)| (sum, it[0] as usize..it[1] as usize, None));
+            let runs = sums
+                .chunks_exact_mut(*dim)
+                .zip(starts)
+                .map(|(sum, it)| (sum, it[0] as usize..it[1] as usize, None));
             let start = |term: usize| offsets.get(term).copied().unwrap_or(0);
             *largest = match shares {
                 Some(shares) => add_up::<true>(matrix.get(), *dim, runs, start, |term| shares[term]),
@@ -272,7 +292,13 @@ impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, 
 
     #[inline(always)]
     #[allow(clippy::needless_range_loop, reason = "these loops become single instructions")]
-    fn columns<const N: usize>(&mut self, out: &mut [f32], first: usize, terms: Range<usize>, divisor: Option<f32>) {
+    fn columns<const N: usize>(
+        &mut self,
+        out: &mut [f32],
+        first: usize,
+        terms: Range<usize>,
+        divisor: Option<f32>,
+    ) {
         let mut sum = [0.0; N];
         for term in terms {
             if N >= 8 {

@@ -50,6 +50,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
+        arrays::{Slot, slot_of},
+        bags::{pool, sum_rows},
         batch::{Batch, deduplicate, start_numpy},
         checkpoints::{
             Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
@@ -59,14 +61,12 @@ mod _native {
         config::{check_lr, default_table, defaults},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
         job::Job,
+        named::{fetch, prefetch},
+        packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
         pooling::{gather, sum_by_row},
         run_command,
         serving::Reader,
         table::{Table, counters, flush, harmed},
-        arrays::{Slot, slot_of},
-        bags::{pool, sum_rows},
-        named::{fetch, prefetch},
-        packed::{OpenTables, Packed, announce, fetch_packed, merge, pack, packed_updates},
         updates::{Updates, check_step, count_updates, update},
     };
 }

@@ -64,7 +64,11 @@ impl Named {
     }
 
     fn expand<T: Copy>(&self, per_row: &[T], width: usize, out: &mut [T]) {
-        if self.has_duplicates() { self.batch.expand(per_row, width, out) } else { out.copy_from_slice(per_row) }
+        if self.has_duplicates() {
+            self.batch.expand(per_row, width, out)
+        } else {
+            out.copy_from_slice(per_row)
+        }
     }
 }
 
@@ -72,7 +76,9 @@ impl Ids {
     fn new(ids: &Bound<'_, PyAny>) -> PyResult<Self> {
         static BATCH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let py = ids.py();
-        if let Some(array) = Array::exactly(ids).map(Self::Signed).or_else(|| Array::exactly(ids).map(Self::Unsigned)) {
+        if let Some(array) =
+            Array::exactly(ids).map(Self::Signed).or_else(|| Array::exactly(ids).map(Self::Unsigned))
+        {
             Ok(array)
         } else if ids.is_instance(BATCH.import(py, "embank._batch", "Batch")?)? {
             Ok(Self::Distinct(ids.getattr(intern!(py, "_native"))?.cast::<Batch>()?.get().0.clone()))
@@ -141,7 +147,8 @@ pub(crate) fn fetch(
         all_values.push(match out.as_ref().and_then(|out| out[i].as_ref()) {
             Some(out) => {
                 let checked = helper(py, "checked_out")?.call1((out, PyTuple::new(py, &shape)?))?;
-                Array::<f32>::exactly(&checked).ok_or_else(|| PyTypeError::new_err("out must be a plain array"))?
+                Array::<f32>::exactly(&checked)
+                    .ok_or_else(|| PyTypeError::new_err("out must be a plain array"))?
             }
             None => Array::uninitialised(py, &shape),
         });
@@ -151,7 +158,8 @@ pub(crate) fn fetch(
     }
     let pairs = pairs(&named)?;
     detached(py, || {
-        let found = embank_client::fetch_many(if is_read { Fetch::Read } else { Fetch::Lookup }, &pairs, versions)?;
+        let found =
+            embank_client::fetch_many(if is_read { Fetch::Read } else { Fetch::Lookup }, &pairs, versions)?;
         for (i, (named, Rows { values, versions })) in named.iter().zip(&found).enumerate() {
             named.expand(values.get(), named.dim(), all_values[i].get_mut());
             if let Some(out) = all_versions.get_mut(i) {
@@ -160,7 +168,10 @@ pub(crate) fn fetch(
         }
         Ok(())
     })?;
-    Ok((all_values.into_iter().map(Array::into_object).collect(), all_versions.into_iter().map(Array::into_object).collect()))
+    Ok((
+        all_values.into_iter().map(Array::into_object).collect(),
+        all_versions.into_iter().map(Array::into_object).collect(),
+    ))
 }
 
 fn pairs(named: &[Named]) -> PyResult<Vec<(&embank_client::Table, &Arc<embank_rows::Batch>)>> {

@@ -3,6 +3,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use embank_client::Error;
 use embank_rows::{Batch, RowId};
 
 pub(crate) struct Pack {
@@ -40,7 +41,33 @@ impl Pack {
     /// One that has these rows, and no ids to pool.
     pub fn of(batches: Vec<Arc<Batch>>) -> Self {
         let (rows, ends) = (batches.iter().map(|it| it.distinct().len()).sum(), vec![0; batches.len()]);
-        Self { distinct: Distinct { batches, rows, indices: Vec::new() }.into(), ..Self::new(Vec::new(), ends, None) }
+        Self {
+            distinct: Distinct { batches, rows, indices: Vec::new() }.into(),
+            ..Self::new(Vec::new(), ends, None)
+        }
+    }
+
+    /// One with the rows of all these, and the places of each one's rows in it.
+    pub fn merge(packs: &[&Self]) -> Result<(Self, Vec<Vec<u32>>), Error> {
+        let tables = packs
+            .first()
+            .map(|it| it.ends.len())
+            .filter(|&tables| packs.iter().all(|it| it.ends.len() == tables));
+        let tables =
+            tables.ok_or_else(|| Error::Invalid("only packs of the same tables can be merged".into()))?;
+        let (mut merged, mut places, mut rows) = (Vec::new(), vec![Vec::new(); packs.len()], 0);
+        for table in 0..tables {
+            let batches = || packs.iter().map(|it| &*it.distinct().batches[table]);
+            let joint = union(batches())?;
+            let mut found = joint.inverse().iter().map(|row| rows + row);
+            places
+                .iter_mut()
+                .zip(batches())
+                .for_each(|(own, it)| own.extend(found.by_ref().take(it.distinct().len())));
+            rows += joint.distinct().len() as u32;
+            merged.push(joint);
+        }
+        Ok((Self::of(merged), places))
     }
 
     pub fn has_padding(&self) -> bool {
@@ -53,13 +80,16 @@ impl Pack {
 
     pub fn distinct(&self) -> &Distinct {
         self.distinct.get_or_init(|| {
-            let (mut batches, mut indices) = (Vec::with_capacity(self.ends.len()), Vec::with_capacity(self.ids.len()));
+            let (mut batches, mut indices) =
+                (Vec::with_capacity(self.ends.len()), Vec::with_capacity(self.ids.len()));
             let (mut start, mut rows) = (0, 0);
             for &end in &self.ends {
                 let ids = &self.ids[std::mem::replace(&mut start, end)..end];
                 let batch = match self.padding {
                     None => Batch::new(ids),
-                    Some(padding) => Batch::new(&Vec::from_iter(ids.iter().copied().filter(|&id| id != padding))),
+                    Some(padding) => {
+                        Batch::new(&Vec::from_iter(ids.iter().copied().filter(|&id| id != padding)))
+                    }
                 };
                 let mut real = batch.inverse().iter().map(|row| rows + row);
                 match self.padding {
@@ -97,4 +127,15 @@ impl Pack {
             ByRow { starts, positions }
         })
     }
+}
+
+/// The rows of all these batches. The counts are kept, because a row's lease depends on its samples.
+pub(crate) fn union<'a>(batches: impl Iterator<Item = &'a Batch>) -> Result<Arc<Batch>, Error> {
+    let (mut ids, mut counts) = (Vec::new(), Vec::new());
+    for batch in batches {
+        ids.extend_from_slice(batch.distinct());
+        counts.extend_from_slice(batch.counts());
+    }
+    let too_many = || Error::Invalid(format!("one step takes at most {} ids of a table", Batch::MAX_IDS));
+    Batch::counted(&ids, &counts).map(Arc::new).ok_or_else(too_many)
 }

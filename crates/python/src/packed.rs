@@ -17,7 +17,7 @@ use crate::pack::Pack;
 use crate::spread;
 use crate::table::Table;
 use crate::unforked::Unforked;
-use crate::updates::{Entry, Floats, Updates, union};
+use crate::updates::{Entry, Floats, Updates};
 
 type Any<'py> = Bound<'py, PyAny>;
 type Integers<'py> = Bound<'py, PyArray1<i64>>;
@@ -35,7 +35,10 @@ impl OpenTables {
     #[new]
     fn new(tables: Vec<Py<Table>>) -> PyResult<Self> {
         let shared = tables.iter().map(|table| table.get().0.shared().cloned()).collect::<PyResult<_>>()?;
-        let dim = tables.first().map(|it| it.get().1.dim).filter(|&dim| tables.iter().all(|it| it.get().1.dim == dim));
+        let dim = tables
+            .first()
+            .map(|it| it.get().1.dim)
+            .filter(|&dim| tables.iter().all(|it| it.get().1.dim == dim));
         let dim = dim.ok_or_else(|| PyValueError::new_err("a pack needs tables of one width"))?;
         Ok(Self { tables, shared: Unforked::new(shared), dim })
     }
@@ -66,7 +69,8 @@ impl Packed {
     /// One that has the rows of an `embank.Batch` for each table, and no ids to pool.
     #[staticmethod]
     fn of(tables: &Any<'_>, batches: Vec<Any<'_>>) -> PyResult<Self> {
-        let native = |it: &Any<'_>| Ok(it.getattr(intern!(it.py(), "_native"))?.cast::<Batch>()?.get().0.clone());
+        let native =
+            |it: &Any<'_>| Ok(it.getattr(intern!(it.py(), "_native"))?.cast::<Batch>()?.get().0.clone());
         Self::new(tables, Pack::of(batches.iter().map(native).collect::<PyResult<_>>()?))
     }
 
@@ -114,13 +118,6 @@ impl Packed {
         let batches = self.deduplicated(py)?.distinct().batches.iter();
         batches.map(|it| of.call1((Batch(it.clone()), (it.inverse().len(),)))).collect()
     }
-
-    /// Where each row's positions start, with the end of the last, and the ids' positions in order of their rows.
-    fn by_row<'py>(&self, py: Python<'py>) -> PyResult<(Integers<'py>, Integers<'py>)> {
-        let pack = self.pack.get()?;
-        let by_row = py.detach(|| pack.by_row());
-        Ok((integers(py, &by_row.starts), integers(py, &by_row.positions)))
-    }
 }
 
 impl Packed {
@@ -163,28 +160,73 @@ pub(crate) fn pack(wanted: Vec<(Any<'_>, Any<'_>, Option<Any<'_>>, Option<i128>)
 #[pyfunction]
 pub(crate) fn merge<'py>(py: Python<'py>, all: Vec<Py<Packed>>) -> PyResult<(Packed, Vec<Integers<'py>>)> {
     let packs = all.iter().map(|it| it.get().pack.get()).collect::<PyResult<Vec<_>>>()?;
-    let tables = packs.first().map(|it| it.ends.len()).filter(|&tables| packs.iter().all(|it| it.ends.len() == tables));
-    let tables = tables.ok_or_else(|| PyValueError::new_err("only packs of the same tables can be merged"))?;
-    let (mut places, mut rows) = (vec![Vec::new(); packs.len()], 0);
-    let batches = detached(py, || {
-        let of_table = |table: usize| {
-            let batches = || packs.iter().map(|it| &*it.distinct().batches[table]);
-            let joint = union(batches())?;
-            let mut found = joint.inverse().iter().map(|&row| rows + i64::from(row));
-            places.iter_mut().zip(batches()).for_each(|(own, it)| own.extend(found.by_ref().take(it.distinct().len())));
-            rows += joint.distinct().len() as i64;
-            Ok(joint)
-        };
-        (0..tables).map(of_table).collect::<Result<_, Error>>()
+    let (merged, places) = detached(py, || Pack::merge(&packs))?;
+    Ok((
+        Packed::new(all[0].get().tables.bind(py), merged)?,
+        places.iter().map(|it| integers(py, it)).collect(),
+    ))
+}
+
+type Added<'py> = (Vec<(Packed, Bound<'py, PyArrayDyn<f32>>)>, Bound<'py, PyArray1<f32>>);
+
+/// For each list of packs of the same tables with their gradients, the [`merge`] and the sum, in a buffer that the cache
+/// can read. Also the largest magnitude in each sum, or NaN.
+#[pyfunction]
+pub(crate) fn add_up<'py>(
+    py: Python<'py>,
+    given: Vec<Vec<(Py<Packed>, Any<'py>)>>,
+    threads: usize,
+) -> PyResult<Added<'py>> {
+    let mut work = Vec::new();
+    for terms in &given {
+        let open = terms
+            .first()
+            .ok_or_else(|| PyValueError::new_err("a sum needs a term"))?
+            .0
+            .get()
+            .open_tables(py)?;
+        let packs = terms.iter().map(|it| it.0.get().deduplicated(py)).collect::<PyResult<Vec<_>>>()?;
+        let arrays = terms.iter().map(|it| Array::<f32>::contiguous(&it.1)).collect::<PyResult<Vec<_>>>()?;
+        if packs
+            .iter()
+            .zip(&arrays)
+            .any(|(pack, array)| array.span() != pack.distinct().rows * open.get().dim)
+        {
+            return Err(PyValueError::new_err("the gradients do not fit their pack"));
+        }
+        work.push((open.get().shared.get()?[0].clone(), packs, arrays, None));
+    }
+    let rows = work.iter().flat_map(|it| &it.1).map(|it| it.distinct().rows).sum();
+    let sums = detached(py, || {
+        spread::for_each(&mut work, rows, threads, |(table, packs, arrays, sum)| {
+            *sum = Some(Pack::merge(packs).and_then(|(merged, places)| {
+                let dim = table.description().spec.dim;
+                let mut sum = table.buffer(merged.distinct().rows * dim)?;
+                sum.fill(-0.0);
+                for (array, places) in arrays.iter().zip(places) {
+                    for (term, row) in array.get().chunks_exact(dim).zip(places) {
+                        embank_rows::accumulate(&mut sum[row as usize * dim..][..dim], term, 1.0);
+                    }
+                }
+                Ok((merged, dim, largest_magnitude(&sum), sum))
+            }));
+        });
+        work.into_iter().flat_map(|it| it.3).collect::<Result<Vec<_>, _>>()
     })?;
-    let merged = Packed::new(all[0].get().tables.bind(py), Pack::of(batches))?;
-    Ok((merged, places.into_iter().map(|it| PyArray1::from_vec(py, it)).collect()))
+    let largest = PyArray1::from_iter(py, sums.iter().map(|it| it.2));
+    let added = sums.into_iter().zip(&given).map(|((merged, dim, _, sum), terms)| {
+        let sum = show(py, sum.into(), &[merged.distinct().rows, dim])?;
+        Ok((Packed::new(terms[0].0.get().tables.bind(py), merged)?, sum))
+    });
+    Ok((added.collect::<PyResult<_>>()?, largest))
 }
 
 /// Has the client's own thread remove the duplicates, announce the batches and prepare their backward pass.
 #[pyfunction]
 pub(crate) fn announce(py: Python<'_>, all: Vec<Py<Packed>>, steps_ahead: u32) -> PyResult<()> {
-    let share = |it: &Py<Packed>| Ok((it.get().open_tables(py)?.get().shared.shared()?.clone(), it.get().pack.shared()?.clone()));
+    let share = |it: &Py<Packed>| {
+        Ok((it.get().open_tables(py)?.get().shared.shared()?.clone(), it.get().pack.shared()?.clone()))
+    };
     let shared = all.iter().map(share).collect::<PyResult<Vec<_>>>()?;
     let Some(first) = shared.first().map(|it| it.0[0].clone()) else { return Ok(()) };
     let packs = Vec::from_iter(shared.iter().map(|it| it.1.clone()));
@@ -205,18 +247,29 @@ pub(crate) fn fetch_packed<'py>(
     threads: usize,
 ) -> PyResult<Vec<Bound<'py, PyArrayDyn<f32>>>> {
     let open = all.iter().map(|it| it.get().open_tables(py)).collect::<PyResult<Vec<_>>>()?;
-    let work = all.iter().zip(&open).map(|(it, open)| Ok((it.get().pack.get()?, open.get().shared.get()?, open.get().dim)));
+    let work = all
+        .iter()
+        .zip(&open)
+        .map(|(it, open)| Ok((it.get().pack.get()?, open.get().shared.get()?, open.get().dim)));
     let mut work = work.collect::<PyResult<Vec<_>>>()?;
     let found = detached(py, || {
         let ids = work.iter().filter(|it| !it.0.is_deduplicated()).map(|it| it.0.ids.len()).sum();
         spread::for_each(&mut work, ids, threads, |it| _ = it.0.distinct());
-        let pairs = work.iter().flat_map(|(pack, tables, _)| tables.iter().map(Arc::as_ref).zip(&pack.distinct().batches));
+        let pairs = work
+            .iter()
+            .flat_map(|(pack, tables, _)| tables.iter().map(Arc::as_ref).zip(&pack.distinct().batches));
         let fetch = if is_read { Fetch::Read } else { Fetch::Lookup };
-        let mut rows = embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?.into_iter().map(|it| it.values);
-        let mut join = |tables: &[Arc<embank_client::Table>]| joined(&tables[0], rows.by_ref().take(tables.len()));
+        let mut rows =
+            embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?.into_iter().map(|it| it.values);
+        let mut join =
+            |tables: &[Arc<embank_client::Table>]| joined(&tables[0], rows.by_ref().take(tables.len()));
         work.iter().map(|it| join(it.1)).collect::<Result<Vec<_>, _>>()
     })?;
-    found.into_iter().zip(work).map(|(values, (pack, _, dim))| show(py, values, &[pack.distinct().rows, dim])).collect()
+    found
+        .into_iter()
+        .zip(work)
+        .map(|(values, (pack, _, dim))| show(py, values, &[pack.distinct().rows, dim]))
+        .collect()
 }
 
 /// Updates from packs, their rows' gradients, and a rate for all their tables or for each. A table without rows has
@@ -231,10 +284,14 @@ pub(crate) fn packed_updates(
     let mut entries = Vec::new();
     for (packed, values, rates) in &given {
         let (open, distinct) = (packed.get().open_tables(py)?, packed.get().deduplicated(py)?.distinct());
-        let (OpenTables { tables, dim, .. }, array) = (open.get(), Arc::new(Array::<f32>::contiguous(values)?));
+        let (OpenTables { tables, dim, .. }, array) =
+            (open.get(), Arc::new(Array::<f32>::contiguous(values)?));
         let rates = match Array::<f32>::exactly(rates) {
             Some(rates) => rates.get().to_vec(),
-            None => rates.extract().map(|rate| vec![rate; tables.len()]).or_else(|_| rates.extract::<Vec<f32>>())?,
+            None => rates
+                .extract()
+                .map(|rate| vec![rate; tables.len()])
+                .or_else(|_| rates.extract::<Vec<f32>>())?,
         };
         if array.span() != distinct.rows * dim || rates.len() != tables.len() {
             return Err(PyValueError::new_err("the gradients or the rates do not fit their pack"));
@@ -251,7 +308,9 @@ pub(crate) fn packed_updates(
             end += batch.distinct().len() * dim;
             let floats = match &in_place {
                 _ if start == end => continue,
-                Some(Values(buffer, all)) => Floats::InPlace(Values(buffer.clone(), all.start + start..all.start + end)),
+                Some(Values(buffer, all)) => {
+                    Floats::InPlace(Values(buffer.clone(), all.start + start..all.start + end))
+                }
                 None => Floats::Given(array.clone(), start..end),
             };
             let named = Named { table: table.clone_ref(py), batch: batch.clone(), shape: None };

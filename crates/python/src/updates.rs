@@ -13,6 +13,7 @@ use pyo3::types::PyTuple;
 use crate::arrays::Array;
 use crate::errors::detached;
 use crate::named::{Named, helper, unpack};
+use crate::pack::union;
 use crate::table::Table;
 use crate::unforked::Unforked;
 
@@ -48,21 +49,26 @@ impl Updates {
     #[new]
     fn new(py: Python<'_>, updates: &Bound<'_, PyAny>, rates: Option<&Bound<'_, PyAny>>) -> PyResult<Self> {
         let rows = unpack::<3>(updates)?;
-        let rates = rates.map(|rates| rates.try_iter()?.map(|it| it?.extract()).collect::<PyResult<Vec<Option<f32>>>>());
+        let rates = rates
+            .map(|rates| rates.try_iter()?.map(|it| it?.extract()).collect::<PyResult<Vec<Option<f32>>>>());
         let rates = rates.unwrap_or_else(|| Ok(vec![None; rows.len()]))?;
         if rates.len() != rows.len() {
             return Err(PyValueError::new_err("lr must have a rate, or None, for each update"));
         }
-        let entries = Named::all(py, &rows)?.into_iter().zip(rows.iter().zip(rates)).map(|(named, ([table, _, given], lr))| {
-            let shape = named.shape_of_floats();
-            let array = match Array::exactly(given).filter(|it| it.shape == shape) {
-                Some(array) => array,
-                None => Array::contiguous(&helper(py, "as_gradients")?.call1((given, PyTuple::new(py, shape)?))?)?,
-            };
-            let lr = if lr.is_some() { lr } else { table.getattr(intern!(py, "_lr"))?.extract()? };
-            let (all, lr) = (0..array.span(), lr.unwrap_or(named.table.get().1.lr));
-            Ok(Entry { named, floats: Floats::Given(array.into(), all), lr, scale: 1.0 })
-        });
+        let entries = Named::all(py, &rows)?.into_iter().zip(rows.iter().zip(rates)).map(
+            |(named, ([table, _, given], lr))| {
+                let shape = named.shape_of_floats();
+                let array = match Array::exactly(given).filter(|it| it.shape == shape) {
+                    Some(array) => array,
+                    None => Array::contiguous(
+                        &helper(py, "as_gradients")?.call1((given, PyTuple::new(py, shape)?))?,
+                    )?,
+                };
+                let lr = if lr.is_some() { lr } else { table.getattr(intern!(py, "_lr"))?.extract()? };
+                let (all, lr) = (0..array.span(), lr.unwrap_or(named.table.get().1.lr));
+                Ok(Entry { named, floats: Floats::Given(array.into(), all), lr, scale: 1.0 })
+            },
+        );
         Ok(Self(Unforked::new(entries.collect::<PyResult<_>>()?)))
     }
 
@@ -81,7 +87,11 @@ impl Updates {
             entries.iter().map(copy).collect::<Result<Vec<_>, _>>()
         })?;
         let kept = entries.iter().zip(copies).map(|(Entry { named, lr, scale, .. }, copy)| {
-            let named = Named { table: named.table.clone_ref(py), batch: named.batch.clone(), shape: named.shape.clone() };
+            let named = Named {
+                table: named.table.clone_ref(py),
+                batch: named.batch.clone(),
+                shape: named.shape.clone(),
+            };
             Entry { named, floats: Floats::Copied(copy), lr: *lr, scale: *scale }
         });
         Ok(Self(Unforked::new(kept.collect())))
@@ -99,8 +109,12 @@ impl Updates {
         }
         let found = crate::table::harmed(py, due.iter().map(|it| it.clone_ref(py)).collect())?;
         let harmed = due.into_iter().zip(found).filter_map(|(table, is_harmed)| is_harmed.then_some(table));
-        let name = |table: &Py<Table>| Ok((table.get().0.get()?.description().name.clone(), table.clone_ref(py)));
-        Ok((first.into_iter().map(name).collect::<PyResult<_>>()?, harmed.map(name).collect::<PyResult<_>>()?))
+        let name =
+            |table: &Py<Table>| Ok((table.get().0.get()?.description().name.clone(), table.clone_ref(py)));
+        Ok((
+            first.into_iter().map(name).collect::<PyResult<_>>()?,
+            harmed.map(name).collect::<PyResult<_>>()?,
+        ))
     }
 }
 
@@ -152,7 +166,8 @@ pub(crate) fn hand_over(
     groups: &[Vec<&Entry>],
     accept: impl FnOnce(&[Update<'_>]) -> Result<(), Error> + Send,
 ) -> PyResult<()> {
-    let tables = groups.iter().map(|group| group[0].named.table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+    let tables =
+        groups.iter().map(|group| group[0].named.table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
     detached(py, || {
         // A cache takes one scale for all of a trainer's step.
         let scale = groups.first().map_or(1.0, |group| group[0].scale);
@@ -171,26 +186,17 @@ pub(crate) fn hand_over(
             add_up(group, batch, &mut buffer[range.clone()])?;
         }
         let (buffer, scale) = (Arc::new(buffer), if keeps_scale { scale } else { 1.0 });
-        let updates = groups.iter().zip(tables).zip(batches.into_iter().zip(ranges)).map(|((group, table), (batch, range))| {
-            let gradients = match &group[0].floats {
-                Floats::InPlace(values) if stays(group) => values.clone(),
-                _ => Values(buffer.clone(), range),
-            };
-            Update { table, batch, gradients, lr: Some(group[0].lr), scale }
-        });
+        let updates = groups.iter().zip(tables).zip(batches.into_iter().zip(ranges)).map(
+            |((group, table), (batch, range))| {
+                let gradients = match &group[0].floats {
+                    Floats::InPlace(values) if stays(group) => values.clone(),
+                    _ => Values(buffer.clone(), range),
+                };
+                Update { table, batch, gradients, lr: Some(group[0].lr), scale }
+            },
+        );
         accept(&Vec::from_iter(updates))
     })
-}
-
-/// The rows of all these batches. The counts are kept, because a row's lease depends on its samples.
-pub(crate) fn union<'a>(batches: impl Iterator<Item = &'a Batch>) -> Result<Arc<Batch>, Error> {
-    let (mut ids, mut counts) = (Vec::new(), Vec::new());
-    for batch in batches {
-        ids.extend_from_slice(batch.distinct());
-        counts.extend_from_slice(batch.counts());
-    }
-    let too_many = || Error::Invalid(format!("one step takes at most {} ids of a table", Batch::MAX_IDS));
-    Batch::counted(&ids, &counts).map(Arc::new).ok_or_else(too_many)
 }
 
 fn joint_batch(group: &[&Entry]) -> Result<Arc<Batch>, Error> {

@@ -26,7 +26,11 @@ pub(super) struct Connection {
 
 impl Connection {
     /// Says hello, and returns the connection with the agent's process id and the file of their memory.
-    pub fn open(channel: Channel, hello: &Hello, wait: &mut Wait<'_>) -> io::Result<Result<(Self, u32, OwnedFd)>> {
+    pub fn open(
+        channel: Channel,
+        hello: &Hello,
+        wait: &mut Wait<'_>,
+    ) -> io::Result<Result<(Self, u32, OwnedFd)>> {
         channel.send(&BUILD, pidfd_open(getpid(), PidfdFlags::empty()).ok().as_ref())?;
         // The agent would take a cancellation for the hello.
         if !await_answer(&channel, wait, false)? {
@@ -130,8 +134,7 @@ mod tests {
         let (channel, agent) = (Channel::new(own).unwrap(), Channel::new(theirs).unwrap());
         let offer = Offer::new().unwrap();
         let offered = Offer::received(offer.file().try_clone().unwrap()).unwrap();
-        let mut connection =
-            Connection { channel, offer, is_overdue: false };
+        let mut connection = Connection { channel, offer, is_overdue: false };
         let (parts, ids, transfer) = Default::default();
         let step = Request::Call { operation: Operation::Step, parts, ids, transfer, timeout: Duration::MAX };
         let has_accepted = std::sync::OnceLock::new();

@@ -80,7 +80,8 @@ impl Loans {
     /// Returns `None` if the other side has lent what it does not have.
     pub(super) fn receive(&self, Transfer { lent, returned }: &Transfer) -> Option<Borrowed> {
         returned.iter().for_each(|loan| drop(self.open.lock().1.remove(loan)));
-        let borrow = |(loan, place): &(u64, Range<usize>)| self.theirs.borrow(*loan, place.clone()).map(Arc::new);
+        let borrow =
+            |(loan, place): &(u64, Range<usize>)| self.theirs.borrow(*loan, place.clone()).map(Arc::new);
         lent.iter().map(borrow).collect::<Option<_>>().map(Borrowed)
     }
 }

@@ -17,7 +17,12 @@ use crate::session::{Answer, Floats, Operand, Operation, Rows};
 const MOST_BORROWED_BYTES: usize = 1 << 30;
 
 /// It lends buffers, and so must be sent.
-pub(super) fn request(operation: &Operation, operands: &[Operand], timeout: Duration, loans: &Loans) -> Result<Request> {
+pub(super) fn request(
+    operation: &Operation,
+    operands: &[Operand],
+    timeout: Duration,
+    loans: &Loans,
+) -> Result<Request> {
     let mut offered = Offered::default();
     let ids = offer_ids(operands, loans, &mut offered).ok_or_else(no_room)?;
     let parts = operands.iter().map(|Operand { table, batch, floats }| {
@@ -35,7 +40,12 @@ pub(super) fn request(operation: &Operation, operands: &[Operand], timeout: Dura
 }
 
 /// Gives the operands, whose rows have so many floats, what was found for them.
-pub(super) fn answer(reply: Reply, operands: &mut [Operand], dims: &[usize], loans: &Loans) -> io::Result<Result<Answer>> {
+pub(super) fn answer(
+    reply: Reply,
+    operands: &mut [Operand],
+    dims: &[usize],
+    loans: &Loans,
+) -> io::Result<Result<Answer>> {
     let must_copy = loans.theirs.borrowed_bytes() > MOST_BORROWED_BYTES;
     let borrowed = loans.receive(&reply.transfer).ok_or(ErrorKind::InvalidData)?;
     if !reply.rows.is_empty() {
@@ -52,14 +62,21 @@ fn offer_ids(operands: &[Operand], loans: &Loans, offered: &mut Offered) -> Opti
     let mut buffer = loans.own.take_mapped(rows * FLOATS_FOR_AN_ID)?;
     let (mut ids, mut counts) = buffer.as_mut_bytes().split_at_mut(rows * size_of::<RowId>());
     for Operand { batch, .. } in operands {
-        for (to, from) in [(&mut ids, batch.distinct().as_bytes()), (&mut counts, batch.counts().as_bytes())] {
+        for (to, from) in [(&mut ids, batch.distinct().as_bytes()), (&mut counts, batch.counts().as_bytes())]
+        {
             to.split_off_mut(..from.len())?.copy_from_slice(from);
         }
     }
     loans.offer(&buffer.into(), offered)
 }
 
-fn take_rows(reply: &Reply, borrowed: &Borrowed, operands: &mut [Operand], dims: &[usize], must_copy: bool) -> Option<()> {
+fn take_rows(
+    reply: &Reply,
+    borrowed: &Borrowed,
+    operands: &mut [Operand],
+    dims: &[usize],
+    must_copy: bool,
+) -> Option<()> {
     let versions_of = |it: &Operand| match it.floats {
         Floats::Wanted { versions: true } => it.batch.distinct().len(),
         _ => 0,
@@ -72,7 +89,8 @@ fn take_rows(reply: &Reply, borrowed: &Borrowed, operands: &mut [Operand], dims:
         if must_copy {
             values = Buffer::from(values.get().to_vec()).into();
         }
-        operand.floats = Floats::Found(Rows { values, versions: take_array(&mut versions, versions_of(operand))? });
+        operand.floats =
+            Floats::Found(Rows { values, versions: take_array(&mut versions, versions_of(operand))? });
     }
     Some(())
 }

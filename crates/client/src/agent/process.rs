@@ -26,10 +26,10 @@ use super::channel::Channel;
 use super::discovery::{listen, name_of};
 use super::loans::Loans;
 use super::memory::Memory;
+use super::note;
 use super::offer::Offer;
 use super::protocol::{BUILD, Declaration, Hello, Reply, Request};
 use super::service::Service;
-use super::note;
 use crate::control::ControlClient;
 use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
@@ -162,7 +162,8 @@ impl Agent {
             OFFER.with(|cell| drop(cell.set(offer)));
         }
         let joined = self.join(&hello);
-        channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1.file))?;
+        channel
+            .send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1.file))?;
         let Ok((service, _, is_confirmed, steps)) = joined.as_deref() else { return Ok(()) };
         loop {
             let (request, _) = channel.receive()?;
@@ -236,8 +237,10 @@ impl Agent {
                 let memory = Memory::create().map_err(failed)?;
                 let loans = Loans::new(memory.agents.clone(), memory.trainers.clone());
                 let is_confirmed = Arc::<AtomicBool>::default();
-                let trainer = Trainer::new(host, *rank, memory.agents.clone(), take_offer, is_confirmed.clone());
-                let service = Arc::new((Service::new(trainer, loans), memory, is_confirmed.clone(), 0.into()));
+                let trainer =
+                    Trainer::new(host, *rank, memory.agents.clone(), take_offer, is_confirmed.clone());
+                let service =
+                    Arc::new((Service::new(trainer, loans), memory, is_confirmed.clone(), 0.into()));
                 trainers.insert(*rank, (*secret, Arc::downgrade(&service), is_confirmed));
                 Ok(service)
             }
@@ -296,8 +299,8 @@ fn reach_cluster(hello: &Hello) -> Result<(ControlClient, Routes)> {
 fn describe_difference(rank: Rank, own: &Declaration, first: &Declaration) -> String {
     let describe = |Declaration { job, cache, tables }: &Declaration| match () {
         () if own.job != first.job => format!(
-            "hosts={}, trainers={}, synchronous={}, first_step={}",
-            job.hosts, job.trainers, job.is_synchronous, job.first_step
+            "hosts={}, trainers={}, synchronous={}, first_step={}, term={:?}, host_timeout={:?}",
+            job.hosts, job.trainers, job.is_synchronous, job.first_step, job.term, job.host_timeout
         ),
         () if own.cache != first.cache => format!(
             "a cache of {} bytes with wire {}, max_read_delay {:?} and flush_interval {:?}",

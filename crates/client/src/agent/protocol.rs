@@ -29,6 +29,8 @@ pub(super) const FLOATS_FOR_AN_ID: usize = (size_of::<RowId>() + size_of::<u32>(
 pub(super) struct Identity {
     pub cluster: ClusterId,
     pub job: String,
+    /// The host's place when it joined. Another may have that number in a later term.
+    pub term: u64,
     pub host: u32,
 }
 
@@ -69,7 +71,11 @@ pub struct Part {
 #[allow(missing_docs, reason = "they are described in `embank_cache::Gradients`")]
 pub enum Payload {
     None,
-    Gradients { at: Place, lr: f32, scale: f32 },
+    Gradients {
+        at: Place,
+        lr: f32,
+        scale: f32,
+    },
     /// The wish for its rows' versions.
     Versions,
 }

@@ -79,7 +79,12 @@ pub(crate) fn join(
 ) -> Result<Arc<dyn Session>> {
     let options = caches.control.options();
     let hello = Hello {
-        identity: Identity { cluster: caches.routes().cluster, job: job.name.clone(), host: job.host },
+        identity: Identity {
+            cluster: caches.routes().cluster,
+            job: job.name.clone(),
+            term: job.term().number,
+            host: job.host,
+        },
         declaration: Declaration { job: job.clone(), cache: caches.config, tables: tables.to_vec() },
         rank,
         address: caches.control.coordinators().join(","),
@@ -98,7 +103,8 @@ pub(crate) fn join(
         let trouble = match found.and_then(|channel| Connection::open(channel, &hello, wait)) {
             Ok(opened) => {
                 let (connection, pid, file) = opened?;
-                let memory = Memory::map(file).map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
+                let memory = Memory::map(file)
+                    .map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
                 let loans = Loans::new(memory.trainers.clone(), memory.agents.clone());
                 let state = Mutex::new(State { idle: vec![connection], ..State::default() });
                 return Ok(Arc::new(AgentSession { hello, interrupted, pid, memory, loans, state }));
@@ -157,12 +163,7 @@ impl Session for AgentSession {
 
 impl AgentSession {
     /// Makes a call, and keeps track of the updates that are in doubt.
-    fn exchange(
-        &self,
-        operation: &Operation,
-        operands: &mut [Operand],
-        timeout: Duration,
-    ) -> Result<Answer> {
+    fn exchange(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let updates = match operation {
             Operation::Step | Operation::Overwrite => {
                 operands.iter().map(|it| it.batch.distinct().len() as u64).sum()
@@ -260,7 +261,9 @@ impl AgentSession {
             Operation::Step
             | Operation::Overwrite
             | Operation::Control(Control::Flush(_))
-            | Operation::Control(Control::Settle) => self.state.lock().untold.take().map_or(Ok(()), Err),
+            | Operation::Control(Control::Settle | Control::Regroup(_)) => {
+                self.state.lock().untold.take().map_or(Ok(()), Err)
+            }
             _ => Ok(()),
         }
     }

@@ -42,12 +42,18 @@ impl<C: Calls> Service<C> {
     /// Carries out a request, and returns the reply if it gets one.
     pub fn serve(&self, request: &Request) -> Option<Reply> {
         let Request::Call { operation, parts, ids, transfer, timeout } = request else { return None };
-        let given = self.loans.receive(transfer).ok_or_else(malformed).and_then(|it| self.take(parts, *ids, &it));
+        let given =
+            self.loans.receive(transfer).ok_or_else(malformed).and_then(|it| self.take(parts, *ids, &it));
         let (answer, found) = match given.and_then(|given| self.call(operation, parts, given, *timeout)) {
             Ok((answer, found)) => (Ok(answer), found),
             Err(error) => (Err(error), Found::default()),
         };
-        Some(Reply { answer, rows: found.rows, versions: found.versions, transfer: self.loans.lend(found.buffers) })
+        Some(Reply {
+            answer,
+            rows: found.rows,
+            versions: found.versions,
+            transfer: self.loans.lend(found.buffers),
+        })
     }
 
     fn take(&self, parts: &[Part], ids: Place, borrowed: &Borrowed) -> Result<Given> {
@@ -56,7 +62,8 @@ impl<C: Calls> Service<C> {
         let dims = dims.collect::<Result<Vec<_>>>()?;
         drop(known);
         check_size(parts.iter().map(|part| part.rows as usize).zip(dims.iter().copied()))?;
-        let (mut given, rows) = (Given::default(), parts.iter().map(|part| part.rows as usize).sum::<usize>());
+        let (mut given, rows) =
+            (Given::default(), parts.iter().map(|part| part.rows as usize).sum::<usize>());
         let arrays = borrowed.get(ids, rows * FLOATS_FOR_AN_ID).ok_or_else(malformed)?;
         let (mut ids, mut counts) = arrays.get().as_bytes().split_at(rows * size_of::<RowId>());
         for (part, dim) in parts.iter().zip(dims) {
@@ -73,18 +80,27 @@ impl<C: Calls> Service<C> {
         Ok(given)
     }
 
-    fn call(&self, operation: &Operation, parts: &[Part], mut given: Given, timeout: Duration) -> Result<(Answer, Found)> {
+    fn call(
+        &self,
+        operation: &Operation,
+        parts: &[Part],
+        mut given: Given,
+        timeout: Duration,
+    ) -> Result<(Answer, Found)> {
         match operation {
             Operation::Step => {}
             // Nothing makes these values safe as it reads them.
             Operation::Overwrite => {
-                given.gradients = given.gradients.iter().map(Gradients::checked_copy).collect::<Result<_, _>>()?
+                given.gradients =
+                    given.gradients.iter().map(Gradients::checked_copy).collect::<Result<_, _>>()?
             }
             _ if given.gradients.is_empty() => {}
             _ => return Err(malformed()),
         }
         let (answer, rows) = self.calls.make(operation, given, timeout)?;
-        if let (Operation::Control(Control::Open { table, .. }), Answer::Opened(handle)) = (operation, &answer) {
+        if let (Operation::Control(Control::Open { table, .. }), Answer::Opened(handle)) =
+            (operation, &answer)
+        {
             self.dims.lock().entry(*handle).or_insert(table.spec.dim);
         }
         Ok((answer, self.offer(parts, &rows).ok_or_else(no_room)?))
@@ -110,7 +126,10 @@ impl<C: Calls> Service<C> {
 }
 
 /// Copies so many items from the front of `bytes`, if they are there and aligned.
-pub(super) fn take_array<T: FromBytes + zerocopy::Immutable + Copy>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> {
+pub(super) fn take_array<T: FromBytes + zerocopy::Immutable + Copy>(
+    bytes: &mut &[u8],
+    len: usize,
+) -> Option<Vec<T>> {
     if len == 0 {
         return Some(Vec::new());
     }
