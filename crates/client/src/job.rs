@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Control, HostConfig, JobSpec, check_dense_step};
+use embank_cache::{Control, HostConfig, JobSpec, Term, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
 use crate::caches::Caches;
+use crate::calls::{Update, route_updates};
 use crate::error::{Error, Result};
 use crate::session::{Answer, Operation, Session};
-use crate::table::{Table, Update};
+use crate::table::Table;
 
 /// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
 ///
@@ -17,11 +18,12 @@ use crate::table::{Table, Update};
 pub struct Job {
     caches: Arc<Caches>,
     session: Arc<dyn Session>,
-    spec: JobSpec,
+    name: String,
     progress: Mutex<Progress>,
 }
 
 struct Progress {
+    spec: JobSpec,
     next_step: Step,
     /// How many empty steps there have been since the last one with gradients, in drains.
     drained: u32,
@@ -33,8 +35,8 @@ impl Job {
         Self {
             caches,
             session,
-            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0, handovers: 0 }),
-            spec,
+            name: spec.name.clone(),
+            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0, handovers: 0, spec }),
         }
     }
 
@@ -44,9 +46,9 @@ impl Job {
         self.session.confirm();
     }
 
-    /// How it was declared.
-    pub fn spec(&self) -> &JobSpec {
-        &self.spec
+    /// How it was declared, or last regrouped.
+    pub fn spec(&self) -> JobSpec {
+        self.progress.lock().spec.clone()
     }
 
     /// The number of the step that this trainer is in. A job that resumes here takes it as its first.
@@ -63,7 +65,7 @@ impl Job {
     /// Fails if the job would be ended by a step with gradients for so many of the first rows of each of its `tables`.
     pub fn check_dense_step(&self, tables: &[(&Table, u64)]) -> Result<()> {
         let (shards, timeout) = (self.caches.shards(), self.caches.timeout());
-        let (cache, job) = (self.caches.config, Some(self.spec.clone()));
+        let (cache, job) = (self.caches.config, Some(self.spec()));
         let config =
             HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
         Ok(check_dense_step(
@@ -74,7 +76,7 @@ impl Job {
 
     /// Has [`Self::step`] make that check, for those of these `tables` that any of the host's trainers steps.
     pub fn steps_all_rows(&self, tables: &[(&Table, u64)]) -> Result<()> {
-        let handles = tables.iter().map(|(table, rows)| Ok((table.route()?.0.1, *rows)));
+        let handles = tables.iter().map(|(table, rows)| Ok((self.caches.route(table.key)?.1, *rows)));
         let operation = Operation::Control(Control::StepsAllRows(handles.collect::<Result<_>>()?));
         self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
@@ -84,14 +86,19 @@ impl Job {
     ///
     /// It waits only until the trainer's previous step has been sent, and not for the other trainers to reach this one.
     pub fn step(&self, updates: &[Update<'_>]) -> Result<()> {
-        let operands = updates.iter().map(|update| match update.table.route()? {
-            ((session, handle), _) if Arc::ptr_eq(&session, &self.session) => Ok(update.operand(handle)),
-            _ => Err(Error::Invalid(format!(
-                "table {:?} is not in the job {:?}",
-                update.table.description.name, self.spec.name
-            ))),
-        });
-        let mut operands = operands.collect::<Result<Vec<_>>>()?;
+        let not_in_job = |update: &Update<'_>| {
+            let (table, job) = (&update.table.description.name, &self.name);
+            Err(Error::Invalid(format!("table {table:?} is not in the job {job:?}")))
+        };
+        if let Some(update) = updates.iter().find(|it| !Arc::ptr_eq(&it.table.caches, &self.caches)) {
+            return not_in_job(update);
+        }
+        let (routed, mut operands) = route_updates(&self.caches, updates)?;
+        let is_elsewhere =
+            |&(session, _): &(usize, _)| !Arc::ptr_eq(&routed.sessions[session].0, &self.session);
+        if let Some(place) = routed.tables.iter().position(is_elsewhere) {
+            return not_in_job(&updates[place]);
+        }
         let stepped = self.session.call(&Operation::Step, &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {
@@ -115,6 +122,7 @@ impl Job {
     /// larger than usual. The timeout applies to each of those steps. If the call fails, repeating it goes on from where it stopped.
     /// Other jobs simply flush.
     pub fn drain(&self) -> Result<()> {
+        self.caches.catch_up()?;
         let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
             return call(Operation::Control(Control::Flush(None))).map(drop);
@@ -127,10 +135,29 @@ impl Job {
         call(Operation::Control(Control::Settle)).map(drop)
     }
 
+    /// Stops waiting for the other hosts. This trainer may hand over one more step, which is applied without them, and
+    /// must then [regroup](Self::regroup) or close. A close then waits for nobody.
+    pub fn leave_rounds(&self) -> Result<()> {
+        self.session.call(&Operation::Control(Control::LeaveRounds), &mut [], self.caches.timeout()).map(drop)
+    }
+
+    /// Leaves the rounds of the present term, and begins `term` once every trainer of this host has asked for it and all
+    /// their updates are acknowledged. It waits for no other host. If the call fails, it can be repeated.
+    pub fn regroup(&self, term: Term) -> Result<()> {
+        self.caches.catch_up()?;
+        self.session.call(&Operation::Control(Control::Regroup(term)), &mut [], self.caches.timeout())?;
+        let mut progress = self.progress.lock();
+        if progress.spec.term() != term {
+            (progress.spec, progress.next_step, progress.drained) =
+                (progress.spec.next(term)?, term.first_step, 0);
+        }
+        Ok(())
+    }
+
     /// Leaves the job, which then takes no more steps on this host, and flushes. Its tables go back to the client's
     /// own cache. Drain first if the last bits matter. If updates are lost, the error counts them.
     pub fn close(&self) -> Result<()> {
-        self.caches.end_job(&self.spec.name, &self.session, self.caches.timeout())
+        self.caches.end_job(&self.name, &self.session, self.caches.timeout())
     }
 }
 

@@ -22,8 +22,10 @@
 
 pub mod agent;
 mod caches;
+mod calls;
 mod client;
 mod control;
+mod errands;
 mod error;
 mod host;
 mod job;
@@ -32,12 +34,13 @@ pub mod session;
 mod side_by_side;
 mod table;
 
+pub use calls::{Fetch, Update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, update_many};
 pub use client::Client;
 pub use control::ControlClient;
-pub use embank_cache::{CacheConfig, JobSpec, Rank, Stats};
+pub use embank_cache::{Arena, Buffer, CacheConfig, JobSpec, Rank, Stats, Term, Values};
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
-pub use session::{AgentStats, Counts, NetworkStats};
-pub use table::{Lookup, Table, Update, flush_many, lookup_many, prefetch_many, read_many, update_many};
+pub use session::{AgentStats, Counts, NetworkStats, Rows};
+pub use table::Table;

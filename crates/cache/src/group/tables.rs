@@ -25,6 +25,8 @@ pub(super) struct Tables {
     steps_to_drain: u32,
     /// How often a trainer has been told of a table's losses.
     reports: u64,
+    /// See [`Stats::rows_moved`].
+    pub rows_moved: Vec<u64>,
 }
 
 struct OpenTable {
@@ -64,13 +66,14 @@ impl Tables {
         let Some(open) = self.all.get_mut(handle.0 as usize) else {
             check_room_for_rates(handle.0 as usize + 1, config)?;
             self.is_history_in_use = true;
+            self.rows_moved.resize(config.shards as usize, 0);
             self.steps_to_drain = self.steps_to_drain.max(table.longest_lease);
             self.all.push(OpenTable {
                 table: table.clone(),
                 failure: None,
                 are_bounds_changed: false,
                 is_abandoned: false,
-                stats: Stats { rows_moved: vec![0; config.shards as usize], ..Stats::default() },
+                stats: Stats::default(),
                 untold: vec![None; config.trainers() as usize],
                 told: vec![None; config.trainers() as usize],
             });
@@ -84,6 +87,22 @@ impl Tables {
         }
         (open.table, open.are_bounds_changed) = (table.clone(), false);
         Ok((handle, Some(table)))
+    }
+
+    /// Refuses a job whose rounds would have no room for these tables.
+    pub fn check_room(&self, config: &HostConfig) -> Result<()> {
+        check_room_for_rates(self.all.len(), config)
+    }
+
+    /// Returns the tables as a host trains them that joins the job with this `config`.
+    pub fn begin_term(&mut self, config: &HostConfig) -> Vec<Arc<Table>> {
+        for OpenTable { table, .. } in &mut self.all {
+            let new = Table::new(table.handle, table.info.clone(), table.history, config);
+            // The partitions count on a row's cost staying the same, and none needs more in a later term.
+            *table = Arc::new(Table { row_bytes: table.row_bytes, ..new });
+        }
+        self.steps_to_drain = self.all.iter().map(|it| it.table.longest_lease).max().unwrap_or(0);
+        self.all.iter().map(|it| it.table.clone()).collect()
     }
 
     pub fn handles(&self) -> Vec<Handle> {
@@ -208,7 +227,7 @@ impl Tables {
     pub fn count(&mut self, handle: Handle, shard: ShardId, counts: &Stats) {
         let stats = &mut self.all[handle.0 as usize].stats;
         stats.add(counts);
-        stats.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
+        self.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
         self.pending -= counts.updates_acknowledged;
     }
 
@@ -226,6 +245,10 @@ impl Tables {
 
     pub fn pending(&self) -> u64 {
         self.pending
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = embank_rows::TableId> {
+        self.all.iter().map(|it| it.table.info.id)
     }
 
     pub fn stats(&self) -> impl Iterator<Item = &Stats> {
@@ -246,7 +269,8 @@ fn check_room_for_rates(tables: usize, config: &HostConfig) -> Result<()> {
     {
         return Err(Error::Invalid(format!(
             "a synchronous job of {hosts} hosts has room for at most {} tables: let fields share a table, or use fewer hosts",
-            tables - 1
+            MAX_ROUND_ENTRY_BYTES.saturating_sub(2 * hosts * Push::max_empty_bytes(0))
+                / (2 * hosts * (Push::max_empty_bytes(1) - Push::max_empty_bytes(0)))
         )));
     }
     Ok(())

@@ -1,18 +1,19 @@
 //! One trainer's blocking calls on a cache in this process.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Arena, Call, Control, FetchedRows, Gradients, Handle, Rank};
-use embank_rows::copy_gradients;
+use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Gradients, Handle, Rank};
+use embank_rows::Version;
 use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::step_clocks::StepClocks;
 use super::{ONLY_RANK, RunningHost};
 use crate::error::{Error, Result, worse};
-use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Session};
+use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Rows, Session};
 
 /// A trainer of a [`RunningHost`]. If it is dropped without being closed, its job ends, but a shared cache still
 /// delivers its updates.
@@ -25,8 +26,6 @@ pub(crate) struct Trainer {
     /// See [`crate::Job::confirm`].
     is_confirmed: Arc<AtomicBool>,
     is_closed: AtomicBool,
-    /// Its time in the calls of its current step.
-    waited_us: AtomicU64,
 }
 
 impl Trainer {
@@ -39,15 +38,7 @@ impl Trainer {
         is_confirmed: Arc<AtomicBool>,
     ) -> Self {
         host.shared.state.lock().group.set_arena(rank, arena.clone());
-        Self {
-            host,
-            rank,
-            arena,
-            consent,
-            is_confirmed,
-            is_closed: AtomicBool::new(false),
-            waited_us: AtomicU64::new(0),
-        }
+        Self { host, rank, arena, consent, is_confirmed, is_closed: AtomicBool::new(false) }
     }
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
@@ -60,27 +51,47 @@ impl Trainer {
     }
 
     fn counts(&self, table: Option<Handle>) -> Counts {
-        let (shared, trainers) = (&self.host.shared, self.trainers());
-        let heard = table.map(|table| shared.state.lock().group.heard_generation(table)).unwrap_or_default();
-        let claim = table.map(|table| shared.state.lock().group.claim(self.rank, table)).unwrap_or_default();
-        let table =
-            table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
+        let mut counts = self.common_counts();
+        if let Some(table) = table {
+            let group = &self.host.shared.state.lock().group;
+            (counts.heard, counts.claim) = (group.heard_generation(table), group.claim(self.rank, table));
+            counts.table = group.stats(table).cloned().unwrap_or_default();
+            counts.table.rows_moved = group.rows_moved().to_vec();
+        }
+        counts
+    }
+
+    fn all_counts(&self) -> Vec<Counts> {
+        let (common, state) = (self.common_counts(), self.host.shared.state.lock());
+        let all = (0..).map(Handle).zip(state.group.all_stats()).map(|(table, stats)| Counts {
+            table: stats.clone(),
+            heard: state.group.heard_generation(table),
+            claim: state.group.claim(self.rank, table),
+            ..common.clone()
+        });
+        all.collect()
+    }
+
+    /// Those that are of no table.
+    fn common_counts(&self) -> Counts {
+        let trainers = self.trainers();
         let agent = (trainers > 1).then(|| {
             let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
             AgentStats { pid: std::process::id(), trainers, cpu_us: cpu.as_micros() as u64 }
         });
-        Counts { table, traffic: *shared.traffic.lock(), agent, claim, heard }
+        Counts { traffic: *self.host.shared.traffic.lock(), agent, ..Counts::default() }
     }
 
-    fn count_wait(&self, operation: &Operation, wait: Duration) {
-        let wait_us = wait.as_micros() as u64;
-        match operation {
-            Operation::Prefetch { .. } | Operation::Lookup => _ = self.waited_us.fetch_add(wait_us, Relaxed),
-            Operation::Step => {
-                self.host.shared.step_wait_us.lock().record(self.waited_us.swap(0, Relaxed) + wait_us)
-            }
-            _ => {}
+    /// Makes a call, and counts its time if it belongs to a step.
+    fn timed<T>(&self, operation: &Operation, call: impl FnOnce() -> Result<T>) -> Result<T> {
+        if !StepClocks::times(operation) {
+            return call();
         }
+        let shared = &self.host.shared;
+        shared.step_clocks.lock().begin_call(self.rank, shared.now());
+        let outcome = call();
+        shared.step_clocks.lock().end_call(self.rank, shared.now(), operation, outcome.is_ok());
+        outcome
     }
 
     fn close(&self, timeout: Duration) -> Result<()> {
@@ -114,9 +125,10 @@ impl Calls for Trainer {
         given: Given,
         timeout: Duration,
     ) -> Result<(Answer, Vec<FetchedRows>)> {
-        let (shared, began) = (&self.host.shared, self.host.shared.now());
+        let shared = &self.host.shared;
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
+            Operation::AllCounts => Answer::AllCounts(self.all_counts()),
             Operation::Close if self.is_closed.swap(true, Relaxed) => {
                 // The first close may still be flushing, as when a signal handler makes this one.
                 match shared.call(self.rank, Call::Control(Control::Leave), timeout) {
@@ -129,8 +141,9 @@ impl Calls for Trainer {
             _ => match operation.to_call(given)? {
                 None => Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()),
                 Some(call) => {
-                    let outcome = shared.call_with_consent(self.rank, call, timeout, self.consent)?;
-                    self.count_wait(operation, shared.now() - began);
+                    let outcome = self.timed(operation, || {
+                        shared.call_with_consent(self.rank, call, timeout, self.consent)
+                    })?;
                     if let Operation::Control(Control::Settle) = operation {
                         // A trainer that loses its agent after a drain must know that nothing is in doubt.
                         let pending =
@@ -146,18 +159,16 @@ impl Calls for Trainer {
 }
 
 impl Session for Trainer {
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
+    fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let mut given = Given::default();
         for Operand { table, batch, floats } in &*operands {
-            if let &Floats::Gradients { values, lr } = floats {
-                let mut copy = self.arena.take(values.len());
-                copy_gradients(values, &mut copy)?;
+            if let Floats::Gradients { values, lr, scale } = floats {
                 given.gradients.push(Gradients::in_place(
                     *table,
                     batch.clone(),
-                    copy.into(),
-                    0..values.len(),
-                    lr,
+                    values.clone(),
+                    *lr,
+                    *scale,
                 )?);
             } else {
                 given.batches.push((*table, batch.clone()));
@@ -165,12 +176,18 @@ impl Session for Trainer {
         }
         let (answer, fetched) = self.make(operation, given, timeout)?;
         for (rows, operand) in fetched.iter().zip(operands) {
-            if let Floats::Rows { values, versions } = &mut operand.floats {
-                values.copy_from_slice(rows.values());
-                versions.iter_mut().for_each(|versions| rows.copy_versions_to(versions));
+            let mut versions = Vec::new();
+            if let Floats::Wanted { versions: true } = operand.floats {
+                versions.resize(rows.rows(), Version(0));
+                rows.copy_versions_to(&mut versions);
             }
+            operand.floats = Floats::Found(Rows { values: rows.in_place(), versions });
         }
         Ok(answer)
+    }
+
+    fn buffer(&self, floats: usize) -> Buffer {
+        self.arena.take(floats)
     }
 }
 

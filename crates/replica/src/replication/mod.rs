@@ -11,3 +11,4 @@ pub(crate) mod outline;
 pub(crate) mod primary;
 pub(crate) mod progress;
 pub(crate) mod short_ids;
+pub(crate) mod waits;
