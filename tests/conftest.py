@@ -13,7 +13,6 @@ def no_warning_from_an_earlier_test() -> Iterator[None]:
     yield
     for connection in list(_open_connections):
         connection.harms._trained.clear()
-        connection.harms._updates.clear()
 
 
 @pytest.fixture(scope="session")

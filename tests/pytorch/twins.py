@@ -32,10 +32,10 @@ def spy_on(monkeypatch, call: str, for_training: bool = True) -> list[list[list[
     """Each table's distinct ids in each `fetch` or `announce` from now on, as a list that goes on growing."""
     calls, original = [], getattr(_packed, call)
 
-    def spy(packs, option):
+    def spy(packs, option, *more):
         if call != "fetch" or option == for_training:
             calls.append([sorted(batch.distinct.tolist()) for it in packs for batch in it.batches()])
-        return original(packs, option)
+        return original(packs, option, *more)
 
     monkeypatch.setattr(_packed, call, spy)
     return calls

@@ -24,6 +24,7 @@ from embank._batch import Values
 # Kernels read 16 bytes at a time from tensors that start at such an address.
 _ALIGNMENT = 16
 _MOST_PINNED_SLOTS = 32
+_PORTABLE = 1  # For every GPU.
 
 _PINNED: dict[int, tuple[Any, bool]] = {}
 """By address, the latest last: each of the cache's buffers, and whether pinning it has worked."""
@@ -125,10 +126,8 @@ def _pin(array: NDArray[Any], device: torch.device) -> Any:
 
 
 def _register(slot: Any, device: torch.device) -> bool:
-    portable = 1
-    if device.type != "cuda" or not int(
-        torch.cuda.cudart().cudaHostRegister(slot.address, slot.bytes, portable)
-    ):  # type: ignore[no-untyped-call]
+    cuda: Any = torch.cuda
+    if device.type != "cuda" or not int(cuda.cudart().cudaHostRegister(slot.address, slot.bytes, _PORTABLE)):
         return True
     with suppress(RuntimeError):  # CUDA reports the failure again after the next kernel.
         torch.ones(1, device=device)

@@ -13,6 +13,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain
 from threading import get_ident
 from typing import Any
 
@@ -57,9 +58,8 @@ class _Recipe:
 
 
 def _are_equal(one: Asked, other: Asked) -> bool:
-    return all(
-        np.array_equal(a, b) for pair in zip(one, other, strict=True) for a, b in zip(*pair, strict=True)
-    )  # type: ignore[arg-type]
+    pairs: Any = zip(chain(*one), chain(*other), strict=True)
+    return all(np.array_equal(*it) for it in pairs)
 
 
 class Guesser:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from embank.torch._job import flush_before_read
 from embank.torch._tracing import profiled, refuse_capture
 
 Ids = NDArray[np.int64]
-Asked = list[tuple[Ids, Ids | None]]
+Asked = Sequence[tuple[Ids, Ids | None]]
 """For each of a module's banks: the ids of one table after the other's, and where each ends if several."""
 
 ID_TYPES = torch.int32, torch.int64, torch.uint64
@@ -51,7 +52,7 @@ def fetch(banks: list[Any], packs: list[Packed], for_training: bool) -> list[Val
     with profiled("embank::wait_for_rows"):
         if not for_training:
             flush_before_read([table for it in banks for table in it.tables])
-        return _packed.fetch(packs, for_training)
+        return _packed.fetch(packs, for_training, torch.get_num_threads())
 
 
 def host_ids(input: Tensor) -> Ids:

@@ -124,7 +124,7 @@ class Embedding(_OneTable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor) -> Tensor:
         asked = [(host_ids(input), None)]
-        return self._pull(asked, [regular_form(input.shape, self._width)], is_regular=True)[0]  # type: ignore[no-any-return,arg-type]
+        return self._pull(asked, [regular_form(input.shape, self._width)], is_regular=True)[0]  # type: ignore[no-any-return]
 
 
 class EmbeddingBag(_OneTable):

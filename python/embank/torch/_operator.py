@@ -13,6 +13,7 @@ from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -98,7 +99,8 @@ def _lookup(
 ) -> tuple[Tensor, Tensor, Tensor]:
     if include_last_offset is not None:
         bag_lengths(ids, offsets, include_last_offset)
-    flat, module = host_ids(ids), MODULES[int(key)]
+    flat = host_ids(ids)
+    module: Any = MODULES[int(key)]
     module._weights()
     call = module._call_for([(flat, None)], training, with_grad, has_graph=False)
     call.prepared = module._calls.form = None
@@ -135,8 +137,8 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) ->
     [packed], [bank] = (
         (module._calls.find_earlier(asked) or new_calls([(module, asked)])[0]).packs,
         module._banks,
-    )  # type: ignore[arg-type]
-    wanted = Wanted(bank, packed, None, regular_form(ids.shape, bank.shape[1]))  # type: ignore[arg-type]
+    )
+    wanted = Wanted(bank, packed, np.empty(0, np.float32), regular_form(ids.shape, bank.shape[1]))
     with profiled("embank::lookup_backward"):
         [sums], largest = kernels_for([wanted], gradient.device).backward({0: gradient})
     parts = _ARRIVED.setdefault((torch._C._current_graph_task_id(), module._key), _Parts())

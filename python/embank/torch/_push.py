@@ -136,6 +136,7 @@ class Pusher:
         ]
         stages = [(it, self._next_stage(it, stage)) for it in present]
         job, receipts = self.job_on(self.client), list[None]()
+        handovers = job._native.handovers() if job else 0
         try:
             if job or updates:
                 with profiled("embank::push"):
@@ -144,7 +145,8 @@ class Pusher:
                     )
             self._note_push(stages)
         except BaseException:
-            if receipts:  # A signal handler may raise after they were taken.
+            # A signal handler may raise after they were taken.
+            if receipts or (job and job._native.handovers() != handovers):
                 self._note_push(stages)
             raise
 
