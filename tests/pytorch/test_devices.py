@@ -143,20 +143,21 @@ def copies(monkeypatch):
 
 
 def has_copies(device):
-    return not _device.is_in_host_memory(torch.empty(0, device=device))
+    return not _device.is_host(device)
 
 
-def test_all_of_a_steps_tables_share_one_copy_each_way(client, device, copies):
+def test_a_steps_tables_share_a_copy_for_each_width_one_of_indices_and_one_back(client, device, copies):
     train_beside_the_original(client, device, lambda table, ids: table(ids))
-    first_step = ["_send"] * 5 + ["_receive"]  # It shows where the batch keeps each table's ids.
-    assert copies == (first_step + ["_send", "_receive"] * 3 if has_copies(device) else [])
+    first_step = ["_send"] * 2 * 5 + ["_receive"]  # It shows where the batch keeps each table's ids.
+    assert copies == (first_step + (["_send"] * 3 + ["_receive"]) * 3 if has_copies(device) else [])
 
 
-def test_a_collections_tables_share_one_copy_each_way(make_table, device, copies):
-    bags = EmbeddingBagCollection({"one": make_table(), "many": make_table(dim=5)}, device=device)
-    bags({"one": random_ids(7), "many": random_ids(7, 3)}).values().sum().backward()
+def test_so_do_a_collections(make_table, device, copies):
+    tables = {"one": make_table(), "many": make_table(dim=5), "more": make_table()}
+    bags = EmbeddingBagCollection(tables, device=device)
+    bags({"one": random_ids(7), "many": random_ids(7, 3), "more": random_ids(7)}).values().sum().backward()
     Optimizer(bags).step()
-    assert copies == (["_send", "_receive"] if has_copies(device) else [])
+    assert copies == (["_send"] * 3 + ["_receive"] if has_copies(device) else [])
 
 
 def test_outputs_that_were_gathered_together_may_be_changed_in_place(client, device):
@@ -205,7 +206,7 @@ def test_an_overflow_shows_only_in_the_table_that_has_it(client, device):
         ]
 
 
-def test_all_tables_of_one_width_share_an_autograd_node(client, make_table, device):
+def test_all_tables_share_an_autograd_node(client, make_table, device):
     def lookup_nodes(outputs):
         nodes, waiting = set(), [it.grad_fn for it in outputs]
         while waiting:
@@ -215,11 +216,11 @@ def test_all_tables_of_one_width_share_an_autograd_node(client, make_table, devi
         return sum(it.name() == "_LookupBackward" for it in nodes)
 
     model, ids = convert(Fields().to(device), client), random_ids(5, 33, 2)
-    assert [lookup_nodes(model(ids)) for _ in range(2)] == [5, 2]
+    assert [lookup_nodes(model(ids)) for _ in range(2)] == [5, 1]
     bags = EmbeddingBagCollection(
         {"a": make_table(), "b": make_table(dim=5), "c": make_table()}, device=device
     )
-    assert lookup_nodes([bags({"a": ids[0], "b": ids[1], "c": ids[2]}).values()]) == 2
+    assert lookup_nodes([bags({"a": ids[0], "b": ids[1], "c": ids[2]}).values()]) == 1
 
 
 @pytest.mark.filterwarnings("ignore:The CUDA Graph is empty")
