@@ -114,8 +114,9 @@ class Group:
         return self.taken == len(self._calls)
 
     def _state(self) -> object:
-        job = self._table.job
-        return self._table.client._last_write, job, job and job.next_step
+        client = self._table.client
+        job = self._table.job if client._jobs else None
+        return client._last_write, job, job and job.next_step
 
     def _fetch(self) -> None:
         pairs = [it for it in zip(self._modules, self._calls, strict=True) if it[1].group is self]

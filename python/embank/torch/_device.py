@@ -24,6 +24,7 @@ from embank._batch import Values
 # Kernels read 16 bytes at a time from tensors that start at such an address.
 _ALIGNMENT = 16
 _MOST_PINNED_SLOTS = 32
+_HOST = torch.device("cpu")
 _PORTABLE = 1  # For every GPU.
 
 _PINNED: dict[int, tuple[Any, bool]] = {}
@@ -34,12 +35,12 @@ _BEING_READ: deque[tuple[Any, object]] = deque()
 
 def is_host(device: torch.device) -> bool:
     """Whether native code can work on its tensors. Tests say no, and so run on the CPU what a GPU would."""
-    return device.type == "cpu"
+    return device == _HOST or device.type == "cpu"
 
 
 def place_of(device: Any) -> object:
     """Where a kernel would run now. What was made for one place must not be used in another."""
-    return device if device.type != "cuda" else (device, torch._C._cuda_getCurrentRawStream(device.index))
+    return device if device.index is None or device.type != "cuda" else (device, torch._C._cuda_getCurrentRawStream(device.index))
 
 
 def upload(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:

@@ -66,7 +66,7 @@ class UnitFinder:
 
 @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
 def is_fsdp_in_use() -> bool:
-    return bool(_module_state_mapping)
+    return bool(_module_state_mapping.data)  # type: ignore[attr-defined]
 
 
 def groups_in(states: list[Any]) -> list[Any]:

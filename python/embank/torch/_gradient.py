@@ -289,8 +289,8 @@ def gradient_of(weight: Hollow) -> Sparse | None:
     """The value of ``weight.grad``, whatever a hook has made of that."""
     if (gradient := weight.grad) is None:
         return None
-    if (rows := as_rows(weight, gradient)) is not gradient:
-        weight.grad = rows
+    if type(rows := gradient) is not Rows or rows.source.bank is not weight.source.bank:
+        weight.grad = rows = as_rows(weight, gradient)
     source = rows.source
     if source.origin:
         source.check_origin(will_change=False)

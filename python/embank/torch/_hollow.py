@@ -18,6 +18,8 @@ from embank.torch._errors import LEAVE_IT_OUT, WeightError
 H = TypeVar("H", bound="Hollow")
 
 _DETACH = torch.ops.aten.detach.default
+_make: Any = Tensor._make_wrapper_subclass
+_forbid_memory = torch._C._set_throw_on_mutable_data_ptr  # For native code that asks, as DLPack's does.
 
 
 class Hollow(Tensor):
@@ -41,7 +43,8 @@ class Hollow(Tensor):
 
     @classmethod
     def of(cls: type[H], source: Any, shape: Sequence[int], dtype: torch.dtype, device: Any = "cpu") -> H:
-        made: H = _wrap(cls, shape, dtype=dtype, device=device)
+        made: H = _make(cls, shape, None, None, None, dtype, torch.strided, device)
+        _forbid_memory(made)
         made.source = source
         return made
 
@@ -112,7 +115,8 @@ class View(Hollow):
         """It has the layout of ``like``, and is what ``select`` takes from the source's matrix."""
         layout = like.shape, like.stride(), like.storage_offset()
         with torch.inference_mode(base.is_inference()):
-            view: View = _wrap(View, *layout, dtype=like.dtype, device=base.device)
+            view: View = _make(View, *layout, dtype=like.dtype, device=base.device)
+        _forbid_memory(view)
         view.source, view._select, view._source_dtype = base.source, select, base.source_dtype()
         return view
 
@@ -144,12 +148,6 @@ class View(Hollow):
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.plain().clone().__reduce_ex__(protocol)  # type: ignore[no-untyped-call]
-
-
-def _wrap(kind: type, *layout: Any, **options: Any) -> Any:
-    made: Tensor = Tensor._make_wrapper_subclass(kind, *layout, **options)
-    torch._C._set_throw_on_mutable_data_ptr(made)  # For native code that asks, as DLPack's does.
-    return made
 
 
 def _may_share_memory(one: Tensor, other: Tensor) -> Any:

@@ -381,10 +381,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _release_gradients(self, dense: torch.optim.Optimizer) -> None:
         """Both steps are over, also for the tables that the rule of ``dense`` has not seen on this rank."""
-        held = set(tables_in(dense.param_groups))
-        for weight in self._weights:
-            if (source := gradient_of(weight)) and source.stage is Stage.PUSHED:
-                source.stage = Stage.SPENT if weight in held else Stage.USED_UP
+        sources = (getattr(it.grad, "source", None) for it in self._weights)
+        if pushed := [it for it in sources if it and it.stage is Stage.PUSHED]:
+            held = set(tables_in(dense.param_groups))
+            for source in pushed:
+                source.stage = Stage.SPENT if source.bank.weight() in held else Stage.USED_UP
 
     def _before_separate_step(self, dense: torch.optim.Optimizer, banks: list[Bank]) -> None:
         """Hears that an optimizer which holds these banks, and which this does not step, is about to move."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 from weakref import ref
@@ -79,7 +80,7 @@ class Pusher:
             for term in self._apart(source) if source.bank in self._trainer.sharing else (source,):
                 if term.has_rows:
                     terms.setdefault(term.bank, []).append(term)
-        add_up_terms(sums := [total(it) for it in terms.values()])
+        add_up_terms(sums := [total(it) if len(it) > 1 else it[0] for it in terms.values()])
         return sums
 
     def _apart(self, source: Sparse) -> list[Sparse]:
@@ -174,7 +175,9 @@ class Pusher:
             for place, array, size in zip(on_device, found, last[:, 0].tolist(), strict=False):
                 arrays[place], sizes[place] = array, size
             told = last[-1, 0] if signals else 0.0
-        return arrays, None if None in sizes else float(np.max(sizes, initial=0)), float(told)  # type: ignore[arg-type]
+        known: Any = sizes
+        largest = None if None in sizes else math.nan if math.isnan(sum(known)) else max(known, default=0.0)
+        return arrays, largest, float(told)
 
     def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
         self.has_pushed, self._has_agreed = True, False

@@ -23,7 +23,7 @@ from embank.torch._kernels import Form, Wanted
 from embank.torch._loading import load_module
 from embank.torch._lookup import Asked, Call, fetch
 from embank.torch._state_dict import entry_for
-from embank.torch._tracing import is_in_backward, refuse_export
+from embank.torch._tracing import is_in_backward, may_be_traced, refuse_export
 from embank.torch._weight import Weight, cannot_write, new_weight
 
 _NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor", "_client"
@@ -191,7 +191,8 @@ class TableModule(nn.Module):
 
     def _pull(self, asked: Asked, forms: list[Form], *, is_regular: bool = False) -> Any:
         """The outputs for these ids, given a form for each bank. A regular one is expected again."""
-        refuse_export()
+        if may_be_traced():
+            refuse_export()
         with_grad, has_graph, parameters = torch.is_grad_enabled(), False, self._parameters
         for name, bank in zip(self._names, self._banks, strict=True):
             if (weight := bank.weight()) is None or parameters.get(name) is not weight:
@@ -221,7 +222,7 @@ class TableModule(nn.Module):
         if not call.rows:
             self._fetch(call, training)
         calls.remember(call, self.training, has_graph)
-        for watch in WATCHERS.by_id.copy().values():
+        for watch in [*WATCHERS.by_id.values()]:
             watch.note(self, asked, training)
         return call
 
@@ -230,8 +231,9 @@ class TableModule(nn.Module):
 
     def _before_lookup(self, training: bool) -> None:
         for bank in self._banks:
-            bank.before_use()
-            bank.saved.before_lookup(bank)
+            if bank.is_superseded or bank.saved.check:
+                bank.before_use()
+                bank.saved.before_lookup(bank)
 
     def _refuse_other_reductions(self, trainer: Any, unit: Unit | None) -> None:
         """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""

@@ -59,6 +59,12 @@ def refuse_export() -> None:
         )
 
 
+def may_be_traced() -> bool:
+    """Outside the compiler: a quick no, for the usual case that no mode of any kind is active."""
+    modes = torch._C._len_torch_dispatch_stack() + torch._C._len_torch_function_stack()
+    return bool(modes or torch._C._is_tracing())
+
+
 def _is_exporting() -> bool:
     """2.6 has no ``is_exporting()``. There a strict export is the compiler's, and any other is a trace."""
     if getattr(torch.compiler, "is_exporting", lambda: False)():

@@ -50,7 +50,7 @@ class Trainer:
         self.fsdp_units: set[Unit] = set()
         self.has_stepped = False
         """Whether it has done so since the last backward pass."""
-        self._banks = WeakSet(banks)
+        self._banks = list(map(ref, banks))
         users = Counter((it.client, name) for it in banks for name in it.names)
         self.sharing = (
             WeakSet(it for it in banks if any(users[it.client, name] > 1 for name in it.names)) or ()
@@ -124,7 +124,7 @@ class Trainer:
     def drop_used_gradients(self) -> None:
         """A table that no dense optimizer holds needs no ``zero_grad()``: a step uses its gradient up."""
         self.has_stepped = False
-        for bank in self._banks:
+        for bank in filter(None, map(ref.__call__, self._banks)):
             bank.pushed, weight = None, bank.weight()
             gradient = None if weight is None else weight.grad
             if type(gradient) is Rows and gradient.source.stage in (Stage.PUSHED, Stage.USED_UP):

@@ -14,8 +14,12 @@ Check = Callable[[], bool]
 
 # Of a large array, such as images or a whole graph. A loader that refills it changes most of it.
 _VALUES_COMPARED = 4096
+# The golden ratio spreads the places over all rows and columns.
+_SPREAD = np.arange(_VALUES_COMPARED) * 0.618_033_988_75 % 1
 # A batch may refer to anything, its whole data set included.
 _MOST_PARTS, _DEEPEST = 4096, 6
+_CONTAINERS = Tensor, np.ndarray, list, tuple, Mapping
+_PLAIN = frozenset([str, int, float])
 
 
 class Untouched:
@@ -29,16 +33,36 @@ class Untouched:
         self._seen = seen = dict[int, Any]()
         level = [batch]
         for _ in range(_DEEPEST):
-            new = [it for it in {id(it): it for it in level}.values() if id(it) not in seen]
+            new = [it for key, it in dict(zip(map(id, level), level, strict=True)).items() if key not in seen]
             del new[max(_MOST_PARTS - len(seen), 0) :]
-            seen.update((id(it), it) for it in new)
-            level = [child for part in new for child in self._watch(part)]
+            seen.update(zip(map(id, new), new, strict=True))
+            others = new if not self._watch_at_once(new) else [it for it in new if type(it) is not Tensor]
+            if not (level := [child for part in others for child in self._watch(part)]):
+                break
 
     def __bool__(self) -> bool:
         return all(check() for check in self._checks)
 
     def shares_a_part_with(self, other: Untouched) -> bool:
         return not self._seen.keys().isdisjoint(other._seen)
+
+    def _watch_at_once(self, parts: list[Any]) -> bool:
+        """A batch may have a small tensor for each of hundreds of features. Says whether they are such."""
+        tensors = [it for it in parts if type(it) is Tensor]
+        try:
+            arrays = list(map(Tensor.numpy, tensors))
+        except (TypeError, RuntimeError):
+            return False
+        if max(map(Tensor.numel, tensors), default=0) > 16 * _VALUES_COMPARED:
+            return False
+
+        def state() -> object:
+            places = list(map(Tensor.data_ptr, tensors)), list(map(Tensor.numel, tensors))
+            return places, list(map(np.ndarray.tobytes, arrays))
+
+        first = state()
+        self._checks.append(lambda: state() == first)
+        return True
 
     def _watch(self, part: Any) -> Iterator[Any]:
         """Yields what is inside ``part``."""
@@ -48,7 +72,8 @@ class Untouched:
         elif isinstance(part, list | tuple):
             items = tuple(part)
             self._checks.append(lambda: len(part) == len(items) and all(map(operator.is_, part, items)))
-            yield from filter(_may_hold_arrays, items[:_MOST_PARTS])
+            if not _PLAIN.issuperset(map(type, items[:_MOST_PARTS])):
+                yield from filter(_may_hold_arrays, items[:_MOST_PARTS])
         elif _may_hold_arrays(part):
             # Other entries may be counters or caches. Another kind of mapping may make its values anew.
             entries = part if isinstance(part, dict) else getattr(part, "__dict__", None)
@@ -57,12 +82,12 @@ class Untouched:
                 yield from (getattr(part, name, None) for name in names)
                 return
             inside = {key: it for key, it in dict.items(entries) if _may_hold_arrays(it)}
-            self._checks.append(lambda: all(dict.get(entries, key) is it for key, it in inside.items()))
+            self._checks.append(lambda: all(map(operator.is_, map(dict(dict.items(entries)).get, inside), inside.values())))
             yield from inside.values()
 
 
 def _may_hold_arrays(part: Any) -> bool:
-    if isinstance(part, Tensor | np.ndarray | list | tuple | Mapping):
+    if type(part) is Tensor or isinstance(part, _CONTAINERS):
         return True
     return not callable(part) and (hasattr(part, "__dict__") or hasattr(part, "__slots__"))
 
@@ -79,7 +104,6 @@ def _values_of(array: Any) -> object:
         except (TypeError, RuntimeError):  # NumPy has no such type, or the tensor has no memory of its own.
             return None if array.is_inference() else array._version
     if array.size > 16 * _VALUES_COMPARED:
-        # The golden ratio spreads the places over all rows and columns.
-        places = (np.arange(_VALUES_COMPARED) * 0.618_033_988_75 % 1 * array.size).astype(np.int64)
-        return array.shape, array.flat[places].tobytes()
+        places = (_SPREAD * array.size).astype(np.int64)
+        return array.shape, (array.take(places) if array.flags.c_contiguous else array.flat[places]).tobytes()
     return array.shape, array.tobytes()

@@ -17,6 +17,8 @@ from embank.torch._gradient import Rows, as_rows, too_large
 from embank.torch._hollow import Hollow
 from embank.torch._trainer import note_gradient
 
+_store_gradient = Tensor.grad.__set__  # type: ignore[union-attr]
+
 
 class Live:
     """The value of a :class:`Weight`: the rows as they are whenever they are read.
@@ -158,9 +160,10 @@ class Weight(Hollow):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:
         """``.grad`` is always ``Rows``, so that whatever is done to it comes to the dispatcher."""
-        if self.source.bank.weight() is self and self.grad is not None and self.grad is not value:
-            self.source.bank.before_gradient_changes(getattr(self.grad, "source", None))
-        if isinstance(value, Tensor) and value.shape == self.shape:
+        own = self.source.bank
+        if own.reducer and own.weight() is self and self.grad is not None and self.grad is not value:
+            own.before_gradient_changes(getattr(self.grad, "source", None))
+        if value is not None and isinstance(value, Tensor) and value.shape == self.shape:
             bank = value.source.bank if type(value) is Rows else self.source.bank
             if bank is not self.source.bank and getattr(bank.weight(), "grad", None) is value:
                 raise WeightError(
@@ -169,9 +172,9 @@ class Weight(Hollow):
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
-        if value is None and self.source.bank.weight() is self:
-            self.source.bank.drop_signal()
-        Tensor.grad.__set__(self, value)  # type: ignore[union-attr]
+        if value is None and own.signal is not None and own.weight() is self:
+            own.drop_signal()
+        _store_gradient(self, value)
 
     grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]
 
