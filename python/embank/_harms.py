@@ -13,14 +13,13 @@ class Harms:
 
     def __init__(self) -> None:
         self._warned: set[tuple[str, str]] = set()
+        self._updates: dict[str, int] = {}
         self._trained: dict[str, _native.Table] = {}
 
     def note_updates(self, updates: _native.Updates) -> None:
         """Every so often this checks their tables."""
-        first, harmed = updates.count()
-        self._trained.update(first)
-        for name, table in harmed:
-            self.check(name, table)
+        if due := updates.count(self._updates, self._trained):
+            self.check_all(due)
 
     def check_after_close(self, *, may_raise: bool) -> None:
         """Cover the updates since the last check. Only if it `may_raise` can a filter make that an error."""
@@ -64,4 +63,6 @@ class Harms:
 
 def _harmed(tables: Mapping[str, _native.Table]) -> list[tuple[str, _native.Table]]:
     named = list(tables.items())
-    return [it for it, is_harmed in zip(named, _native.harmed([it[1] for it in named]), strict=True) if is_harmed]
+    return [
+        it for it, is_harmed in zip(named, _native.harmed([it[1] for it in named]), strict=True) if is_harmed
+    ]

@@ -15,7 +15,9 @@ def bank(request, connect, name):
 
     def bank(dim):
         clients = [connect() for _ in range(2 if request.param == "agent" else 1)]
-        tables = [[it.table(f"{name}-{i}", dim, optimizer=embank.Sgd(lr=1)) for i in range(3)] for it in clients]
+        tables = [
+            [it.table(f"{name}-{i}", dim, optimizer=embank.Sgd(lr=1)) for i in range(3)] for it in clients
+        ]
         jobs = [
             None if request.param == "no job" else it.job(name, own, trainer=i, trainers=len(clients))
             for i, (it, own) in enumerate(zip(clients, tables, strict=True))
@@ -54,9 +56,15 @@ def test_both_passes_are_one_matrix_and_its_transpose(new_table, dim, kind):
     matrix = matrix[:, :-1]
     if kind == "means":
         matrix[:samples] /= np.maximum(matrix[:samples].sum(1, keepdims=True), 1)
-    assert (np.concatenate([it.distinct for it in packed.batches()] + [np.uint64([PADDING])])[packed.indices()] == ids).all()
+    assert (
+        np.concatenate([it.distinct for it in packed.batches()] + [np.uint64([PADDING])])[packed.indices()]
+        == ids
+    ).all()
 
-    rows, wide = draw.normal(size=(len(packed), dim)).astype(np.float32), np.full((samples, 2 * dim + 9), 7, np.float32)
+    rows, wide = (
+        draw.normal(size=(len(packed), dim)).astype(np.float32),
+        np.full((samples, 2 * dim + 9), 7, np.float32),
+    )
     out = wide[:, 2:-4]
     _packed.gather([(packed, rows, *bags, out)], 3)
     by_bag = np.concatenate([out[:, it : it + dim] for it in columns])
@@ -87,7 +95,9 @@ def test_announced_steps_train_as_the_plain_calls_would(bank):
     for step, (ids, packed) in enumerate(steps[:-2]):
         _packed.announce([steps[step + 2][1]], 2)
         [rows] = _packed.fetch([packed], True)
-        np.testing.assert_allclose(rows[packed.indices()], np.concatenate(expected[np.arange(3)[:, None], ids]), atol=1e-5)
+        np.testing.assert_allclose(
+            rows[packed.indices()], np.concatenate(expected[np.arange(3)[:, None], ids]), atol=1e-5
+        )
         gradient = np.random.default_rng(step).normal(size=(ids.size, 16)).astype(np.float32)
         [sums], [largest] = _packed.sum_by_row([(packed, None, None, False, None, gradient)], 1)
         kept += [(rows, rows.copy()), (sums, sums.copy())]
@@ -117,7 +127,9 @@ def test_a_job_goes_round_a_few_slots(bank):
 def test_a_harmful_gradient_is_refused_with_all_others(bank, is_in_place):
     tables, push = bank(4)
     _, packed = packed_ids(tables, 0)
-    gradients = _packed.buffer(tables, 4 * len(packed)) if is_in_place else np.empty(4 * len(packed), np.float32)
+    gradients = (
+        _packed.buffer(tables, 4 * len(packed)) if is_in_place else np.empty(4 * len(packed), np.float32)
+    )
     gradients[:-1], gradients[-1] = 1, np.nan
     with pytest.raises(ValueError, match="finite"):
         push([(packed, gradients, 1.0)])
@@ -135,7 +147,9 @@ def test_merged_packs_have_each_row_once_with_all_its_occurrences(new_table):
     assert merged.sizes().tolist() == [len({*a, *b}) for a, b in zip(first_ids, second_ids, strict=True)]
     terms = [(it, np.full((len(it), 2), term, np.float32)) for it, term in [(first, 1), (second, -4)]]
     [(_, sums)], largest = _packed.add_up([terms], 1)
-    assert (sums.T == np.isin(np.arange(len(rows)), places[0]) - 4 * np.isin(np.arange(len(rows)), places[1])).all()
+    assert (
+        sums.T == np.isin(np.arange(len(rows)), places[0]) - 4 * np.isin(np.arange(len(rows)), places[1])
+    ).all()
     assert largest.tolist() == [4]
     ends = np.array([40, 80, 120])
     assert first.matches(np.asfortranarray(first_ids), ends)

@@ -144,7 +144,11 @@ def framed(body: bytes) -> bytes:
         b"\x40\0\0\0half",
         framed(random.Random(0).randbytes(32)),
         # A call of `step` on 2**32 - 1 rows of the first table, at rate 1 and with a timeout of a second.
-        framed(b"\x01\x03\x01\x00\xff\xff\xff\xff\x0f\x01\x00\x00" + b"\x00\x00\x80\x3f" * 2 + b"\0\0\0\0\x01\x00"),
+        framed(
+            b"\x01\x03\x01\x00\xff\xff\xff\xff\x0f\x01\x00\x00"
+            + b"\x00\x00\x80\x3f" * 2
+            + b"\0\0\0\0\x01\x00"
+        ),
     ],
     ids=["too long", "cut short", "malformed", "about memory that is not there"],
 )

@@ -79,7 +79,7 @@ def test_nothing_is_left_running_or_mapped_and_the_counts_can_still_be_read(join
     tables = [join(trainer=trainer, trainers=2) for trainer in range(2)]
     agent = agent_of(tables[0])
     step(*tables)
-    assert len(shared_memory()) == 2
+    assert len(shared_memory()) == 4
     tables[0].client.close()
     assert (tables[1].lookup(IDS) == 2).all()
     tables[1].client.close()

@@ -117,12 +117,10 @@ impl<T: Element + Copy> Array<T> {
     }
 
     pub fn check_writable(self, py: Python<'_>) -> PyResult<Self> {
-        let array = self.owner.bind(py).cast::<PyUntypedArray>()?;
-        // SAFETY: the array is alive.
-        let flags = unsafe { (*array.as_array_ptr()).flags };
-        match flags & numpy::npyffi::NPY_ARRAY_WRITEABLE {
-            0 => Err(PyValueError::new_err("the output cannot be written")),
-            _ => Ok(self),
+        let flags = self.owner.bind(py).getattr(pyo3::intern!(py, "flags"))?;
+        match flags.getattr(pyo3::intern!(py, "writeable"))?.is_truthy()? {
+            true => Ok(self),
+            false => Err(PyValueError::new_err("the output cannot be written")),
         }
     }
 

@@ -85,7 +85,7 @@ impl Client {
         let (client, (name, spec, staleness)) = (self.0.get()?, config::table(info)?);
         let staleness = set_staleness.then_some(staleness);
         let retention = set_retention.then_some(config::retention(&info.getattr("retention")?)?);
-        Ok(Table::new(detached(py, || client.open_table(&name, spec, staleness, retention, must_exist))?))
+        Ok(Table::new(py, detached(py, || client.open_table(&name, spec, staleness, retention, must_exist))?))
     }
 
     fn find_table<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {

@@ -1,11 +1,10 @@
 //! An open table, and its calls that are off the path of a step.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
 use embank_client::{NetworkStats, Stats};
 use embank_wire::Generation;
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 
 use crate::batch::Batch;
 use crate::config;
@@ -20,18 +19,14 @@ pub(crate) struct Facts {
     pub dim: usize,
     /// Its default rate.
     pub lr: f32,
-    updates: AtomicU64,
+    pub name: Py<PyString>,
 }
 
 impl Table {
-    pub fn new(table: embank_client::Table) -> Self {
-        let spec = table.description().spec;
-        Self(Unforked::new(table), Facts { dim: spec.dim, lr: spec.optimizer.lr(), updates: 0.into() })
-    }
-
-    /// Returns how many calls have had gradients for it, with this one.
-    pub fn count_update(&self) -> u64 {
-        self.1.updates.fetch_add(1, Relaxed) + 1
+    pub fn new(py: Python<'_>, table: embank_client::Table) -> Self {
+        let (spec, name) =
+            (table.description().spec, PyString::intern(py, &table.description().name).unbind());
+        Self(Unforked::new(table), Facts { dim: spec.dim, lr: spec.optimizer.lr(), name })
     }
 }
 

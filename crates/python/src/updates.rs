@@ -8,13 +8,12 @@ use embank_rows::{Batch, accumulate, check_gradients, check_lr};
 use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyDict, PyTuple};
 
 use crate::arrays::Array;
 use crate::errors::detached;
 use crate::named::{Named, helper, unpack};
 use crate::pack::union;
-use crate::table::Table;
 use crate::unforked::Unforked;
 
 /// How often a table's counts are searched for signs of harm.
@@ -40,8 +39,6 @@ pub(crate) enum Floats {
     /// One for each distinct row. They are checked, and never change.
     InPlace(Values),
 }
-
-type NamedTables = Vec<(String, Py<Table>)>;
 
 #[pymethods]
 impl Updates {
@@ -97,24 +94,24 @@ impl Updates {
         Ok(Self(Unforked::new(kept.collect())))
     }
 
-    /// Counts an update of each table. Returns those that have their first, and those that have just been found harmed.
-    fn count(&self, py: Python<'_>) -> PyResult<(NamedTables, NamedTables)> {
-        let (mut first, mut due) = (Vec::new(), Vec::new());
+    /// Enters each table under its name among the `trained`, and raises its number of `updates`. Returns those that are
+    /// due for a check.
+    fn count<'py>(
+        &self,
+        updates: &Bound<'py, PyDict>,
+        trained: &Bound<'py, PyDict>,
+    ) -> PyResult<Bound<'py, PyDict>> {
+        let due = PyDict::new(updates.py());
         for table in self.0.get()?.iter().map(|it| &it.named.table) {
-            match table.get().count_update() {
-                1 => first.push(table),
-                count if count % UPDATES_BETWEEN_CHECKS == 0 => due.push(table),
-                _ => {}
+            let name = &table.get().1.name;
+            let count = 1 + updates.get_item(name)?.map_or(Ok(0), |it| it.extract::<u64>())?;
+            updates.set_item(name, count % UPDATES_BETWEEN_CHECKS)?;
+            trained.set_item(name, table)?;
+            if count == UPDATES_BETWEEN_CHECKS {
+                due.set_item(name, table)?;
             }
         }
-        let found = crate::table::harmed(py, due.iter().map(|it| it.clone_ref(py)).collect())?;
-        let harmed = due.into_iter().zip(found).filter_map(|(table, is_harmed)| is_harmed.then_some(table));
-        let name =
-            |table: &Py<Table>| Ok((table.get().0.get()?.description().name.clone(), table.clone_ref(py)));
-        Ok((
-            first.into_iter().map(name).collect::<PyResult<_>>()?,
-            harmed.map(name).collect::<PyResult<_>>()?,
-        ))
+        Ok(due)
     }
 }
 
@@ -145,7 +142,8 @@ pub(crate) fn by_table(all: &[Py<Updates>]) -> PyResult<Vec<Vec<&Entry>>> {
         for entry in updates.get().0.get()? {
             check_lr(entry.lr).map_err(|why| PyValueError::new_err(why.to_string()))?;
             let table = entry.named.table.get().0.get()?.description();
-            match groups.get_mut(*places.entry(table.id).or_insert(groups.len())) {
+            let place = *places.entry(table.id).or_insert(groups.len());
+            match groups.get_mut(place) {
                 None => groups.push(vec![entry]),
                 Some(group) if group[0].lr == entry.lr => group.push(entry),
                 Some(group) => {

@@ -181,7 +181,9 @@ fn a_float_that_a_trainer_spoils_after_its_check_counts_as_zero_on_every_wire() 
         let floats = (0..600).flat_map(|row| [junk.get(row % 6).copied().unwrap_or(-1.0); DIM]);
         let buffer = Arc::new(Vec::from_iter(floats).into());
         rig.lookup(0, &rows);
-        let gradients = Gradients::in_place(TABLE, rows.clone(), buffer, 0..600 * DIM, 1.0).unwrap();
+        let gradients =
+            Gradients::in_place(TABLE, rows.clone(), embank_cache::Values(buffer, 0..600 * DIM), 1.0, 1.0)
+                .unwrap();
         rig.call(0, Call::Step(vec![gradients])).unwrap().unwrap();
         rig.flush(0);
         for row in 0..600 {

@@ -36,8 +36,6 @@ struct AgentSession {
     hello: Hello,
     interrupted: fn() -> bool,
     pid: u32,
-    memory: Memory,
-    loans: Loans,
     state: Mutex<State>,
 }
 
@@ -45,6 +43,10 @@ struct AgentSession {
 struct State {
     /// The connections that no call is using.
     idle: Vec<Connection>,
+    /// Until the session ends. It is unmapped once the trainer has dropped its rows and gradients too.
+    memory: Option<Arc<(Memory, Loans)>>,
+    /// The last receipt in that.
+    receipt: Option<u64>,
     dims: BTreeMap<Handle, usize>,
     /// As the agent last told them.
     counts: BTreeMap<Option<Handle>, Counts>,
@@ -106,8 +108,9 @@ pub(crate) fn join(
                 let memory = Memory::map(file)
                     .map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
                 let loans = Loans::new(memory.trainers.clone(), memory.agents.clone());
-                let state = Mutex::new(State { idle: vec![connection], ..State::default() });
-                return Ok(Arc::new(AgentSession { hello, interrupted, pid, memory, loans, state }));
+                let memory = Some(Arc::new((memory, loans)));
+                let state = Mutex::new(State { idle: vec![connection], memory, ..State::default() });
+                return Ok(Arc::new(AgentSession { hello, interrupted, pid, state }));
             }
             Err(trouble) => trouble,
         };
@@ -128,7 +131,7 @@ impl Session for AgentSession {
             Operation::AllCounts => Ok(Answer::AllCounts(self.all_counts(timeout))),
             Operation::Close => self.close(timeout).map(|()| Answer::Done),
             Operation::Control(Control::Flush(_)) => match self.exchange(operation, operands, timeout) {
-                Err(Error::Refused(Cause::AgentLost { .. })) if self.has_receipt(&self.state.lock()) => {
+                Err(Error::Refused(Cause::AgentLost { .. })) if self.state.lock().has_receipt() => {
                     Ok(Answer::Done)
                 }
                 answer => answer,
@@ -146,7 +149,8 @@ impl Session for AgentSession {
     }
 
     fn buffer(&self, floats: usize) -> Buffer {
-        self.loans.own.take(floats)
+        let arena = self.state.lock().memory.as_ref().map(|it| it.1.own.clone());
+        arena.unwrap_or_default().take(floats)
     }
 
     fn confirm(&self) {
@@ -157,7 +161,7 @@ impl Session for AgentSession {
 
     fn has_retired(&self) -> bool {
         let state = self.state.lock();
-        state.loss_of_agent().is_some() && self.has_receipt(&state)
+        state.loss_of_agent().is_some() && state.has_receipt()
     }
 }
 
@@ -222,6 +226,7 @@ impl AgentSession {
         let wait = &mut Wait::new(timeout, self.interrupted, &is_lost);
         // A close has no later call to leave the news of its updates to.
         let is_close = matches!(operation, Operation::Close);
+        let memory = self.state.lock().memory.clone();
         let prepared = match self.dims(operands) {
             Ok(dims) => match self.connection(wait)? {
                 Err(_) if is_close => return Err(ErrorKind::TimedOut.into()),
@@ -230,11 +235,12 @@ impl AgentSession {
             Err(error) => Err(error),
         };
         let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
+        let (_, loans) = memory.as_deref().expect("the session had not ended");
         let request = self
             .check_before_sending(operation, wait)
-            .and_then(|()| operands::request(operation, operands, timeout, &self.loans));
+            .and_then(|()| operands::request(operation, operands, timeout, loans));
         let answer = match request {
-            Ok(request) => operands::answer(connection.call(&request, wait)?, operands, &dims, &self.loans)?,
+            Ok(request) => operands::answer(connection.call(&request, wait)?, operands, &dims, loans)?,
             Err(error) => Err(error),
         };
         if is_close && connection.is_overdue() {
@@ -246,11 +252,6 @@ impl AgentSession {
             state.send_confirmation();
         }
         Ok(answer)
-    }
-
-    /// Whether the agent has left word that all of this trainer's updates are acknowledged.
-    fn has_receipt(&self, state: &State) -> bool {
-        !state.has_failed_write && self.memory.read_receipt() == Some(state.steps)
     }
 
     /// Fails a call that was cancelled before it began, or that the agent would have told of an untold loss.
@@ -290,7 +291,7 @@ impl AgentSession {
     fn connection(&self, wait: &mut Wait<'_>) -> io::Result<Result<Connection>> {
         loop {
             let mut state = self.state.lock();
-            if state.catch_up(&self.loans)? {
+            if state.catch_up()? {
                 match (state.ended.clone(), state.idle.pop()) {
                     (Some(ended), _) => return Ok(Err(ended)),
                     (None, Some(connection)) => return Ok(Ok(connection)),
@@ -359,7 +360,7 @@ impl AgentSession {
     fn close(&self, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         if !state.is_confirmed {
-            (state.ended, state.idle) = (Some(Error::Closed), Vec::new());
+            state.end(Error::Closed);
             return Ok(());
         }
         drop(state);
@@ -381,8 +382,7 @@ impl AgentSession {
             self.all_counts(timeout);
         }
         let mut state = self.state.lock();
-        state.ended.get_or_insert(Error::Closed);
-        state.idle.clear();
+        state.end(Error::Closed);
         closed.into_iter().chain(state.untold.take()).reduce(worse).map_or(Ok(()), Err)
     }
 
@@ -393,7 +393,7 @@ impl AgentSession {
             _ if error.kind() == ErrorKind::TimedOut => "has stopped answering".to_owned(),
             _ if error.kind() == ConnectionAborted => "has lost its connection to this trainer".to_owned(),
             Some(note) => format!("has failed: {note}"),
-            None if self.has_receipt(&self.state.lock()) => {
+            None if self.state.lock().has_receipt() => {
                 "has ended, perhaps with the container of a trainer that closed the job, after it had delivered this \
                  trainer's steps: close the job here too"
                     .to_owned()
@@ -405,8 +405,8 @@ impl AgentSession {
         if let Some(ended) = &state.ended {
             return if updates == 0 { ended.clone() } else { in_doubt(updates, reason) };
         }
-        (state.ended, state.idle) = (Some(reason.clone()), Vec::new());
-        if self.has_receipt(&state) && state.untold.is_none() {
+        state.end(reason.clone());
+        if state.has_receipt() && state.untold.is_none() {
             for Counts { table, .. } in state.counts.values_mut() {
                 table.updates_acknowledged += table.updates_pending();
             }
@@ -441,15 +441,31 @@ impl State {
         counts
     }
 
+    /// Has every call fail for this `reason`, unless there is one already.
+    fn end(&mut self, reason: Error) {
+        (self.receipt, self.memory) = (self.latest_receipt(), None);
+        self.ended.get_or_insert(reason);
+        self.idle.clear();
+    }
+
+    fn latest_receipt(&self) -> Option<u64> {
+        self.memory.as_ref().map_or(self.receipt, |it| it.0.read_receipt())
+    }
+
+    /// Whether the agent has left word that all of this trainer's updates are acknowledged.
+    fn has_receipt(&self) -> bool {
+        !self.has_failed_write && self.latest_receipt() == Some(self.steps)
+    }
+
     fn loss_of_agent(&self) -> Option<&Error> {
         self.ended.as_ref().filter(|ended| matches!(ended, Error::Refused(Cause::AgentLost { .. })))
     }
 
     /// Takes the answers that have come for calls that were given up, and returns whether all have.
-    fn catch_up(&mut self, loans: &Loans) -> io::Result<bool> {
+    fn catch_up(&mut self) -> io::Result<bool> {
         for connection in &mut self.idle {
             let Some(Reply { answer, transfer, .. }) = connection.late_answer()? else { continue };
-            loans.receive(&transfer);
+            self.memory.iter().for_each(|it| drop(it.1.receive(&transfer)));
             if let Err(Error::UpdatesLost(lost)) = answer
                 && !lost.is_counted_elsewhere()
             {
