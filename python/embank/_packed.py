@@ -10,13 +10,8 @@ from typing import TYPE_CHECKING, Any
 
 from embank import _native
 from embank._batch import Values
-from embank._native import Packed as Packed
-from embank._native import Slot as Slot
-from embank._native import add_up as add_up
-from embank._native import merge as merge
-from embank._native import pack as pack
+from embank._native import Packed, Slot, add_up, merge, pack, slot_of
 from embank._native import pool as gather
-from embank._native import slot_of as slot_of
 from embank._native import sum_rows as sum_by_row
 from embank._table import Table
 
@@ -25,8 +20,19 @@ if TYPE_CHECKING:
     from embank._job import Job
 
 __all__ = [
-    *("Packed", "Slot", "Tables", "announce", "buffer", "fetch", "gather", "merge", "pack", "push"),
-    *("add_up", "slot_of", "sum_by_row"),
+    "Packed",
+    "Slot",
+    "Tables",
+    "add_up",
+    "announce",
+    "buffer",
+    "fetch",
+    "gather",
+    "merge",
+    "pack",
+    "push",
+    "slot_of",
+    "sum_by_row",
 ]
 
 

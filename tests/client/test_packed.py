@@ -148,7 +148,7 @@ def test_merged_packs_have_each_row_once_with_all_its_occurrences(new_table):
     terms = [(it, np.full((len(it), 2), term, np.float32)) for it, term in [(first, 1), (second, -4)]]
     [(_, sums)], largest = _packed.add_up([terms], 1)
     assert (
-        sums.T == np.isin(np.arange(len(rows)), places[0]) - 4 * np.isin(np.arange(len(rows)), places[1])
+        np.isin(np.arange(len(rows)), places[0]) - 4 * np.isin(np.arange(len(rows)), places[1]) == sums.T
     ).all()
     assert largest.tolist() == [4]
     ends = np.array([40, 80, 120])

@@ -336,6 +336,7 @@ impl Caches {
     pub fn close(&self, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         state.is_closed = true;
+        self.errands.close();
         let jobs = state.jobs.iter().map(|(name, session)| (Some(name.clone()), session.clone()));
         let all = Vec::from_iter(jobs.chain(state.own.clone().map(|own| (None, own))));
         drop(state);

@@ -18,7 +18,7 @@ const MAX_ERRANDS: usize = 64;
 
 type Errand = Box<dyn FnOnce() -> Result<()> + Send>;
 
-/// The thread starts with the first errand, and ends when this is dropped.
+/// The thread starts with the first errand, and ends when this is closed or dropped.
 #[derive(Default)]
 pub(crate) struct Errands(Arc<Shared>);
 
@@ -47,7 +47,9 @@ impl Errands {
             self.wait(interrupted)?;
         }
         let mut state = self.0.state.lock();
-        if !state.has_thread {
+        if state.is_over {
+            return Err(Error::Closed);
+        } else if !state.has_thread {
             let shared = self.0.clone();
             state.has_thread =
                 std::thread::Builder::new().name("embank-ahead".into()).spawn(move || shared.run()).is_ok();
@@ -87,12 +89,17 @@ impl Errands {
         drop(state);
         untold.map_or(Ok(()), Err)
     }
+
+    /// Takes no more.
+    pub fn close(&self) {
+        self.0.state.lock().is_over = true;
+        self.0.has_work.notify_one();
+    }
 }
 
 impl Drop for Errands {
     fn drop(&mut self) {
-        self.0.state.lock().is_over = true;
-        self.0.has_work.notify_one();
+        self.close();
     }
 }
 
@@ -100,9 +107,12 @@ impl Shared {
     fn run(&self) {
         wait_on_behalf(self.interruption.clone());
         let mut state = self.state.lock();
-        while !state.is_over {
+        loop {
             let Some(errand) = state.queue.pop_front() else {
                 self.is_idle.notify_all();
+                if state.is_over {
+                    return;
+                }
                 self.has_work.wait(&mut state);
                 continue;
             };
