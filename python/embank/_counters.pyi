@@ -39,7 +39,7 @@ class Counters:
     pushed_early: int
     """Rows sent before their lease ended, because they had turned hot or the cache was full."""
     rows_moved: list[int]
-    """Rows pulled and pushed, for each shard."""
+    """Rows pulled and pushed, for each shard, of all the cache's tables together."""
     cached_rows: int
     """Rows that the cache keeps now, besides those that only pass through it."""
     dirty_rows: int
