@@ -78,6 +78,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [restored-checks](restored-checks.md): the checks that the rewrite for rounds had weakened, and the one defect that they found.
 - [benchmark](benchmark.md): how to count, and what fooled us.
 - [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
+- [benchmarks-at-the-users-shape](benchmarks-at-the-users-shape.md): many shards, tables and hosts, a GPU's pace, and where the scoreboard's steps go.
 - [all-to-all](all-to-all.md): the rival that users would really pick, and what became of each old benchmark command.
 - [baseline](baseline.md): the first whole run, which later speed is held against.
 - [scale](scale.md): a thousand processes, why frames bound version 0.1 there, why the first rounds were slower than what they replaced, and what a step waits for now.
