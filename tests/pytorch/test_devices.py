@@ -146,18 +146,37 @@ def has_copies(device):
     return not _device.is_host(device)
 
 
-def test_a_steps_tables_share_a_copy_for_each_width_one_of_indices_and_one_back(client, device, copies):
+def test_all_of_a_steps_tables_share_one_copy_each_way(client, device, copies):
     train_beside_the_original(client, device, lambda table, ids: table(ids))
-    first_step = ["_send"] * 2 * 5 + ["_receive"]  # It shows where the batch keeps each table's ids.
-    assert copies == (first_step + (["_send"] * 3 + ["_receive"]) * 3 if has_copies(device) else [])
+    first_step = ["_send"] * 5 + ["_receive"]  # It shows where the batch keeps each table's ids.
+    assert copies == (first_step + ["_send", "_receive"] * 3 if has_copies(device) else [])
 
 
-def test_so_do_a_collections(make_table, device, copies):
-    tables = {"one": make_table(), "many": make_table(dim=5), "more": make_table()}
-    bags = EmbeddingBagCollection(tables, device=device)
-    bags({"one": random_ids(7), "many": random_ids(7, 3), "more": random_ids(7)}).values().sum().backward()
+def test_a_collections_tables_share_one_copy_each_way(make_table, device, copies):
+    bags = EmbeddingBagCollection({"one": make_table(), "many": make_table(dim=5)}, device=device)
+    bags({"one": random_ids(7), "many": random_ids(7, 3)}).values().sum().backward()
     Optimizer(bags).step()
-    assert copies == (["_send"] * 3 + ["_receive"] if has_copies(device) else [])
+    assert copies == (["_send", "_receive"] if has_copies(device) else [])
+
+
+def test_many_rows_go_straight_from_a_few_pinned_buffers_of_the_cache(client, device, copies, monkeypatch):
+    plain = nn.Sequential(nn.Embedding(4000, 64), nn.Embedding(4000, 64), nn.Embedding(4000, 32)).to(device)
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(50.0))
+    pinned, register = [], _device._register
+    monkeypatch.setattr(_device, "_register", lambda *args: pinned.append(register(*args)) or pinned[-1])
+    batches = [torch.randperm(4000)[:3000] for _ in range(30)]
+    loader = embank.torch.prefetch(batches, dict.fromkeys(model, lambda ids: ids))
+    optimizers = Optimizer(model), torch.optim.SGD(plain.parameters(), 50.0)
+    for ids in loader:
+        copies.clear()
+        for tables, optimizer, its in zip((model, plain), optimizers, (ids, ids.to(device)), strict=True):
+            optimizer.zero_grad()
+            sum(loss_of(it(its)) for it in tables).backward()
+            optimizer.step()
+    assert_same_weights(model, plain)
+    if has_copies(device):
+        assert copies == ["_send"] * 3 + ["_receive"], "one for each width, and one for all indices"
+        assert all(pinned) and 0 < len(pinned) < 12
 
 
 def test_outputs_that_were_gathered_together_may_be_changed_in_place(client, device):

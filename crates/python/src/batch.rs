@@ -8,7 +8,6 @@ use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
 
 use crate::errors::detached;
-use crate::spread;
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Batch(pub Arc<embank_rows::Batch>);
@@ -61,34 +60,7 @@ pub(crate) fn start_numpy(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-/// Makes a batch of each list of ids, and returns it with its inverse.
-#[pyfunction]
-pub(crate) fn deduplicate<'py>(
-    py: Python<'py>,
-    lists: Vec<PyReadonlyArray1<'py, i64>>,
-    threads: usize,
-) -> PyResult<Vec<(Batch, Bound<'py, PyArray1<i64>>)>> {
-    let work = lists.iter().map(|ids| {
-        let ids: &[RowId] = zerocopy::transmute_ref!(ids.as_slice()?);
-        Ok((ids, embank_rows::Batch::default(), Vec::with_capacity(ids.len())))
-    });
-    let mut work = work.collect::<PyResult<Vec<_>>>()?;
-    detached(py, || {
-        work.iter().try_for_each(|it| check_size(it.0))?;
-        let ids = work.iter().map(|it| it.0.len()).sum();
-        spread::for_each(&mut work, ids, threads, |(ids, batch, inverse)| {
-            *batch = embank_rows::Batch::new(ids);
-            inverse.extend(batch.inverse().iter().map(|&index| i64::from(index)));
-        });
-        Ok(())
-    })?;
-    Ok(work
-        .into_iter()
-        .map(|(_, batch, inverse)| (Batch(batch.into()), PyArray1::from_vec(py, inverse)))
-        .collect())
-}
-
-pub(crate) fn check_size(ids: &[RowId]) -> Result<(), Error> {
+fn check_size(ids: &[RowId]) -> Result<(), Error> {
     match embank_rows::Batch::MAX_IDS {
         most if ids.len() > most => Err(Error::Invalid(format!("one call takes at most {most} ids"))),
         _ => Ok(()),

@@ -16,7 +16,6 @@ mod logs;
 mod named;
 mod pack;
 mod packed;
-mod pooling;
 mod serving;
 mod spread;
 mod table;
@@ -52,7 +51,7 @@ mod _native {
     use crate::{
         arrays::{Slot, slot_of},
         bags::{pool, sum_rows},
-        batch::{Batch, deduplicate, start_numpy},
+        batch::{Batch, start_numpy},
         checkpoints::{
             Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
             verify_checkpoint,
@@ -63,7 +62,6 @@ mod _native {
         job::Job,
         named::{fetch, prefetch},
         packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
-        pooling::{gather, sum_by_row},
         run_command,
         serving::Reader,
         table::{Table, counters, flush, harmed},

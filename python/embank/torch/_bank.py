@@ -141,7 +141,7 @@ class Bank:
         """After a load or a restore, which outdates whatever the modules have read."""
         self.snapshot.drop()
         for module in self.modules:
-            module._calls.forget_upcoming()
+            module._calls.ready.clear()
             module._follow_padding()
 
     def before_gradient_changes(self, source: Sparse | None) -> None:

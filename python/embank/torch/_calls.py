@@ -160,11 +160,6 @@ class Calls(threading.local):
         with self._lock:
             self._expected.append(call)
 
-    def forget_upcoming(self) -> None:
-        self.ready.clear()
-        with self._lock:
-            self._expected.clear()
-
     def is_ready_for(self, asked: Asked, training: bool) -> Call | None:
         for call in self.ready:
             if call.group and call.group.is_for_training == training and call.is_for(asked):

@@ -109,9 +109,8 @@ class Converted(TableModule):
         is_trained = bank.trains_padding or any(it.padding_idx != self.padding_idx for it in bank.modules)
         self._has_unstored_padding = not (is_trained or is_stored(versions).any())
         is_zero = self._has_unstored_padding or not (is_trained or values.any())
-        if isinstance(self, nn.Embedding) and is_zero != self._pads_with_zeros:
+        if isinstance(self, nn.Embedding):
             self._pads_with_zeros = is_zero
-            self._calls.forget_upcoming()
         self._followed_through = table._opened
 
     def _warn_of_old_memory(self) -> None:

@@ -40,7 +40,11 @@ def is_host(device: torch.device) -> bool:
 
 def place_of(device: Any) -> object:
     """Where a kernel would run now. What was made for one place must not be used in another."""
-    return device if device.index is None or device.type != "cuda" else (device, torch._C._cuda_getCurrentRawStream(device.index))
+    return (
+        device
+        if device.index is None or device.type != "cuda"
+        else (device, torch._C._cuda_getCurrentRawStream(device.index))
+    )
 
 
 def upload(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:

@@ -30,10 +30,12 @@ class Call:
     model's kernels, and a remembered call takes no GPU memory.
     """
 
-    __slots__ = ("__weakref__", "group", "is_announced", "module", "packs", "prepared", "rows")
+    __slots__ = ("__weakref__", "group", "is_announced", "module", "packs", "padding", "prepared", "rows")
 
     def __init__(self, module: Any, packs: list[Packed]) -> None:
         self.module, self.packs, self.is_announced = module._key, packs, False
+        self.padding: int | None = module._padding()
+        """A load may change that before the call is made."""
         self.rows: list[Values] = []
         """For each bank, a row for each distinct id."""
         self.group: Any = None

@@ -163,7 +163,6 @@ class _Prefetcher(Generic[T]):
             given = [(module, module._ask(select(ahead.batch))) for module, select in inputs]
             if found := [it for it in given or self._guesser.guess(ahead.batch) if it[0] in wanted]:
                 ahead.modules, ahead.calls = [module for module, _ in found], new_calls(found)
-                ahead.paddings = [it._padding() for it in ahead.modules]
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""
@@ -191,8 +190,7 @@ class _Prefetcher(Generic[T]):
                 "the loader, or other code, has overwritten a batch before it was used. To look ahead, "
                 "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
             )
-        is_usable = ahead.announced_for and ahead.paddings == [it._padding() for it in ahead.modules]
-        groups = Group.by_client(ahead.modules, ahead.calls, training=True) if is_usable else []
+        groups = Group.by_client(ahead.modules, ahead.calls, training=True) if ahead.announced_for else []
         watch = Watch(place, {it._key: it for it in self._modules}, groups, only_training=True)
         try:
             yield ahead.batch
@@ -217,8 +215,6 @@ class _Ahead(Generic[T]):
     modules: list[TableModule] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     """Those that it is expected to lead to, with their ``modules``."""
-    paddings: list[int | None] = field(default_factory=list)
-    """What those took for padding then."""
     announced_for: tuple[str, int] | None = None
     """The job's name and the step. Without a job, a batch is announced just once."""
 

@@ -165,7 +165,7 @@ class Pusher:
                 else:
                     on_device.append(place)
         device = self._modules[0]._device
-        told = torch.stack([it.to(device) for it in signals]).abs().amax() if signals else 0.0
+        told: Any = torch.stack([it.to(device) for it in signals]).abs().amax() if signals else 0.0
         if on_device:  # The sizes share the gradients' copy.
             matrices = [arrays[it] for it in on_device]
             own = [it.to(device) for it in largest_of(matrices)]
@@ -177,7 +177,7 @@ class Pusher:
             told = last[-1, 0] if signals else 0.0
         known: Any = sizes
         largest = None if None in sizes else math.nan if math.isnan(sum(known)) else max(known, default=0.0)
-        return arrays, largest, float(told)
+        return arrays, largest, float(told if on_device or not signals else told.tolist())
 
     def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
         self.has_pushed, self._has_agreed = True, False

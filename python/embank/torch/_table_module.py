@@ -216,7 +216,9 @@ class TableModule(nn.Module):
         # have changed the rows, and the gradient must belong to the values that gave the loss.
         if is_in_backward() and (call := calls.find_earlier(asked)):
             return call
-        call = calls.take(asked, training) or new_calls([(self, asked)])[0]
+        call = calls.take(asked, training)
+        if call is None or (self.padding_idx is not None and call.padding != self._padding()):
+            [call] = new_calls([(self, asked)])
         if call.group:
             call.group.serve(call)
         if not call.rows:

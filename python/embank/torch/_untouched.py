@@ -82,7 +82,9 @@ class Untouched:
                 yield from (getattr(part, name, None) for name in names)
                 return
             inside = {key: it for key, it in dict.items(entries) if _may_hold_arrays(it)}
-            self._checks.append(lambda: all(map(operator.is_, map(dict(dict.items(entries)).get, inside), inside.values())))
+            self._checks.append(
+                lambda: all(map(operator.is_, map(dict(dict.items(entries)).get, inside), inside.values()))
+            )
             yield from inside.values()
 
 
