@@ -60,7 +60,7 @@ pub(crate) fn start_numpy(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-fn check_size(ids: &[RowId]) -> Result<(), Error> {
+pub(crate) fn check_size(ids: &[RowId]) -> Result<(), Error> {
     match embank_rows::Batch::MAX_IDS {
         most if ids.len() > most => Err(Error::Invalid(format!("one call takes at most {most} ids"))),
         _ => Ok(()),

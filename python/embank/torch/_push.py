@@ -169,7 +169,7 @@ class Pusher:
         if on_device:  # The sizes share the gradients' copy.
             matrices = [arrays[it] for it in on_device]
             own = [it.to(device) for it in largest_of(matrices)]
-            matrices.append(torch.stack([*own, *[told] * bool(signals)]).view(-1, 1))  # type: ignore[list-item]
+            matrices.append(torch.stack([*own, *[told] * bool(signals)]).view(-1, 1))
             with profiled("embank::wait_for_gradients"):
                 *found, last = _device.download(matrices, sources[0].bank.packer)
             for place, array, size in zip(on_device, found, last[:, 0].tolist(), strict=False):
