@@ -175,8 +175,8 @@ def test_many_rows_go_straight_from_a_few_pinned_buffers_of_the_cache(client, de
             optimizer.step()
     assert_same_weights(model, plain)
     if has_copies(device):
-        assert copies == ["_send"] * 3 + ["_receive"], "one for each width, and one for all indices"
-        assert all(pinned) and 0 < len(pinned) < 12
+        assert copies == ["_send"] * 4 + ["_receive"], "one for each table, and one for all indices"
+        assert 0 < len(pinned) < 24 and all(pinned) == (device.type == "cuda")
 
 
 def test_outputs_that_were_gathered_together_may_be_changed_in_place(client, device):

@@ -1,8 +1,7 @@
 """The copies between host memory and a GPU. This is the only code that needs CUDA.
 
-Rows and gradients go straight from and to the cache's memory, whose few buffers are pinned at their first
-use. A copy costs about ten microseconds however small it is, so all tables of a width share one, and the
-indices of all share another.
+Many rows, and all gradients, go straight from and to the cache's buffers, which recur and are pinned at their
+first use. A copy costs about ten microseconds however small it is, so all small arrays share one.
 """
 
 from __future__ import annotations
@@ -18,17 +17,19 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from embank import _packed
+from embank import Client, _packed
 from embank._batch import Values
 
 # Kernels read 16 bytes at a time from tensors that start at such an address.
 _ALIGNMENT = 16
-_MOST_PINNED_SLOTS = 32
+# Below this, gathering an array with others takes less time than a copy of its own.
+_OWN_COPY_BYTES = 128 << 10
+_MOST_PINNED_BYTES = 8 << 30
 _HOST = torch.device("cpu")
 _PORTABLE = 1  # For every GPU.
 
 _PINNED: dict[int, tuple[Any, bool]] = {}
-"""By address, the latest last: each of the cache's buffers, and whether pinning it has worked."""
+"""By address: each of the cache's buffers, and whether pinning it has worked."""
 _BEING_READ: deque[tuple[Any, object]] = deque()
 """Arrays that the cache must not reuse until an event."""
 
@@ -47,17 +48,31 @@ def place_of(device: Any) -> object:
     )
 
 
-def upload(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:
+def upload(wanted: Sequence[Sequence[NDArray[Any]]], client: Client, device: torch.device) -> list[Tensor]:
     """Concatenates each list of arrays to a tensor on ``device``. No copy is waited for."""
     while _BEING_READ and _BEING_READ[0][0].query():
         _BEING_READ.popleft()
-    runs = [_pinned_run(it, device) for it in wanted]
-    others = [parts for parts, run in zip(wanted, runs, strict=True) if run is None]
-    staged = iter(_upload_staged(others, device))
-    tensors = [next(staged) if it is None else _send(torch.from_numpy(it), device) for it in runs]
-    if device.type == "cuda" and len(others) < len(wanted):
+    are_large = [
+        it[0].ndim == 2 and sum(part.nbytes for part in it) >= _OWN_COPY_BYTES * len(it) for it in wanted
+    ]
+    staged = iter(
+        _upload_staged([it for it, large in zip(wanted, are_large, strict=True) if not large], device)
+    )
+    pairs = zip(wanted, are_large, strict=True)
+    tensors = [_upload_rows(it, client, device) if large else next(staged) for it, large in pairs]
+    if device.type == "cuda" and any(are_large):
         _BEING_READ.append((torch.cuda.current_stream(device).record_event(), wanted))
     return tensors
+
+
+def _upload_rows(parts: Sequence[Values], client: Client, device: torch.device) -> Tensor:
+    sizes = list(map(len, parts))
+    rows = torch.empty(sum(sizes), parts[0].shape[1], dtype=torch.float32, device=device)
+    for part, target in zip(parts, rows.split_with_sizes(sizes), strict=True):
+        source = torch.from_numpy(part)
+        is_pinned = _pin(part, client, device)
+        _send(source if is_pinned else _staging(part.shape, rows.dtype, device).copy_(source), target)
+    return rows
 
 
 def _upload_staged(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:
@@ -68,7 +83,7 @@ def _upload_staged(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.devic
     for parts, start, size in zip(wanted, starts, sizes, strict=False):
         out = memory[start : start + size].view(parts[0].dtype).reshape(-1, *parts[0].shape[1:])
         arrays.append(torch.from_numpy(np.concatenate(parts, out=out)))
-    sent = _send(staged, device)
+    _send(staged, sent := torch.empty_like(staged, device=device, pin_memory=False))
     return [
         sent[start : start + size].view(like.dtype).view(like.shape)
         for like, start, size in zip(arrays, starts, sizes, strict=False)
@@ -82,7 +97,7 @@ def download(matrices: Sequence[Tensor], packer: _packed.Tables) -> list[Values]
         places = [place for place, it in enumerate(matrices) if it.device == device]
         joined = torch.cat([matrices[it].reshape(-1) for it in places])
         memory, start = _packed.buffer(packer, len(joined)), 0
-        _pin(memory, device)
+        _pin(memory, packer.client, device)
         _receive(joined, torch.from_numpy(memory))
         for place in places:
             rows, dim = matrices[place].shape
@@ -105,42 +120,42 @@ def _staging(shape: Any, dtype: torch.dtype, device: torch.device) -> Tensor:
     return torch.empty(shape, dtype=dtype, device="cpu", pin_memory=device.type == "cuda")
 
 
-def _pinned_run(parts: Sequence[NDArray[Any]], device: torch.device) -> NDArray[Any] | None:
-    """The parts as one array, if they lie back to back in one of the cache's buffers."""
-    if parts[0].ndim != 2 or not (parts := [it for it in parts if len(it)]):
-        return None
-    addresses = [it.__array_interface__["data"][0] for it in parts]
-    ends = list(accumulate((it.nbytes for it in parts), initial=addresses[0]))
-    if addresses != ends[:-1] or not (slot := _pin(parts[0], device)) or ends[-1] > slot.address + slot.bytes:
-        return None
-    return np.lib.stride_tricks.as_strided(parts[0], (sum(map(len, parts)), parts[0].shape[1]))
-
-
-def _pin(array: NDArray[Any], device: torch.device) -> Any:
-    """Returns the buffer that has the array, if that is pinned."""
+def _pin(array: Values, client: Client, device: torch.device) -> bool:
+    """Says whether it lies in one of the cache's buffers, and that is now pinned."""
     if (slot := _packed.slot_of(array)) is None:
-        return None
-    known = _PINNED.pop(slot.address, None) or (slot, _register(slot, device))
-    _PINNED[slot.address] = known
-    if len(_PINNED) > _MOST_PINNED_SLOTS:
-        oldest, is_pinned = _PINNED.pop(next(iter(_PINNED)))
-        if is_pinned and device.type == "cuda":
-            torch.cuda.synchronize(device)
-            torch.cuda.cudart().cudaHostUnregister(oldest.address)  # type: ignore[no-untyped-call]
-    return slot if known[1] else None
+        return False
+    if slot.address not in _PINNED:
+        if sum(it.bytes for it, _ in _PINNED.values()) + slot.bytes > _MOST_PINNED_BYTES:
+            return False
+        _PINNED[slot.address] = slot, _register(slot, device)
+        client._before_close.add(_unpin_all)
+    return _PINNED[slot.address][1]
+
+
+def _unpin_all(_client: Client) -> None:
+    """A pinned buffer keeps its cache's memory mapped. Those of other clients are pinned again."""
+    cuda: Any = torch.cuda
+    while _BEING_READ:
+        _BEING_READ.popleft()[0].synchronize()
+    while _PINNED:
+        _, (slot, is_pinned) = _PINNED.popitem()
+        if is_pinned and cuda.is_initialized():
+            cuda.cudart().cudaHostUnregister(slot.address)
 
 
 def _register(slot: Any, device: torch.device) -> bool:
     cuda: Any = torch.cuda
-    if device.type != "cuda" or not int(cuda.cudart().cudaHostRegister(slot.address, slot.bytes, _PORTABLE)):
+    if device.type != "cuda":
+        return False
+    if not int(cuda.cudart().cudaHostRegister(slot.address, slot.bytes, _PORTABLE)):
         return True
     with suppress(RuntimeError):  # CUDA reports the failure again after the next kernel.
         torch.ones(1, device=device)
     return False
 
 
-def _send(pinned: Tensor, device: torch.device) -> Tensor:
-    return pinned.to(device, non_blocking=True, copy=True)
+def _send(pinned: Tensor, target: Tensor) -> None:
+    target.copy_(pinned, non_blocking=True)
 
 
 def _receive(tensor: Tensor, target: Tensor) -> None:

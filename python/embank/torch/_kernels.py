@@ -109,7 +109,7 @@ class OnDevice:
 
     def send(self, with_rows: bool = True) -> None:
         arrays = [array for it in self._joints for array in it.arrays(with_rows)]
-        sent = iter(_device.upload(arrays, self._device))
+        sent = iter(_device.upload(arrays, self._wanted[0].bank.client, self._device))
         for joint in self._joints:
             joint.receive(sent, with_rows)
 
