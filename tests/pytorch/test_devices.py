@@ -143,7 +143,7 @@ def copies(monkeypatch):
 
 
 def has_copies(device):
-    return not _device.is_in_host_memory(torch.empty(0, device=device))
+    return not _device.is_host(device)
 
 
 def test_all_of_a_steps_tables_share_one_copy_each_way(client, device, copies):
@@ -157,6 +157,26 @@ def test_a_collections_tables_share_one_copy_each_way(make_table, device, copies
     bags({"one": random_ids(7), "many": random_ids(7, 3)}).values().sum().backward()
     Optimizer(bags).step()
     assert copies == (["_send", "_receive"] if has_copies(device) else [])
+
+
+def test_many_rows_go_straight_from_a_few_pinned_buffers_of_the_cache(client, device, copies, monkeypatch):
+    plain = nn.Sequential(nn.Embedding(4000, 64), nn.Embedding(4000, 64), nn.Embedding(4000, 32)).to(device)
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(50.0))
+    pinned, register = [], _device._register
+    monkeypatch.setattr(_device, "_register", lambda *args: pinned.append(register(*args)) or pinned[-1])
+    batches = [torch.randperm(4000)[:3000] for _ in range(30)]
+    loader = embank.torch.prefetch(batches, dict.fromkeys(model, lambda ids: ids))
+    optimizers = Optimizer(model), torch.optim.SGD(plain.parameters(), 50.0)
+    for ids in loader:
+        copies.clear()
+        for tables, optimizer, its in zip((model, plain), optimizers, (ids, ids.to(device)), strict=True):
+            optimizer.zero_grad()
+            sum(loss_of(it(its)) for it in tables).backward()
+            optimizer.step()
+    assert_same_weights(model, plain)
+    if has_copies(device):
+        assert copies == ["_send"] * 4 + ["_receive"], "one for each table, and one for all indices"
+        assert 0 < len(pinned) < 24 and all(pinned) == (device.type == "cuda")
 
 
 def test_outputs_that_were_gathered_together_may_be_changed_in_place(client, device):
@@ -205,7 +225,7 @@ def test_an_overflow_shows_only_in_the_table_that_has_it(client, device):
         ]
 
 
-def test_all_tables_of_one_width_share_an_autograd_node(client, make_table, device):
+def test_all_tables_share_an_autograd_node(client, make_table, device):
     def lookup_nodes(outputs):
         nodes, waiting = set(), [it.grad_fn for it in outputs]
         while waiting:
@@ -215,11 +235,11 @@ def test_all_tables_of_one_width_share_an_autograd_node(client, make_table, devi
         return sum(it.name() == "_LookupBackward" for it in nodes)
 
     model, ids = convert(Fields().to(device), client), random_ids(5, 33, 2)
-    assert [lookup_nodes(model(ids)) for _ in range(2)] == [5, 2]
+    assert [lookup_nodes(model(ids)) for _ in range(2)] == [5, 1]
     bags = EmbeddingBagCollection(
         {"a": make_table(), "b": make_table(dim=5), "c": make_table()}, device=device
     )
-    assert lookup_nodes([bags({"a": ids[0], "b": ids[1], "c": ids[2]}).values()]) == 2
+    assert lookup_nodes([bags({"a": ids[0], "b": ids[1], "c": ids[2]}).values()]) == 1
 
 
 @pytest.mark.filterwarnings("ignore:The CUDA Graph is empty")

@@ -11,13 +11,15 @@ use std::io::ErrorKind::{
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Control, Handle, JobSpec, Rank};
-use embank_rows::copy_gradients;
+use embank_cache::{Buffer, Control, Handle, JobSpec, Rank};
 use embank_wire::{Cause, Claim, Lost};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
-use super::protocol::{Arrays, Declaration, Hello, Identity, Part, Payload, Request};
+use super::loans::Loans;
+use super::memory::Memory;
+use super::operands;
+use super::protocol::{Declaration, Hello, Identity, Reply};
 use super::service::check_size;
 use super::wait::Wait;
 use super::{AgentCommand, discovery, note};
@@ -41,9 +43,14 @@ struct AgentSession {
 struct State {
     /// The connections that no call is using.
     idle: Vec<Connection>,
+    /// Until the session ends. It is unmapped once the trainer has dropped its rows and gradients too.
+    memory: Option<Arc<(Memory, Loans)>>,
+    /// The last receipt in that.
+    receipt: Option<u64>,
     dims: BTreeMap<Handle, usize>,
     /// As the agent last told them.
     counts: BTreeMap<Option<Handle>, Counts>,
+    rows_moved: Vec<u64>,
     /// The tables in this trainer's steps since it last gave a claim for them.
     stepped: BTreeSet<Handle>,
     /// How many of this trainer's updates the agent has accepted so far.
@@ -52,8 +59,6 @@ struct State {
     settled: u64,
     /// How many of its steps the agent has accepted.
     steps: u64,
-    /// How many of those the agent had found acknowledged when another trainer closed, as a broken connection has it.
-    receipt: Option<u64>,
     /// A write that is no step has failed, so it may be under way without any receipt's knowing.
     has_failed_write: bool,
     /// The losses that the agent has reported to calls which were given up.
@@ -99,8 +104,12 @@ pub(crate) fn join(
         let wait = &mut Wait::new(options.timeout, interrupted, &|| false);
         let trouble = match found.and_then(|channel| Connection::open(channel, &hello, wait)) {
             Ok(opened) => {
-                let (connection, pid) = opened?;
-                let state = Mutex::new(State { idle: vec![connection], ..State::default() });
+                let (connection, pid, file) = opened?;
+                let memory = Memory::map(file)
+                    .map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
+                let loans = Loans::new(memory.trainers.clone(), memory.agents.clone());
+                let memory = Some(Arc::new((memory, loans)));
+                let state = Mutex::new(State { idle: vec![connection], memory, ..State::default() });
                 return Ok(Arc::new(AgentSession { hello, interrupted, pid, state }));
             }
             Err(trouble) => trouble,
@@ -116,9 +125,10 @@ pub(crate) fn join(
 }
 
 impl Session for AgentSession {
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
+    fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         match operation {
             Operation::Counts(table) => Ok(Answer::Counts(self.last_counts(*table, timeout).into())),
+            Operation::AllCounts => Ok(Answer::AllCounts(self.all_counts(timeout))),
             Operation::Close => self.close(timeout).map(|()| Answer::Done),
             Operation::Control(Control::Flush(_)) => match self.exchange(operation, operands, timeout) {
                 Err(Error::Refused(Cause::AgentLost { .. })) if self.state.lock().has_receipt() => {
@@ -138,6 +148,11 @@ impl Session for AgentSession {
         }
     }
 
+    fn buffer(&self, floats: usize) -> Buffer {
+        let arena = self.state.lock().memory.as_ref().map(|it| it.1.own.clone());
+        arena.unwrap_or_default().take(floats)
+    }
+
     fn confirm(&self) {
         let mut state = self.state.lock();
         (state.is_confirmed, state.owes_confirmation) = (true, true);
@@ -152,12 +167,7 @@ impl Session for AgentSession {
 
 impl AgentSession {
     /// Makes a call, and keeps track of the updates that are in doubt.
-    fn exchange(
-        &self,
-        operation: &Operation,
-        operands: &mut [Operand<'_>],
-        timeout: Duration,
-    ) -> Result<Answer> {
+    fn exchange(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let updates = match operation {
             Operation::Step | Operation::Overwrite => {
                 operands.iter().map(|it| it.batch.distinct().len() as u64).sum()
@@ -204,20 +214,20 @@ impl AgentSession {
         answer
     }
 
-    /// Puts the operands in shared memory, makes the call, and copies its rows out. The outer error means that the
+    /// Lends the operands to the agent, makes the call, and borrows its rows. The outer error means that the
     /// agent is lost.
     fn send(
         &self,
         operation: &Operation,
-        operands: &mut [Operand<'_>],
+        operands: &mut [Operand],
         timeout: Duration,
     ) -> io::Result<Result<Answer>> {
         let is_lost = || self.state.lock().loss_of_agent().is_some();
         let wait = &mut Wait::new(timeout, self.interrupted, &is_lost);
         // A close has no later call to leave the news of its updates to.
         let is_close = matches!(operation, Operation::Close);
-        let parts = Vec::from_iter(operands.iter().map(part_of));
-        let prepared = match self.dims(operands).and_then(|dims| check_size(&parts, &dims).map(|()| dims)) {
+        let memory = self.state.lock().memory.clone();
+        let prepared = match self.dims(operands) {
             Ok(dims) => match self.connection(wait)? {
                 Err(_) if is_close => return Err(ErrorKind::TimedOut.into()),
                 found => found.map(|connection| (dims, connection)),
@@ -225,21 +235,16 @@ impl AgentSession {
             Err(error) => Err(error),
         };
         let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
-        let bytes = parts.iter().zip(&dims).map(|(part, &dim)| part.bytes(dim)).sum();
-        let written = connection
-            .reserve(bytes, wait)
-            .inspect_err(|_| self.keep_receipt(&connection))?
-            .and_then(|()| self.check_before_sending(operation, wait))
-            .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
-        let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout };
-        let answer = match written {
-            Ok(()) => connection.call(&request, wait).inspect_err(|_| self.keep_receipt(&connection))?,
+        let (_, loans) = memory.as_deref().expect("the session had not ended");
+        let request = self
+            .check_before_sending(operation, wait)
+            .and_then(|()| operands::request(operation, operands, timeout, loans));
+        let answer = match request {
+            Ok(request) => operands::answer(connection.call(&request, wait)?, operands, &dims, loans)?,
             Err(error) => Err(error),
         };
         if is_close && connection.is_overdue() {
             return Err(ErrorKind::TimedOut.into());
-        } else if answer.is_ok() {
-            read(operands, &parts, &dims, &mut connection);
         }
         let mut state = self.state.lock();
         if state.ended.is_none() {
@@ -247,11 +252,6 @@ impl AgentSession {
             state.send_confirmation();
         }
         Ok(answer)
-    }
-
-    fn keep_receipt(&self, broken: &Connection) {
-        let mut state = self.state.lock();
-        state.receipt = state.receipt.max(broken.receipt());
     }
 
     /// Fails a call that was cancelled before it began, or that the agent would have told of an untold loss.
@@ -270,19 +270,21 @@ impl AgentSession {
     }
 
     /// The width of each batch's rows.
-    fn dims(&self, operands: &[Operand<'_>]) -> Result<Vec<usize>> {
+    fn dims(&self, operands: &[Operand]) -> Result<Vec<usize>> {
         let state = self.state.lock();
         state.ended.clone().map_or(Ok(()), Err)?;
         let dims = operands.iter().map(|Operand { table, batch, floats }| {
             let (rows, dim) = (batch.distinct().len(), *state.dims.get(table).ok_or(Error::Closed)?);
             match floats {
-                Floats::Gradients { values, .. } if values.len() != rows * dim => Err(Error::Invalid(
-                    format!("the batch needs {} floats of gradients; got {}", rows * dim, values.len()),
+                Floats::Gradients { values, .. } if values.1.len() != rows * dim => Err(Error::Invalid(
+                    format!("the batch needs {} floats of gradients; got {}", rows * dim, values.1.len()),
                 )),
                 _ => Ok(dim),
             }
         });
-        dims.collect()
+        let dims = dims.collect::<Result<Vec<_>>>()?;
+        check_size(operands.iter().map(|it| it.batch.distinct().len()).zip(dims.iter().copied()))?;
+        Ok(dims)
     }
 
     /// A trainer whose threads make calls at the same time has a connection for each.
@@ -304,10 +306,10 @@ impl AgentSession {
         }
         match Connection::open(discovery::find(&self.hello.identity)?, &self.hello, wait)? {
             // Another agent has taken the name since.
-            Ok((_, pid)) if pid != self.pid => Err(UnexpectedEof.into()),
+            Ok((_, pid, _)) if pid != self.pid => Err(UnexpectedEof.into()),
             // The agent has taken the trainer for dead.
             Err(Error::Closed) => Err(ConnectionAborted.into()),
-            opened => Ok(opened.map(|(connection, _)| connection)),
+            opened => Ok(opened.map(|(connection, ..)| connection)),
         }
     }
 
@@ -315,23 +317,29 @@ impl AgentSession {
     fn last_counts(&self, table: Option<Handle>, timeout: Duration) -> Counts {
         let told = self.send(&Operation::Counts(table), &mut [], timeout);
         let mut state = self.state.lock();
-        if let Ok(Ok(Answer::Counts(counts))) = told {
+        if let Ok(Ok(Answer::Counts(mut counts))) = told {
+            if table.is_some() {
+                state.rows_moved = std::mem::take(&mut counts.table.rows_moved);
+            }
             state.counts.insert(table, *counts);
         }
-        let mut counts = state.counts.get(&table).cloned().unwrap_or_default();
-        if state.loss_of_agent().is_some()
-            && table.is_some_and(|it| state.stepped.contains(&it))
-            && !matches!(counts.claim, Claim::Settled(_))
-        {
-            // It may have taken one unbeknown. One that is too low gets it refused, and never past a load.
-            counts.claim = Claim::Settled(counts.heard);
-        }
+        let mut counts = state.last_counts(table);
+        counts.table.rows_moved.clone_from(&state.rows_moved);
         counts
     }
 
-    fn refresh_counts(&self, tables: Vec<Option<Handle>>, timeout: Duration) {
-        let is_answering = |_: &Option<Handle>| !self.state.lock().idle.iter().any(Connection::is_overdue);
-        tables.into_iter().take_while(is_answering).for_each(|table| drop(self.last_counts(table, timeout)));
+    fn all_counts(&self, timeout: Duration) -> Vec<Counts> {
+        let told = self.send(&Operation::AllCounts, &mut [], timeout);
+        let mut state = self.state.lock();
+        if let Ok(Ok(Answer::AllCounts(all))) = told {
+            state.counts.extend((0..).map(|table| Some(Handle(table))).zip(all));
+        }
+        let tables = state.dims.keys().next_back().map_or(0, |last| last.0 + 1);
+        (0..tables).map(|table| state.last_counts(Some(Handle(table)))).collect()
+    }
+
+    fn is_answering(&self) -> bool {
+        !self.state.lock().idle.iter().any(Connection::is_overdue)
     }
 
     /// The generations that a trainer has taken must outlive the agent, or it would be shut out without a load. It asks
@@ -341,16 +349,18 @@ impl AgentSession {
         if state.steps.is_power_of_two() {
             let is_known =
                 |table| state.counts.get(&table).is_some_and(|it| matches!(it.claim, Claim::Settled(_)));
-            let unknown = Vec::from_iter(state.dims.keys().copied().map(Some).filter(|&it| !is_known(it)));
+            let are_known = state.dims.keys().copied().map(Some).all(is_known);
             drop(state);
-            self.refresh_counts(unknown, timeout);
+            if !are_known && self.is_answering() {
+                self.all_counts(timeout);
+            }
         }
     }
 
     fn close(&self, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         if !state.is_confirmed {
-            (state.ended, state.idle) = (Some(Error::Closed), Vec::new());
+            state.end(Error::Closed);
             return Ok(());
         }
         drop(state);
@@ -364,11 +374,15 @@ impl AgentSession {
             }
             Err(error) => Some(error),
         };
-        let tables = Vec::from_iter(self.state.lock().dims.keys().copied().map(Some).chain([None]));
-        self.refresh_counts(tables, timeout);
+        let first = self.state.lock().dims.keys().next().copied();
+        for table in [first, None].into_iter().take_while(|_| self.is_answering()) {
+            self.last_counts(table, timeout);
+        }
+        if self.is_answering() {
+            self.all_counts(timeout);
+        }
         let mut state = self.state.lock();
-        state.ended.get_or_insert(Error::Closed);
-        state.idle.clear();
+        state.end(Error::Closed);
         closed.into_iter().chain(state.untold.take()).reduce(worse).map_or(Ok(()), Err)
     }
 
@@ -391,8 +405,7 @@ impl AgentSession {
         if let Some(ended) = &state.ended {
             return if updates == 0 { ended.clone() } else { in_doubt(updates, reason) };
         }
-        state.receipt = state.latest_receipt();
-        (state.ended, state.idle) = (Some(reason.clone()), Vec::new());
+        state.end(reason.clone());
         if state.has_receipt() && state.untold.is_none() {
             for Counts { table, .. } in state.counts.values_mut() {
                 table.updates_acknowledged += table.updates_pending();
@@ -416,8 +429,27 @@ impl State {
         }
     }
 
+    fn last_counts(&self, table: Option<Handle>) -> Counts {
+        let mut counts = self.counts.get(&table).cloned().unwrap_or_default();
+        if self.loss_of_agent().is_some()
+            && table.is_some_and(|it| self.stepped.contains(&it))
+            && !matches!(counts.claim, Claim::Settled(_))
+        {
+            // It may have taken one unbeknown. One that is too low gets it refused, and never past a load.
+            counts.claim = Claim::Settled(counts.heard);
+        }
+        counts
+    }
+
+    /// Has every call fail for this `reason`, unless there is one already.
+    fn end(&mut self, reason: Error) {
+        (self.receipt, self.memory) = (self.latest_receipt(), None);
+        self.ended.get_or_insert(reason);
+        self.idle.clear();
+    }
+
     fn latest_receipt(&self) -> Option<u64> {
-        self.idle.iter().map(Connection::receipt).fold(self.receipt, Option::max)
+        self.memory.as_ref().map_or(self.receipt, |it| it.0.read_receipt())
     }
 
     /// Whether the agent has left word that all of this trainer's updates are acknowledged.
@@ -432,7 +464,9 @@ impl State {
     /// Takes the answers that have come for calls that were given up, and returns whether all have.
     fn catch_up(&mut self) -> io::Result<bool> {
         for connection in &mut self.idle {
-            if let Some(Err(Error::UpdatesLost(lost))) = connection.late_answer()?
+            let Some(Reply { answer, transfer, .. }) = connection.late_answer()? else { continue };
+            self.memory.iter().for_each(|it| drop(it.1.receive(&transfer)));
+            if let Err(Error::UpdatesLost(lost)) = answer
                 && !lost.is_counted_elsewhere()
             {
                 self.untold = self.untold.take().into_iter().chain([lost.into()]).reduce(worse);
@@ -444,35 +478,4 @@ impl State {
 
 fn in_doubt(updates: u64, reason: Error) -> Error {
     Lost { refused: 0, unknown: updates, reason: reason.into() }.into()
-}
-
-fn part_of(Operand { table, batch, floats }: &Operand<'_>) -> Part {
-    let payload = match floats {
-        Floats::Gradients { lr, .. } => Payload::Gradients(*lr),
-        Floats::Rows { versions: Some(_), .. } => Payload::Versions,
-        Floats::Rows { versions: None, .. } | Floats::None => Payload::None,
-    };
-    Part { table: *table, rows: batch.distinct().len() as u32, payload }
-}
-
-fn write((Operand { batch, floats, .. }, arrays): (&Operand<'_>, Arrays<'_>)) -> Result<()> {
-    arrays.ids.copy_from_slice(batch.distinct());
-    arrays.counts.copy_from_slice(batch.counts());
-    if let Floats::Gradients { values, .. } = floats {
-        copy_gradients(values, arrays.gradients)?;
-    }
-    Ok(())
-}
-
-fn read(operands: &mut [Operand<'_>], parts: &[Part], dims: &[usize], connection: &mut Connection) {
-    for (operand, rows) in operands.iter_mut().zip(connection.rows()) {
-        if let Floats::Rows { values, .. } = &mut operand.floats {
-            values.copy_from_slice(rows);
-        }
-    }
-    for (operand, arrays) in operands.iter_mut().zip(connection.arrays(parts, dims)) {
-        if let Floats::Rows { versions: Some(versions), .. } = &mut operand.floats {
-            versions.copy_from_slice(arrays.versions);
-        }
-    }
 }
