@@ -1,12 +1,12 @@
 """Click data in Criteo's shape: read from its files by criteo.py, or generated.
 
 Batches are dealt to the ranks in turn. Every rank therefore gets the same number of them, which
-DDP needs, and a step's batches together do not depend on who reads them. The price is that every
-rank scans every file, though it decodes only its own share.
+DDP needs, and a step's batches together do not depend on who reads them. A rank decodes only its own
+batches, but has to scan the files that they are in. So `read_streams` reads several files side by side.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterator, Sequence
+from itertools import count, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,6 +27,10 @@ class Clicks(NamedTuple):
     labels: Tensor  # (samples,), 0 or 1
     numbers: Tensor  # (samples, NUMBERS), log-scaled counts
     ids: Tensor  # (samples, fields), or (samples, fields, ids) for bags; no two fields share an id
+
+
+_NO_CLICKS = Clicks(torch.zeros(0), torch.zeros(0, NUMBERS), torch.zeros(0, FIELDS, dtype=torch.int64))
+_STEPS_AGREED_AT_ONCE = 16
 
 
 def generate(size: int, *, seed: int, rank: int | None, workload: str = "clicks") -> Iterator[Clicks]:
@@ -51,7 +55,7 @@ def read(
     Step 0 begins after `skip` batches, which count those of all ranks.
     """
     check(paths)
-    chunks = islice((chunk for path in paths for chunk in criteo.chunks(path, size)), skip, None)
+    chunks = islice(_chunks_of(paths, size), skip, None)
     step = 0
     while len(of_step := list(islice(chunks, ranks))) == ranks:
         if step >= first_step:
@@ -61,10 +65,56 @@ def read(
         raise BadData(f"{paths[0]}: no step can be taken, with {len(of_step)} batches for {ranks} ranks")
 
 
+def count_streams(files: int, ranks: int) -> int:
+    """The most streams with which each rank reads just one."""
+    return max(it for it in range(1, min(files, ranks) + 1) if ranks % it == 0)
+
+
+def read_streams(
+    paths: Sequence[Path],
+    size: int,
+    *,
+    streams: int,
+    rank: int,
+    ranks: int,
+    skip: int,
+    most_of_any_rank: Callable[[int], int],
+) -> Iterator[Clicks]:
+    """As `read`, but the files are dealt to so many streams, which give the batches in turn.
+
+    A rank opens only the streams that its own batches come from. One that has ended gives empty batches until
+    all have. The ranks find that out with `most_of_any_rank`, an all-reduce of the maximum.
+    """
+    places, readers = [0] * streams, [_chunks_of(paths[it::streams], size) for it in range(streams)]
+
+    def take(number: int) -> criteo.Chunk | None:
+        place, stream = divmod(number, streams)
+        passed, places[stream] = place - places[stream], place + 1
+        return next(islice(readers[stream], passed, None), None)
+
+    def take_some() -> tuple[list[criteo.Chunk | None], int]:
+        """The next few, and how many steps it takes until the last batch that any rank has among them."""
+        chunks = list(islice(own, max(_STEPS_AGREED_AT_ONCE, streams)))
+        return chunks, most_of_any_rank(max((at + 1 for at, it in enumerate(chunks) if it), default=0))
+
+    own = map(take, count(skip + rank, ranks))
+    chunks, steps = take_some()
+    while steps:
+        later, more_steps = take_some()
+        yield from (
+            _to_tensors(it) if it else _NO_CLICKS for it in (chunks if more_steps else chunks[:steps])
+        )
+        chunks, steps = later, more_steps
+
+
 def check(paths: Sequence[Path]) -> None:
     """Reads each file's first sample, so that a wrong or empty file is found before hours of training."""
     for path in paths:
         criteo.decode(next(criteo.chunks(path, 1)))
+
+
+def _chunks_of(paths: Sequence[Path], size: int) -> Iterator[criteo.Chunk]:
+    return (chunk for path in paths for chunk in criteo.chunks(path, size))
 
 
 def _to_tensors(chunk: criteo.Chunk) -> Clicks:

@@ -4,7 +4,8 @@
     torchrun --standalone --nproc-per-node 4 examples/train.py HOST:PORT
 
 On many hosts, run the second line on each, with torchrun's --nnodes and --rdzv-endpoint in place
-of --standalone. With --checkpoints, and torchrun's --max-restarts, the job outlives its workers.
+of --standalone. With --checkpoints, and torchrun's --max-restarts, the job outlives its workers: it
+saves the dense weights every few seconds, and after a restart goes on with the rows as they are.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import json
 import math
 import os
 import re
+import signal
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -42,6 +44,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add = parser.add_argument
     add("address", help="the cluster's coordinator, HOST:PORT")
     add("--data", type=Path, nargs="+", help="Criteo's TSV, CSV or Parquet files (default: generate clicks)")
+    add("--streams", type=int, help="files to read side by side; 1 keeps their order (default: many)")
     add("--workload", choices=clicks.WORKLOADS, default="clicks", help="to generate: 26 ids, or 200 in bags")
     add("--heldout", type=Path, nargs="+", help="files to score the model on, with --data")
     add("--heldout-samples", type=int, default=1 << 18, help="at most (default: %(default)s)")
@@ -73,14 +76,25 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     # journal entry.
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
     add("--tables-url", help="where servers save the rows, never pruned (default: inside that folder)")
-    add("--save-every", type=int, default=1000, help="steps (default: %(default)s)")
-    add("--on-restart", choices=["roll back", "keep going"], default="roll back", help="the table")
+    add("--save-every", type=int, default=1000, help="steps between saves of all (default: %(default)s)")
+    add("--save-dense-every", type=int, default=50, help="and of the dense state (default: %(default)s)")
+    add(
+        "--on-restart",
+        choices=["skip ahead", "roll back", "keep going"],
+        default="skip ahead",
+        help="the table",
+    )
+    add(
+        "--host-timeout", type=float, help="seconds to wait for a silent host (default: the client's timeout)"
+    )
     add("--report", type=Path, help="write the scores and the counts of every rank and host here, as JSON")
     options = parser.parse_args(arguments)
     if options.data and has_bags(options):
         parser.error("--workload is for generated data, and cannot go with --data")
     if re.match(r"\w+:/", str(options.checkpoints)):
         parser.error("--checkpoints must be a folder. To keep the rows at a URL, add --tables-url")
+    if options.streams is not None and not 1 <= options.streams <= len(options.data or ()):
+        parser.error("--streams must be from 1 to the number of files")
     if options.steps is None and options.seconds is None and options.data is None:
         options.steps = 1000
     return options
@@ -97,7 +111,9 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         )
         model = make_model(options, Bags(embedding) if has_bags(options) else embedding).to(device)
         dense = torch.optim.Adam(model.parameters(), lr=options.dense_lr, fused=True)
-        sparse = embank.torch.Optimizer(model, in_backward=not options.no_overlap)
+        sparse = embank.torch.Optimizer(
+            model, in_backward=not options.no_overlap, host_timeout=options.host_timeout
+        )
         parallel = distribute(options, model)
 
         state = {"model": model, "dense": dense, "sparse": sparse}
@@ -115,6 +131,8 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
             step, batches = step + 1, batches + dist.get_world_size()
             if step % options.save_every == 0:
                 save(options, state, step, batches)
+            elif step % options.save_dense_every == 0 and options.on_restart != "roll back":
+                save(options, state, step, batches, tables=False)
             if not progress.advance(len(batch.labels), loss):
                 break
         sparse.drain()
@@ -158,6 +176,8 @@ def distribute(options: argparse.Namespace, model: nn.Module) -> nn.Module:
 
 def loss_of(model: nn.Module, batch: clicks.Clicks, device: torch.device) -> torch.Tensor:
     logits = model(batch.numbers.to(device, non_blocking=True), batch.ids)
+    if not len(logits):  # This rank's files have ended before the others'.
+        return logits.sum()
     return nn.functional.binary_cross_entropy_with_logits(logits, batch.labels.to(device, non_blocking=True))
 
 
@@ -185,8 +205,20 @@ def training_data(
     if not options.data:
         batches = clicks.generate(options.batch, seed=options.seed, rank=rank, workload=options.workload)
         return islice(batches, first_step, options.steps)
-    batches = clicks.read(options.data, options.batch, rank=rank, ranks=ranks, skip=done)
+    place = {"rank": rank, "ranks": ranks, "skip": done}
+    if (options.streams or 1) == 1:
+        batches = clicks.read(options.data, options.batch, **place)
+    else:
+        batches = clicks.read_streams(
+            options.data, options.batch, streams=options.streams, most_of_any_rank=most_of_any_rank, **place
+        )
     return islice(batches, None if options.steps is None else max(0, options.steps - first_step))
+
+
+def most_of_any_rank(number: int) -> int:
+    numbers: list[Any] = [None] * dist.get_world_size()
+    dist.all_gather_object(numbers, number)
+    return int(max(numbers))
 
 
 def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
@@ -197,14 +229,20 @@ def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
     return islice(batches, math.ceil(options.heldout_samples / HELDOUT_BATCH))
 
 
-def save(options: argparse.Namespace, state: dict[str, Any], step: int, batches: int) -> None:
+def save(
+    options: argparse.Namespace, state: dict[str, Any], step: int, batches: int, tables: bool = True
+) -> None:
     if options.checkpoints:
-        place = {"step": step, "batches": batches, "batch": options.batch}
-        embank.torch.save(options.checkpoints, state | place, tables_url=options.tables_url)
+        place = {"step": step, "batches": batches, "ranks": dist.get_world_size()}
+        place |= {"batch": options.batch, "streams": options.streams}
+        embank.torch.save(options.checkpoints, state | place, tables=tables, tables_url=options.tables_url)
 
 
 def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int]:
     """Returns the number of steps that are done already, and that of all ranks' batches in them."""
+    options.streams = options.streams or clicks.count_streams(
+        len(options.data or [None]), dist.get_world_size()
+    )
     if not options.checkpoints:
         return 0, 0
     saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart)
@@ -217,10 +255,14 @@ def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int
         )
     # Rows that were not rolled back have seen the labels of the steps since the save. Training on those
     # again would teach the dense model to trust the rows too much.
-    step, ranks = saved["step"] + saved.steps_ahead, dist.get_world_size()
+    step, ranks = saved["step"] + saved.steps_ahead, saved.get("ranks", dist.get_world_size())
+    batches = saved.get("batches", saved["step"] * ranks) + saved.steps_ahead * ranks
+    options.streams = saved.get("streams", 1)  # The place in the data goes by them.
+    if saved.steps_ahead:
+        save(options, state, step, batches, tables=False)  # The next restart counts from here.
     if dist.get_rank() == 0:
         print(f"resumed at step {step}", file=sys.stderr)
-    return step, saved.get("batches", saved["step"] * ranks) + saved.steps_ahead * ranks
+    return step, batches
 
 
 class Progress:
@@ -274,6 +316,8 @@ class Progress:
 
 def main() -> None:
     options = parse()
+    # On a notice, leaving the client's `with` block delivers the gradients that this host holds.
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     device = torch.device(options.device)
     if options.device == "cuda":
         torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)))

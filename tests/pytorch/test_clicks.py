@@ -1,9 +1,14 @@
 """The examples' readers of Criteo's and MovieLens's files."""
 
+import collections
 import gzip
+import itertools
 import math
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import clicks
+import criteo
 import movielens
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -48,6 +53,41 @@ def test_ranks_get_equal_shares_and_can_start_late(tmp_path, name):
 
     assert [firsts(rank=rank) for rank in range(3)] == [[0, 6, 12], [2, 8, 14], [4, 10, 16]]
     assert firsts(rank=1, first_step=1) == [8, 14]
+
+
+@pytest.mark.parametrize(("ranks", "skip"), [(3, 0), (6, 0), (2, 0), (4, 7), (1, 50)])
+def test_streams_give_every_batch_once_and_a_rank_opens_only_its_own(tmp_path, monkeypatch, ranks, skip):
+    days = [range(0, 100), range(100, 104), range(200, 260), range(300, 310)]
+    paths = [write(tmp_path / f"{it.start}.tsv.gz", map(record, it)) for it in days]
+    meeting, offers, opened = threading.Barrier(ranks), [0] * ranks, collections.defaultdict(set)
+
+    def chunks(path, size, original=criteo.chunks):
+        opened[threading.current_thread()].add(path)
+        return original(path, size)
+
+    def read(rank):
+        def most(number):
+            offers[rank] = number
+            meeting.wait()
+            found = max(offers)
+            meeting.wait()
+            return found
+
+        place = {"streams": 3, "rank": rank, "ranks": ranks, "skip": skip}
+        batches = clicks.read_streams(paths, 2, most_of_any_rank=most, **place)
+        return [it.ids[0, 0].item() if len(it.ids) else None for it in batches]
+
+    monkeypatch.setattr(criteo, "chunks", chunks)
+    with ThreadPoolExecutor(ranks) as pool:
+        steps = list(zip(*pool.map(read, range(ranks)), strict=True))
+    streams = [*days[0][::2], *days[3][::2]], days[1][::2], days[2][::2]
+    in_order = [it for turn in itertools.zip_longest(*streams) for it in turn][skip:]
+    assert [it for step in steps for it in step if it is not None] == [
+        it for it in in_order if it is not None
+    ]
+    assert any(it is not None for it in steps[-1])
+    if ranks % 3 == 0:
+        assert sum(map(len, opened.values())) == len(paths) * ranks // 3
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -103,6 +104,7 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
     monkeypatch.setenv("PET_MAX_RESTARTS", "1")
     arguments = [cluster.address, "--steps", "600", "--batch", "64", "--heldout-samples", "0"]
     arguments += ["--device", "cpu", "--checkpoints", str(tmp_path / "run"), "--save-every", "200"]
+    arguments += ["--on-restart", "roll back"]
     options = train.parse(arguments)
     steps = list(zip(*(train.training_data(options, rank, 2) for rank in range(2)), strict=True))
     updates = sum(len(embank.Batch(batch.ids)) for step in steps for batch in step)
@@ -139,3 +141,38 @@ def test_keeping_going_skips_the_data_that_the_rows_have_seen(cluster, tmp_path)
     done = run("train.py", *arguments, "--checkpoints", folder, "--on-restart", "keep going")
     assert "resumed at step 7" in done.stderr
     assert [it["samples"] for it in json.loads(report.read_text())["ranks"]] == [30]
+
+
+def test_ranks_whose_files_end_early_wait_for_the_others_with_empty_batches(cluster, tmp_path):
+    data = [write(tmp_path / f"{it}.tsv.gz", map(record, range(it))) for it in (100, 30)]
+    with launch.Job(
+        2, [cluster.address, "--device", "cpu", "--batch", "10", "--data", *map(str, data)]
+    ) as job:
+        assert [it["samples"] for it in job.report()["ranks"]] == [100, 30]
+
+
+def test_a_job_that_torchrun_restarts_keeps_its_rows_and_shows_them_no_batch_twice(
+    cluster, tmp_path, monkeypatch, capfd
+):
+    mark = uuid.uuid4().hex
+    monkeypatch.setenv("MARK", mark)
+    monkeypatch.setenv("PET_MAX_RESTARTS", "1")
+    arguments = [cluster.address, "--steps", "600", "--batch", "64", "--heldout-samples", "0", "--no-sharing"]
+    arguments += ["--device", "cpu", "--checkpoints", str(tmp_path / "run"), "--save-dense-every", "100"]
+    options = train.parse(arguments)
+    steps = list(zip(*(train.training_data(options, rank, 2) for rank in range(2)), strict=True))
+    rows = embank.Batch(np.concatenate([embank.Batch(it.ids).distinct for step in steps for it in step]))
+    used_once = rows.distinct[rows.counts == 1]
+
+    with embank.connect(cluster.address) as client, launch.Job(2, arguments) as job:
+        table, probe = (
+            train.open_table(client, options),
+            np.intersect1d(steps[240][0].ids.numpy().view(np.uint64), used_once),
+        )
+        wait_until(lambda: table.read(probe)[1].any(), "step 240")
+        [victim] = set(processes_with(f"MARK={mark}")) & set(processes_with("LOCAL_RANK=1"))
+        os.kill(victim, signal.SIGKILL)
+        assert job.report()["steps"] == 600
+        assert int(re.search(r"resumed at step (\d+)", capfd.readouterr().err)[1]) > 240
+        versions = table.read(used_once)[1]
+        assert versions.max() == 1 and versions.mean() > 0.98

@@ -1,7 +1,8 @@
 """Saving the dense model and its tables as one, across ranks.
 
 A folder holds ``dense.pt``, which names the checkpoint of the tables that belongs with it. That
-file is replaced last and atomically, so a save that fails leaves the one before it in force.
+file is replaced last and atomically, so a save that fails leaves the one before it in force. A later
+save of the dense state alone is ``dense-alone.pt``, which names only the moment that the tables were at.
 """
 
 from __future__ import annotations
@@ -26,17 +27,24 @@ from embank.torch._job import drain_declared_jobs, is_in_step_with_others
 from embank.torch._moments import moments_of
 from embank.torch._ranks import Ranks
 from embank.torch._state_dict import Visit, snapshot, visiting
-from embank.torch._table_checkpoint import find_checkpoint, save_rows, tables_of
+from embank.torch._table_checkpoint import (
+    find_checkpoint,
+    note_rows,
+    refuse_changing_members,
+    save_rows,
+    tables_of,
+)
 from embank.torch._table_module import TableModule
 from embank.torch._weight import Weight
 
-DENSE_FILE = "dense.pt"
+DENSE_FILE, DENSE_ALONE_FILE = "dense.pt", "dense-alone.pt"
 
 
 def save(
     folder: str | os.PathLike[str],
     state: Mapping[str, Any],
     *,
+    tables: bool = True,
     tables_url: str | None = None,
     group: dist.ProcessGroup | None = None,
 ) -> None:
@@ -51,6 +59,9 @@ def save(
         state: Models, optimizers, schedulers and anything else with a ``state_dict``, and plain
             values such as the step. What differs between ranks, such as a loader's place, is kept for
             each. What FSDP2 or ZeRO has sharded is gathered whole.
+        tables: Turn it off to save only the dense state, which neither drains the job nor waits for any
+            rows. The rows outlive the trainers, so that is enough to resume with ``"skip ahead"``. The
+            folder's last full save stays, for a roll-back.
         tables_url: Where the *servers* write the rows: ``s3://...``, or a folder that they all
             see. By default ``folder/tables``. Other folders' saves may need what is at a URL that
             you give, so old checkpoints stay there until you call :func:`embank.prune_checkpoints`.
@@ -60,7 +71,10 @@ def save(
 
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
+    if not isinstance(tables, bool):
+        raise TypeError(f"tables must be True or False, not {tables!r}")
     ranks, folder = Ranks(group), _save_folder.local_path(folder)
+    path = folder / (DENSE_FILE if tables else DENSE_ALONE_FILE)
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
     states: dict[str, Any] = {}
 
@@ -83,10 +97,10 @@ def save(
             "by_rank": differences,
             "tables": reference if tables_url else reference | {"url": None},
         }
-        _save_folder.replace_file(
-            folder / DENSE_FILE, partial(_save_folder.write_with_checksums, saved), check
-        )
-        if not tables_url:
+        _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
+        if tables:
+            _save_folder.remove_file(folder / DENSE_ALONE_FILE)  # It would pass for the later one.
+        if tables and not tables_url:
             _prune_before(reference)
 
     def check(unfinished: Path) -> None:
@@ -100,21 +114,28 @@ def save(
                 "Convert them, as with float(), tolist() or vars(), or allow their classes with "
                 "torch.serialization.add_safe_globals. The earlier save is still in force."
             ) from error
+        if not tables:
+            return
         find_checkpoint(reference)  # Another save may have pruned it, if locks do not reach its machine.
         if not tables_url:  # The earlier rows are of no use once their dense state has been replaced.
             _native.verify_added(reference["url"], reference["checkpoint"])
 
     with ranks.in_step(), ExitStack() as lock:
         banks = without_guests(find_banks(state, ranks)[0], state)
-        tables = tables_of(banks)
-        client, timeout = tables[0].client, tables[0].client._options["timeout"]
-        # Before the lock, which each of their trainers takes in turn.
-        ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
-        if ranks.size == 1 and is_in_step_with_others(tables):
-            lock.enter_context(_save_folder.leaving_together(folder, timeout))
+        its = tables_of(banks)
+        client, timeout = its[0].client, its[0].client._options["timeout"]
+        if tables:
+            refuse_changing_members(its)
+            # Before the lock, which each of their trainers takes in turn.
+            ranks.on_all(lambda: drain_declared_jobs(its), is_long=True)
+            if ranks.size == 1 and is_in_step_with_others(its):
+                lock.enter_context(_save_folder.leaving_together(folder, timeout))
         ranks.on_first(lambda: lock.enter_context(_save_folder.locked(folder, timeout)))
-        url = tables_url or own_tables(folder)
-        reference, notes = save_rows(banks, url, ranks, replaces_earlier=not tables_url)
+        if tables:
+            url = tables_url or own_tables(folder)
+            reference, notes = save_rows(banks, url, ranks, replaces_earlier=not tables_url)
+        else:
+            reference, notes = note_rows(banks, ranks)
         on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
         ranks.on_all(collect)
         whole = _sharded.gather(states, keep=ranks.is_first)

@@ -35,6 +35,11 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
         raise TypeError(f"pass the embank.torch.Optimizer itself, not a {type(sparse).__name__}")
     if sparse._early:
         raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
+    if sparse._trainer.members:
+        raise WeightError(
+            "with `members` no rank can know the norm of the rows' gradient, whose other parts are on other "
+            "replicas. Clip embank.torch.dense_parameters(model) alone."
+        )
     trainer, device = sparse._trainer, sparse.join_device
     for weight in set(model.parameters()).difference(sparse._weights):
         if isinstance(weight, Weight) and weight.requires_grad:

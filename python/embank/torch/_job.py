@@ -48,8 +48,16 @@ class Membership:
     assumes_all_ranks = False
     """Whether the rows' gradients are averaged over all ranks only because no group was given."""
 
-    def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
+    def __init__(
+        self,
+        tables: Sequence[Table],
+        ranks: Ranks,
+        synchronous: bool,
+        first_step: int,
+        host_timeout: float | None,
+    ) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
+        self._host_timeout = host_timeout
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
@@ -157,6 +165,7 @@ class Membership:
                     trainers=len(trainers),
                     synchronous=self._synchronous,
                     first_step=max(it.first_step for it in offers),
+                    host_timeout=self._host_timeout,
                 )
                 declared.append(job)
                 self._have_steps_checked(job)

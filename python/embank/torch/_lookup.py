@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import accumulate, islice, pairwise
 from typing import TYPE_CHECKING, Any
 
@@ -121,6 +122,12 @@ def batches_of(lookups: Sequence[Lookup]) -> list[tuple[Table, Batch]]:
 
 def fetch(lookups: Sequence[Lookup], *, for_training: bool) -> None:
     """Fills in the rows of all the lookups, in one native call and one exchange with each server."""
+    if (trainer := lookups[0].bank.trainer) and trainer.members:
+        return trainer.members.look_up(partial(_fetch, lookups), for_training)
+    return _fetch(lookups, for_training)
+
+
+def _fetch(lookups: Sequence[Lookup], for_training: bool) -> None:
     wanted, out = batches_of(lookups), [part for it in lookups for part in it.allocate()]
     client = lookups[0].bank.client
     if for_training:

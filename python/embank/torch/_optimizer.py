@@ -24,6 +24,7 @@ from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._loading import add_load_hooks
+from embank.torch._members import Members, end_jobs_with_members
 from embank.torch._push import Pusher
 from embank.torch._ranks import Ranks
 from embank.torch._retry import FailedStep, LastStep
@@ -71,6 +72,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             synchronous job first agree that all their gradients are finite. If you can, make the optimizer
             before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the rows'
             gradients.
+        members: A ``torchft.Manager``, which then chooses the job's hosts, so that it goes on when some are
+            lost. ``group`` is the replica group. :meth:`zero_grad` starts the quorum and :meth:`step` asks
+            whether to commit, unless you have. The tables are left out of the state that heals a replica,
+            which by default is that of ``model`` and this optimizer. See ``docs/guide/losing-hosts.md``.
+        host_timeout: As for :meth:`embank.Client.job`.
     """
 
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
@@ -95,7 +101,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         # Turn on: under DDP with a long all-reduce, if you need none of those. Time it both ways.
         # Journal: journal/design/pytorch-job.md, journal/design/speed-after-the-fixes.md.
         in_backward: bool = False,
+        members: Any = None,
+        host_timeout: float | None = None,
     ) -> None:
+        if members is not None and (in_backward or not synchronous):
+            raise ValueError("with `members` the rows step only on a commit, so not in_backward or freely")
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules, self._ranks = table_modules(model), Ranks(group)
@@ -133,8 +143,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._failed: FailedStep | None = None
         self._last_step = LastStep(model)
         self._membership: Membership | None = None
-        if self._ranks.size > 1:
-            self._join_job(synchronous, all_rows)
+        end_jobs_with_members(self.tables)
+        if members is not None:
+            self._follow_members(members, model, host_timeout)
+        elif self._ranks.size > 1:
+            self._join_job(synchronous, all_rows, host_timeout)
             add_load_hooks(model)  # It may have been converted in parts.
         else:
             end_earlier_jobs(self.tables, self._ranks)
@@ -169,7 +182,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     @property
     def job(self) -> Job | None:
         """The job that the ranks are in, if there are several. A save or a restore begins a new one."""
-        return self._membership.job if self._membership else None
+        declared = self._membership or self._trainer.members
+        return declared.job if declared else None
 
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
         """Hands the pending gradients to their tables, which send them in the background.
@@ -195,7 +209,15 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             ValueError: A gradient of the rows is not finite, or is above 1e12. Under DDP or FSDP2 every rank
                 raises.
         """
+        if (members := self._trainer.members) and closure:
+            raise TypeError(
+                "with `members` a step takes no closure, since it is committed before it is taken"
+            )
+        if members and not members.commits():
+            return None
         result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
+        if members:
+            members.end_step()
         self._last_step.has_returned = True  # No signal handler can run between this and the return.
         return result
 
@@ -208,6 +230,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
+        if self._trainer.members:
+            self._trainer.members.begin_step()
         super().zero_grad(set_to_none)
         for bank in self._banks:
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
@@ -232,8 +256,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """Returns once every update so far is acknowledged. Every rank must call it.
 
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
-        steps until no host holds a gradient back, so it stays repeatable.
+        steps until no host holds a gradient back, so it stays repeatable. With ``members`` it flushes.
         """
+        if self._trainer.members:
+            return self.flush()
         for client in self._pusher.to_flush():
             if job := self._pusher.job_on(client):
                 job.drain()
@@ -246,6 +272,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
         :meth:`drain`.
         """
+        if self._trainer.members:
+            return self._trainer.members.flush()
         for client in self._pusher.to_flush():
             client.flush([it for it in self.tables if it.client is client])
 
@@ -274,9 +302,28 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def __reduce__(self) -> tuple[Any, ...]:
         return object.__new__, (_Copy,), self.__getstate__()
 
-    def _join_job(self, synchronous: bool, all_rows: list[Bank]) -> None:
+    def _follow_members(self, manager: Any, model: nn.Module, host_timeout: float | None) -> None:
+        def drop_gradients() -> None:
+            for bank in banks:
+                bank.drop_gradient()
+                bank.steps_missed = 0
+
+        def load(state: list[Any]) -> None:
+            model.load_state_dict(state[0])
+            self.load_state_dict(state[1])
+
+        banks = self._banks
+        end_earlier_jobs(self.tables, self._ranks)
+        members = self._trainer.members = Members(
+            manager, self.tables, self._ranks, host_timeout, drop_gradients
+        )
+        members.default_state = load, lambda: [model.state_dict(), self.state_dict()]
+
+    def _join_job(self, synchronous: bool, all_rows: list[Bank], host_timeout: float | None) -> None:
         trainer, first_step = self._trainer, max(it.first_step for it in self._banks)
-        self._membership = trainer.membership = Membership(self.tables, self._ranks, synchronous, first_step)
+        self._membership = trainer.membership = Membership(
+            self.tables, self._ranks, synchronous, first_step, host_timeout
+        )
         self._membership.assumes_all_ranks = trainer.average and self._ranks.group is None
         stepped = {self.tables[self._numbers[it][0]]: it for it in all_rows}
         self._membership.check_all_rows(
@@ -340,7 +387,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             raise
 
     def _push(self, skipped: Collection[Bank] = ()) -> None:
-        if not self._membership and Ranks(self._ranks.group).size > 1:
+        if not self.job and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
                 "Make it afterwards."

@@ -177,7 +177,7 @@ class _Prefetcher(Generic[T]):
         for distance, ahead in enumerate(batches):
             steps_ahead = (place.batches % self._batches_per_step + distance) // self._batches_per_step
             # A drain, or a step that a GradScaler skips, moves a batch to another step than was announced.
-            wanted = (job.name, job.next_step + steps_ahead) if job else ("", 0)
+            wanted = (job.name, job.term, job.next_step + steps_ahead) if job else ("", None, 0)
             if ahead.calls and ahead.announced_for != wanted:
                 announce(ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
@@ -217,8 +217,8 @@ class _Ahead(Generic[T]):
     requests: list[Request] = field(default_factory=list)
     """Copies of the ids that it is expected to look up."""
     calls: list[Call] = field(default_factory=list)
-    announced_for: tuple[str, int] | None = None
-    """The job's name and the step. Without a job, a batch is announced just once."""
+    announced_for: tuple[str, int | None, int] | None = None
+    """The job's name and term, and the step. Without a job, a batch is announced just once."""
 
 
 @dataclass

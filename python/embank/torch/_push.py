@@ -121,7 +121,9 @@ class Pusher:
         job = self.job_on(self.client)
         handovers = job._native.handovers() if job else 0
         try:
-            if job:
+            if job and self._trainer.members:
+                self._trainer.members.hand_over(lambda: job.step(updates, lr=rates))
+            elif job:
                 job.step(updates, lr=rates)
             elif updates:
                 self.client.update_many(updates, lr=rates)

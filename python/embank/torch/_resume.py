@@ -18,7 +18,15 @@ from torch import nn
 import embank
 from embank.torch import _migration, _per_rank, _save_folder, _sharded
 from embank.torch._bank import Bank
-from embank.torch._checkpoint import DENSE_FILE, banks_in, find_banks, models_in, own_tables, without_guests
+from embank.torch._checkpoint import (
+    DENSE_ALONE_FILE,
+    DENSE_FILE,
+    banks_in,
+    find_banks,
+    models_in,
+    own_tables,
+    without_guests,
+)
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, on_any_rank
@@ -29,12 +37,15 @@ from embank.torch._table_checkpoint import RollBack, between_jobs, find_checkpoi
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
 
+# A host that leaves may flush a step whose round has not closed, and one that was queued behind it.
+_UNCOUNTED_STEPS = 2
+
 
 def resume(
     folder: str | os.PathLike[str],
     state: Mapping[str, Any],
     *,
-    tables: Literal["roll back", "keep going"],
+    tables: Literal["roll back", "skip ahead", "keep going"],
     trains: Collection[str] | None = None,
     group: dist.ProcessGroup | None = None,
 ) -> Saved | None:
@@ -49,8 +60,11 @@ def resume(
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
             ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
             worker of those tables, such as a survivor of the old job, gets an error.
-            ``"keep going"`` leaves the tables as they are, which is instant. Skip the result's
-            ``steps_ahead`` in the data, or those steps reach the rows a second time.
+            It takes the last save that has the tables, and the other two take the very last.
+            ``"skip ahead"`` leaves the tables as they are, which is instant, and has the job go on after all
+            steps that may have reached them. Skip the result's ``steps_ahead`` in the data, or those steps
+            reach the rows a second time. ``"keep going"`` also leaves them, but counts only the steps that
+            all hosts had completed, and numbers the job's steps from the save's.
         trains: The names of the tables that this job trains, as for :func:`restore_tables`.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
@@ -58,7 +72,7 @@ def resume(
         The plain values that were saved, or ``None`` if the folder holds no save.
 
     Raises:
-        RowsMismatch: The save lacks one of the model's tables, or with ``"keep going"`` the cluster holds
+        RowsMismatch: The save lacks one of the model's tables, or without a roll-back the cluster holds
             other rows than those that were saved or trained on from there. Or it was saved with another
             optimizer or initialiser than the script names. Or ``trains`` is needed. The cluster is as it was.
         ValueError: An object's state differed between the ranks, and their number has changed.
@@ -69,22 +83,36 @@ def resume(
         saved = embank.torch.resume("runs/ads", {"model": model, "dense": dense}, tables="roll back")
         step = saved["step"] if saved else 0
     """
-    if tables not in ("roll back", "keep going"):
-        raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
+    if tables not in ("roll back", "skip ahead", "keep going"):
+        raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
     ranks, folder = Ranks(group), _save_folder.local_path(folder)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
     with ranks.in_step():
-        if (contents := ranks.on_first(lambda: _save_folder.read_checked(folder / DENSE_FILE))) is None:
+        if (contents := ranks.on_first(lambda: _read_save(folder, tables == "roll back"))) is None:
             return None
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
         for key in targets:
             if key not in saved["stateful"]:
-                raise ValueError(f"{folder / DENSE_FILE} holds no {key!r}, only {list(saved['stateful'])}")
+                raise ValueError(f"the save in {folder} holds no {key!r}, only {list(saved['stateful'])}")
         plain = _take_own_part(saved, targets, ranks)
         resuming = _Resuming(folder, saved, targets, trains, ranks)
-        plain.steps_ahead = resuming.roll_back() if tables == "roll back" else resuming.keep_going()
+        if tables == "roll back":
+            resuming.roll_back()
+        else:
+            plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
         return plain
+
+
+def _read_save(folder: Path, needs_rows: bool) -> bytes | None:
+    alone = None if needs_rows else _save_folder.read_checked(folder / DENSE_ALONE_FILE)
+    contents = alone or _save_folder.read_checked(folder / DENSE_FILE)
+    if contents is None and needs_rows and (folder / DENSE_ALONE_FILE).exists():
+        raise RowsMismatch(
+            f"the saves in {folder} were made with tables=False, so there are no rows to roll back to. "
+            'Resume with tables="skip ahead".'
+        )
+    return contents
 
 
 class _Resuming:
@@ -118,7 +146,7 @@ class _Resuming:
         }
         self._wanting_rows = list(self._copies)
 
-    def roll_back(self) -> int:
+    def roll_back(self) -> None:
         def plan() -> RollBack:
             return RollBack(self._banks(), self._reference, self._notes, self._trains, self._ranks)
 
@@ -130,21 +158,23 @@ class _Resuming:
             self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
         roll_back.run()
         self._finish()
-        return 0
+        # The rows that it went with have been undone.
+        self._ranks.on_first(lambda: _save_folder.remove_file(self._folder / DENSE_ALONE_FILE))
 
-    def keep_going(self) -> int:
+    def keep_going(self, *, skips: bool) -> int:
         """Returns how many steps the rows are ahead."""
         self._visit.may_be_ahead, loaded = True, self._visit.loaded
         models = banks_in(models_in(self._targets))
-        ahead = self._steps_ahead(models)
+        ahead = self._steps_ahead(models, skips)
         self._ranks.on_all(lambda: self._load(self._targets))
         # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
         inside = [
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
-        ahead = max(ahead, self._steps_ahead(inside))
+        ahead = max(ahead, self._steps_ahead(inside, skips))
+        reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
-            go_on_from(banks, self._reference, self._notes, self._trains, self._ranks)
+            go_on_from(banks, reference, self._notes, self._trains, self._ranks)
         self._finish()
         return ahead
 
@@ -217,7 +247,7 @@ class _Resuming:
                 f"Bring its rows back first. To take them as they are, {_ACCEPT}"
             )
 
-    def _steps_ahead(self, banks: Sequence[Bank]) -> int:
+    def _steps_ahead(self, banks: Sequence[Bank], skips: bool) -> int:
         """Raises unless these tables are at the save, or have only been trained since."""
         client, saved = self._banks()[0].client, self._notes.moments
         own = self._notes.own(self._banks(), self._trains, self._ranks)
@@ -228,7 +258,8 @@ class _Resuming:
             ahead = 0
             for name, now in zip(names, client.moments(names) if names else (), strict=True):
                 if name in saved and now.follows(then := embank.Moment.parse(saved[name])):
-                    ahead = max(ahead, now.steps - then.steps if name in own else 0)
+                    uncounted = _UNCOUNTED_STEPS if skips and now != then else 0
+                    ahead = max(ahead, now.steps - then.steps + uncounted if name in own else 0)
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:

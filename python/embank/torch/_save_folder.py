@@ -95,6 +95,12 @@ def replace_file(path: Path, write: Callable[[IO[bytes]], object], check: Callab
     _sync_folder(path.parent)
 
 
+def remove_file(path: Path) -> None:
+    if path.exists():  # A folder that has none may be read-only.
+        path.unlink(missing_ok=True)
+        _sync_folder(path.parent)
+
+
 def write_with_checksums(contents: dict[str, Any], file: IO[bytes]) -> None:
     before = torch.serialization.get_crc32_options()
     torch.serialization.set_crc32_options(True)

@@ -12,7 +12,7 @@ class Saved(dict[str, Any]):
     raises ``ValueError``.
 
     Attributes:
-        steps_ahead: After ``"keep going"``, how many steps the rows have taken since the save. They have seen
+        steps_ahead: How many steps the rows have taken since the save. They have seen
             those steps' labels, so skip that much data. After a roll-back it is 0.
         by_rank: For each key whose plain values differed, those of all the ranks that saved.
     """

@@ -21,6 +21,7 @@ from embank.torch._job import (
     refuse_declared_jobs,
     suspend,
 )
+from embank.torch._members import members_of
 from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, on_any_rank, to_roll_back
 from embank.torch._ranks import Ranks
@@ -54,6 +55,7 @@ def save_rows(
 ) -> tuple[dict[str, Any], Notes]:
     """:func:`save_tables`, also for a place whose earlier checkpoint is about to be pruned."""
     tables = tables_of(banks)
+    refuse_changing_members(tables)
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
         location = os.path.abspath(local_path(location))
@@ -87,6 +89,34 @@ def save_rows(
     # `torch.distributed.checkpoint` loads only the keys that it is given, so the notes get none of their own.
     details, step = f"{_details(checkpoint)}{notes}", max(it.first_step for it in banks)
     return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": step}, notes
+
+
+def note_rows(banks: Sequence[Bank], ranks: Ranks) -> tuple[dict[str, Any], Notes]:
+    """What :func:`save_rows` returns, for rows that stay on the cluster alone. The job goes on meanwhile."""
+    tables = tables_of(banks)
+    client, names = tables[0].client, on_any_rank((it.name for it in tables), ranks)
+
+    def check() -> None:
+        """A job that has been shut out must not put its dense state beside its successor's rows."""
+        for bank in (it for it in banks if it.saved.awaited is not None):
+            bank.saved.before_lookup(bank)
+        for table in tables if ranks.is_first else ():
+            table._check_generation()
+
+    found = ranks.on_first(lambda: (client.status()["cluster"], client.moments(names)))
+    assert found is not None
+    ranks.on_all(check)
+    notes = Notes.take(banks, dict(zip(names, found[1], strict=True)), found[0], ranks)
+    step = max([it.first_step for it in banks] + [it.job.next_step for it in tables if it.job])
+    return {"url": None, "checkpoint": None, "details": f"no checkpoint{notes}", "step": step}, notes
+
+
+def refuse_changing_members(tables: Sequence[Table]) -> None:
+    if any(members_of(table.job) for table in tables):
+        raise ValueError(
+            "with `members` the replica groups do not stop for each other, so no save has the rows of "
+            "exactly one step. Save with tables=False, and keep the rows with `embank checkpoint`."
+        )
 
 
 def restore_tables(

@@ -7,7 +7,7 @@ import warnings
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from weakref import WeakSet, ref
 
 import torch
@@ -22,6 +22,9 @@ from embank.torch._gradient import Rows, Sparse, Stage
 from embank.torch._job import Membership
 from embank.torch._ranks import Ranks
 from embank.torch._vote import Vote
+
+if TYPE_CHECKING:
+    from embank.torch._members import Members
 
 # Optimizers that do not hold a table may well step more often than its rows do.
 _UNRELATED_STEPS_BEFORE_WARNING = 32
@@ -45,6 +48,8 @@ class Trainer:
         self._is_told = average is not None
         self.has_dense = optimizer.dense is not None
         self.membership: Membership | None = None
+        self.members: Members | None = None
+        """In place of that, if torchft chooses the hosts. ``ranks`` are then only this replica group's."""
         self.exchange: Exchange | None = None
         """There is one if several ranks step together."""
         self.fsdp_units: set[Unit] = set()
@@ -65,7 +70,8 @@ class Trainer:
 
     def divisor(self) -> float:
         """What the sum of the ranks' parts is divided by."""
-        return divisor_of(self.fsdp_units, self.ranks.size) if self.average else 1
+        replicas = self.members.replicas if self.members else 1
+        return divisor_of(self.fsdp_units, self.ranks.size) * replicas if self.average else 1
 
     def check_hook(self, bank: Bank) -> None:
         if not self._is_told and self.ranks.size > 1 and bank.reducer and (hook := bank.reducer.own_hook()):
@@ -76,14 +82,14 @@ class Trainer:
             )
 
     def other_parts(self, bank: Bank) -> str | None:
-        if self.ranks.size > 1:
+        if self.ranks.size > 1 or self.members:
             return "other ranks"
         if bank in self._sharing:
             return "other modules"
         return None if self.divisor() == 1 else "FSDP and its divide factor"
 
     def averages_over(self, group: dist.ProcessGroup) -> bool:
-        if not self.average or (self.ranks.size > 1 and not self.exchange):
+        if not self.average or self.members or (self.ranks.size > 1 and not self.exchange):
             return False
         ours: Any = self.ranks.group or dist.group.WORLD
         return dist.get_process_group_ranks(group) == dist.get_process_group_ranks(ours)

@@ -1,0 +1,114 @@
+"""Saves that leave the rows on the cluster, and resuming from those by skipping ahead."""
+
+import pytest
+import torch
+from ranks import on_ranks
+from torch import nn
+
+import embank
+import embank.torch
+
+
+def make(table):
+    torch.manual_seed(0)
+    model = nn.Sequential(embank.torch.Embedding(table), nn.Linear(table.dim, 1))
+    optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
+    return {"model": model, "optimizer": optimizer}
+
+
+def train(state, steps):
+    for _ in range(steps):
+        state["optimizer"].zero_grad()
+        state["model"](torch.arange(8)).square().sum().backward()
+        state["optimizer"].step()
+
+
+def rows_of(table):
+    table.flush()
+    return table.read(range(8))[0].tolist()
+
+
+@pytest.fixture
+def table(make_table):
+    return make_table(optimizer=embank.Adagrad(0.1))
+
+
+def test_skipping_ahead_loads_the_dense_state_and_leaves_the_rows(table, tmp_path):
+    train(state := make(table), 3)
+    embank.torch.save(tmp_path, state | {"step": 3}, tables=False)
+    bias = state["model"][1].bias.item()
+    train(state, 5)
+    rows = rows_of(table)
+    assert not (tmp_path / "tables").exists()
+
+    saved = embank.torch.resume(tmp_path, state := make(table), tables="skip ahead")
+    assert saved["step"] == 3 and 5 + 2 <= saved.steps_ahead <= 5 + 3
+    assert (state["model"][1].bias.item(), rows_of(table)) == (bias, rows)
+    train(state, 1)
+    table.flush()
+    assert table.read([0])[1] == 9
+
+
+def test_nothing_is_skipped_if_the_rows_have_not_moved(table, tmp_path):
+    train(state := make(table), 3)
+    embank.torch.save(tmp_path, state)
+    assert embank.torch.resume(tmp_path, make(table), tables="skip ahead").steps_ahead == 0
+
+
+def test_a_roll_back_takes_the_last_full_save_and_the_others_the_very_last(table, tmp_path):
+    def step_of(tables):
+        return embank.torch.resume(tmp_path, state, tables=tables)["step"]
+
+    state = make(table)
+    for step, tables in enumerate([False, True, False]):
+        train(state, 1)
+        embank.torch.save(tmp_path, state | {"step": step}, tables=tables)
+        assert step_of("skip ahead") == step_of("keep going") == step
+    assert [step_of("roll back"), step_of("skip ahead")] == [1, 1]
+    assert table.read([0])[1] == 2
+
+
+def test_a_save_without_rows_cannot_be_rolled_back_to(table, tmp_path):
+    train(state := make(table), 1)
+    embank.torch.save(tmp_path, state, tables=False)
+    with pytest.raises(embank.torch.RowsMismatch, match="no rows to roll back to"):
+        embank.torch.resume(tmp_path, state, tables="roll back")
+
+
+def test_rows_that_do_not_continue_the_save_are_refused(table, tmp_path):
+    train(state := make(table), 1)
+    embank.torch.save(tmp_path, state, tables=False)
+    table.overwrite([0], torch.zeros(1, table.dim).numpy())
+    with pytest.raises(embank.torch.RowsMismatch, match="overwrite"):
+        embank.torch.resume(tmp_path, state, tables="skip ahead")
+
+
+def test_a_job_that_was_rolled_back_under_cannot_replace_its_successors_save(table, tmp_path):
+    train(state := make(table), 1)
+    embank.torch.save(tmp_path, state | {"step": 1})
+    with embank.connect(table.client.address) as client:
+        embank.torch.resume(tmp_path, successor := make(client.table(table.name)), tables="roll back")
+        with pytest.raises(embank.Error):
+            embank.torch.save(tmp_path, state | {"step": 2}, tables=False)
+        assert embank.torch.resume(tmp_path, successor, tables="skip ahead")["step"] == 1
+
+
+class SavesInMidJob:
+    def __init__(self, folder):
+        self.folder = folder
+
+    def __call__(self, table, _rank):
+        train(state := make(table), 4)
+        job = state["optimizer"].job
+        embank.torch.save(self.folder, state, tables=False)
+        goes_on = state["optimizer"].job is job and job.next_step == 4
+        train(state, 6)
+        saved = embank.torch.resume(self.folder, state, tables="skip ahead")
+        return goes_on, saved.steps_ahead, state["optimizer"].job.next_step
+
+
+def test_the_job_is_neither_drained_nor_ended_and_resumes_after_the_skipped_steps(make_table, tmp_path):
+    table = make_table(cache=embank.CacheConfig(shared=False))
+    first, second = on_ranks(2, SavesInMidJob(tmp_path / "run"), table, tmp_path)
+    goes_on, ahead, next_step = first
+    assert first == second and goes_on and 6 <= ahead <= 10 and next_step == 4 + ahead
