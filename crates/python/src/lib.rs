@@ -1,8 +1,10 @@
 //! `embank._native`: the client and the command line, for the typed package in `python/embank`.
 //!
-//! That package checks shapes and dtypes and passes flat arrays. This module converts settings and
-//! errors, and lets go of the GIL for anything that computes or waits.
+//! That package converts arguments that are not plain arrays. This module does all that a step does for each table or id,
+//! converts settings and errors, and lets go of the GIL for anything that computes or waits.
 
+mod arrays;
+mod bags;
 mod batch;
 mod checkpoints;
 mod client;
@@ -11,10 +13,15 @@ mod errors;
 mod fork_gate;
 mod job;
 mod logs;
+mod named;
+mod pack;
+mod packed;
 mod pooling;
 mod serving;
 mod spread;
 mod table;
+mod unforked;
+mod updates;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -43,6 +50,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
+        arrays::{Slot, slot_of},
+        bags::{pool, sum_rows},
         batch::{Batch, deduplicate, start_numpy},
         checkpoints::{
             Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
@@ -52,9 +61,12 @@ mod _native {
         config::{check_lr, default_table, defaults},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
         job::Job,
+        named::{fetch, prefetch},
+        packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
         pooling::{gather, sum_by_row},
         run_command,
         serving::Reader,
-        table::{Table, check_update, counters, flush, lookup, prefetch, read, update},
+        table::{Table, counters, flush, harmed},
+        updates::{Updates, check_step, count_updates, update},
     };
 }

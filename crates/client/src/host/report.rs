@@ -33,7 +33,8 @@ impl Reporter {
             let mut clocks = shared.step_clocks.lock();
             (clocks.take_slowest(shared.now()), clocks.step_wait_us.clone())
         };
-        let mut total = Activity { step_wait_us, ..Activity::default() };
+        let rows_moved = shared.state.lock().group.rows_moved().to_vec();
+        let mut total = Activity { step_wait_us, rows_moved, ..Activity::default() };
         shared.traffic.lock().add_to(&mut total);
         let job = shared.config.job.as_ref();
         let workers = job.map_or(1, |job| job.trainers.into());
