@@ -42,6 +42,14 @@ CASES = {
     "half_broken": {
         "ailing": "How soon a job is back at its speed when one server has a bad link, disk or CPU"
     },
+    "under_torchft": {
+        "churn": "200 kills, freezes, cuts, notices, joins and failovers under torchft: stalls, counts, loss",
+        "steady": "The share of its speed that a job keeps while it loses a machine every two minutes",
+    },
+    "lost_hosts": {
+        "regroup": "What a regroup costs 64 native hosts, on a young table and on a mature one",
+        "elastic": "Ten kills under elastic torchrun: how soon survivors exit, and the loss",
+    },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
