@@ -1,13 +1,14 @@
 """The copies between host memory and a GPU. This is the only code that needs CUDA.
 
-A copy costs about ten microseconds however small it is, so all of a step's tables share one each way. It goes
-through pinned memory and runs on a stream of its own, beside the kernels that are already queued.
+Many rows, and all gradients, go straight from and to the cache's buffers, which recur and are pinned at their
+first use. A copy costs about ten microseconds however small it is, so all small arrays share one.
 """
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Sequence
-from functools import cache
+from contextlib import suppress
 from itertools import accumulate
 from typing import Any
 
@@ -16,24 +17,65 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from embank import Client, _packed
 from embank._batch import Values
 
 # Kernels read 16 bytes at a time from tensors that start at such an address.
 _ALIGNMENT = 16
+# Below this, gathering an array with others takes less time than a copy of its own.
+_OWN_COPY_BYTES = 128 << 10
+_MOST_PINNED_BYTES = 8 << 30
+_HOST = torch.device("cpu")
+_PORTABLE = 1  # For every GPU.
+
+_PINNED: dict[int, tuple[Any, bool]] = {}
+"""By address: each of the cache's buffers, and whether pinning it has worked."""
+_BEING_READ: deque[tuple[Any, object]] = deque()
+"""Arrays that the cache must not reuse until an event."""
 
 
-def is_in_host_memory(tensor: Tensor) -> bool:
-    """Whether native code can work on it. Tests answer no, and so run on the CPU what a GPU would."""
-    return tensor.is_cpu
+def is_host(device: torch.device) -> bool:
+    """Whether native code can work on its tensors. Tests say no, and so run on the CPU what a GPU would."""
+    return device == _HOST or device.type == "cpu"
 
 
-def place_of(tensor: Tensor) -> object:
-    """Where a kernel on ``tensor`` would run now. What was made for one place must not be used in another."""
-    return tensor.device, torch.cuda.current_stream(tensor.device).cuda_stream if tensor.is_cuda else None
+def place_of(device: Any) -> object:
+    """Where a kernel would run now. What was made for one place must not be used in another."""
+    return (
+        device
+        if device.index is None or device.type != "cuda"
+        else (device, torch._C._cuda_getCurrentRawStream(device.index))
+    )
 
 
-def upload(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:
-    """Concatenates each list of arrays to a tensor on ``device``, all in one copy that is not waited for."""
+def upload(wanted: Sequence[Sequence[NDArray[Any]]], client: Client, device: torch.device) -> list[Tensor]:
+    """Concatenates each list of arrays to a tensor on ``device``. No copy is waited for."""
+    while _BEING_READ and _BEING_READ[0][0].query():
+        _BEING_READ.popleft()
+    are_large = [
+        it[0].ndim == 2 and sum(part.nbytes for part in it) >= _OWN_COPY_BYTES * len(it) for it in wanted
+    ]
+    staged = iter(
+        _upload_staged([it for it, large in zip(wanted, are_large, strict=True) if not large], device)
+    )
+    pairs = zip(wanted, are_large, strict=True)
+    tensors = [_upload_rows(it, client, device) if large else next(staged) for it, large in pairs]
+    if device.type == "cuda" and any(are_large):
+        _BEING_READ.append((torch.cuda.current_stream(device).record_event(), wanted))
+    return tensors
+
+
+def _upload_rows(parts: Sequence[Values], client: Client, device: torch.device) -> Tensor:
+    sizes = list(map(len, parts))
+    rows = torch.empty(sum(sizes), parts[0].shape[1], dtype=torch.float32, device=device)
+    for part, target in zip(parts, rows.split_with_sizes(sizes), strict=True):
+        source = torch.from_numpy(part)
+        is_pinned = _pin(part, client, device)
+        _send(source if is_pinned else _staging(part.shape, rows.dtype, device).copy_(source), target)
+    return rows
+
+
+def _upload_staged(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:
     sizes = [sum(part.nbytes for part in parts) for parts in wanted]
     starts = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
     staged = _staging(starts[-1], torch.uint8, device)
@@ -41,28 +83,25 @@ def upload(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> li
     for parts, start, size in zip(wanted, starts, sizes, strict=False):
         out = memory[start : start + size].view(parts[0].dtype).reshape(-1, *parts[0].shape[1:])
         arrays.append(torch.from_numpy(np.concatenate(parts, out=out)))
-    sent = _send(staged, device)
+    _send(staged, sent := torch.empty_like(staged, device=device, pin_memory=False))
     return [
         sent[start : start + size].view(like.dtype).view(like.shape)
         for like, start, size in zip(arrays, starts, sizes, strict=False)
     ]
 
 
-def download(matrices: Sequence[Tensor], divisor: float) -> list[Values]:
-    """The ``matrices`` over ``divisor``, in host memory. Each GPU makes one copy, which is waited for."""
+def download(matrices: Sequence[Tensor], packer: _packed.Tables) -> list[Values]:
+    """They come in the cache's memory, in one copy from each GPU, which is waited for."""
     arrays: list[Any] = [None] * len(matrices)
-    by_device: dict[torch.device, list[int]] = {}
-    for position, it in enumerate(matrices):
-        if is_in_host_memory(it):
-            arrays[position] = it.numpy() if divisor == 1 else it.numpy() / np.float32(divisor)
-        else:
-            by_device.setdefault(it.device, []).append(position)
-    for positions in by_device.values():
-        joined = torch.cat([matrices[it].view(-1) for it in positions])
-        memory, start = _receive(joined if divisor == 1 else joined.div_(divisor)).numpy(), 0
-        for position in positions:
-            rows, dim = matrices[position].shape
-            arrays[position] = memory[start : start + rows * dim].reshape(rows, dim)
+    for device in {it.device for it in matrices}:
+        places = [place for place, it in enumerate(matrices) if it.device == device]
+        joined = torch.cat([matrices[it].reshape(-1) for it in places])
+        memory, start = _packed.buffer(packer, len(joined)), 0
+        _pin(memory, packer.client, device)
+        _receive(joined, torch.from_numpy(memory))
+        for place in places:
+            rows, dim = matrices[place].shape
+            arrays[place] = memory[start : start + rows * dim].reshape(rows, dim)
             start += rows * dim
     return arrays
 
@@ -81,28 +120,43 @@ def _staging(shape: Any, dtype: torch.dtype, device: torch.device) -> Tensor:
     return torch.empty(shape, dtype=dtype, device="cpu", pin_memory=device.type == "cuda")
 
 
-def _send(staged: Tensor, device: torch.device) -> Tensor:
+def _pin(array: Values, client: Client, device: torch.device) -> bool:
+    """Says whether it lies in one of the cache's buffers, and that is now pinned."""
+    if (slot := _packed.slot_of(array)) is None:
+        return False
+    if slot.address not in _PINNED:
+        if sum(it.bytes for it, _ in _PINNED.values()) + slot.bytes > _MOST_PINNED_BYTES:
+            return False
+        _PINNED[slot.address] = slot, _register(slot, device)
+        client._before_close.add(_unpin_all)
+    return _PINNED[slot.address][1]
+
+
+def _unpin_all(_client: Client) -> None:
+    """A pinned buffer keeps its cache's memory mapped. Those of other clients are pinned again."""
+    cuda: Any = torch.cuda
+    while _BEING_READ:
+        _BEING_READ.popleft()[0].synchronize()
+    while _PINNED:
+        _, (slot, is_pinned) = _PINNED.popitem()
+        if is_pinned and cuda.is_initialized():
+            cuda.cudart().cudaHostUnregister(slot.address)
+
+
+def _register(slot: Any, device: torch.device) -> bool:
+    cuda: Any = torch.cuda
     if device.type != "cuda":
-        return staged.to(device, copy=True)
-    side, current = _side_stream(device), torch.cuda.current_stream(device)
-    with torch.cuda.stream(side):
-        sent = staged.to(device, non_blocking=True)
-    current.wait_stream(side)
-    sent.record_stream(current)  # Or the next copy could reuse its memory while kernels still read it.
-    return sent
+        return False
+    if not int(cuda.cudart().cudaHostRegister(slot.address, slot.bytes, _PORTABLE)):
+        return True
+    with suppress(RuntimeError):  # CUDA reports the failure again after the next kernel.
+        torch.ones(1, device=device)
+    return False
 
 
-def _receive(tensor: Tensor) -> Tensor:
-    if not tensor.is_cuda:
-        return tensor.cpu()
-    side = _side_stream(tensor.device)
-    side.wait_stream(torch.cuda.current_stream(tensor.device))
-    with torch.cuda.stream(side):
-        staged = _staging(tensor.shape, tensor.dtype, tensor.device).copy_(tensor, non_blocking=True)
-    side.synchronize()
-    return staged
+def _send(pinned: Tensor, target: Tensor) -> None:
+    target.copy_(pinned, non_blocking=True)
 
 
-@cache
-def _side_stream(device: torch.device) -> torch.cuda.Stream:
-    return torch.cuda.Stream(device)  # type: ignore[no-untyped-call]
+def _receive(tensor: Tensor, target: Tensor) -> None:
+    target.copy_(tensor)
