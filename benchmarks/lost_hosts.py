@@ -215,7 +215,8 @@ def run_torchrun(name, cluster, hosts, kills, args):
     def start(machine):
         flags = f"""--nnodes {args.hosts} --nproc-per-node {args.trainers} --max-restarts 1000
             --rdzv-id {name} --rdzv-backend c10d --rdzv-endpoint {OPERATOR}:29400
-            --local-addr {machine.address} --rdzv-conf is_host=0,keep_alive_interval=1,keep_alive_max_attempt=3
+            --local-addr {machine.address}
+            --rdzv-conf is_host=0,keep_alive_interval=1,keep_alive_max_attempt=3
             {ROOT}/examples/train.py {cluster.address} --device cpu --table {name} --steps {args.steps}
             --checkpoints {FOLDER}/{name} --save-every {2 * args.steps} --host-timeout {args.host_timeout}
             --report {FOLDER}/{name}.json {args.flags}"""
