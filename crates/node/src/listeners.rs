@@ -24,7 +24,6 @@ pub(crate) struct Listeners {
     pub links: Listener,
     /// On the same port as `links`.
     pub pings: UdpSocket,
-    pub http: TcpListener,
     /// What others dial to reach `links`.
     pub address: String,
     pub metrics_url: String,
@@ -32,7 +31,8 @@ pub(crate) struct Listeners {
 }
 
 impl Listeners {
-    pub async fn open(addresses: &Addresses, security: &Security) -> Result<Listeners> {
+    /// Also returns the socket for metrics and probes.
+    pub async fn open(addresses: &Addresses, security: &Security) -> Result<(Listeners, TcpListener)> {
         let open_files = OpenFiles::claim();
         let (links, pings) = bind_both(&addresses.listen, security, open_files.for_handshakes()).await?;
         let bound = links.local_addr();
@@ -53,7 +53,7 @@ impl Listeners {
             any if any.ip().is_unspecified() => format!("http://{host}:{}/metrics", any.port()),
             one => format!("http://{one}/metrics"),
         };
-        Ok(Listeners { links, pings, http, address, metrics_url, open_files })
+        Ok((Listeners { links, pings, address, metrics_url, open_files }, http))
     }
 }
 

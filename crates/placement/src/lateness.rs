@@ -57,6 +57,8 @@ pub(crate) struct Lateness {
     servers: BTreeMap<ServerId, Account>,
     usual_for_disk: Option<f64>,
     usual_for_follower: Option<f64>,
+    /// What the median server has cost.
+    pub usual_cost: f64,
 }
 
 /// One server's waits for another, or for its own disk. The sums fade.
@@ -74,15 +76,15 @@ struct Tie {
 
 #[derive(Debug, Default)]
 struct Account {
-    /// For how long anything that it has a part in has been late. It fades.
+    /// The lateness that was likelier its own than its partners'. It fades.
     cost: f64,
     held_up: Duration,
 }
 
 impl Lateness {
     pub fn new(timeout: Duration) -> Self {
-        let (ties, servers, usual_for_disk, usual_for_follower) = Default::default();
-        Self { timeout, ties, servers, usual_for_disk, usual_for_follower }
+        let (ties, servers, usual_for_disk, usual_for_follower, usual_cost) = Default::default();
+        Self { timeout, ties, servers, usual_for_disk, usual_for_follower, usual_cost }
     }
 
     pub fn add(&mut self, Sample { waiter, awaited, before, after, is_copying }: Sample) {
@@ -113,27 +115,27 @@ impl Lateness {
 
     /// Closes a period: charges its lateness, finds the usual waits, and lets all that is older fade.
     pub fn end_period(&mut self) {
-        let (mut involved, mut recent) = (BTreeMap::<ServerId, f64>::new(), BTreeMap::<ServerId, f64>::new());
+        let mut recent = BTreeMap::<ServerId, f64>::new();
         for (&(waiter, awaited), tie) in &self.ties {
-            for server in ends(waiter, awaited) {
-                *involved.entry(server).or_default() += tie.late_now.unwrap_or(0.0);
-                *recent.entry(server).or_default() += tie.late;
-            }
+            ends(waiter, awaited).for_each(|server| *recent.entry(server).or_default() += tie.late);
         }
         let mut charged = BTreeMap::<ServerId, f64>::new();
         for (&(waiter, awaited), tie) in &self.ties {
             let likelier = if recent[&waiter] > recent[&awaited] { waiter } else { awaited };
             *charged.entry(likelier).or_default() += tie.late_now.unwrap_or(0.0);
         }
-        for account in self.servers.values_mut() {
-            account.cost *= 1.0 - 1.0 / COST_PERIODS;
-        }
-        // Waits for one server overlap, so together they cost no more than the period.
-        for (server, late) in involved {
+        self.servers.values_mut().for_each(|account| account.cost *= 1.0 - 1.0 / COST_PERIODS);
+        for &server in recent.keys() {
+            // Waits for one server overlap, so together they cost no more than the period.
+            let late = charged.get(&server).map_or(0.0, |late| late.min(1.0));
             let account = self.servers.entry(server).or_default();
-            account.cost += late.min(1.0);
-            account.held_up += self.timeout.mul_f64(charged.get(&server).map_or(0.0, |late| late.min(1.0)));
+            account.cost += late;
+            account.held_up += self.timeout.mul_f64(late);
         }
+        let mut costs = Vec::from_iter(recent.keys().map(|server| self.servers[server].cost));
+        costs.sort_by(f64::total_cmp);
+        planted!(Bug::JudgesServerAlone, costs.clear());
+        self.usual_cost = costs.get(costs.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
         self.usual_for_disk = self.usual(true);
         self.usual_for_follower = self.usual(false);
         self.ties.retain(|_, tie| {

@@ -13,7 +13,7 @@ use embank_wire::{ServerId, Time};
 use crate::lateness::{Evidence, Lateness, Sample};
 
 // Times are in failure timeouts.
-/// A server is slow once it has cost this much. As the cost fades, that takes a tenth of the time at least.
+/// A server is slow once it has cost this much more than the usual one. As the cost fades, that takes a tenth of the time at least.
 const SLOW_COST: f64 = 4.0;
 /// The same for one that has been slow before.
 const RELAPSE_COST: f64 = 1.0;
@@ -142,7 +142,9 @@ impl SlowServers {
     fn odd_one_out(&self) -> Option<(ServerId, Evidence)> {
         let stage = |server| self.records.get(&server).map(|record| record.stage);
         let is_relieved = |server| matches!(stage(server), Some(Stage::Relieved { .. }));
-        let limit = |server| if self.is_on_trial(server) { RELAPSE_COST } else { SLOW_COST };
+        let limit = |server| {
+            if self.is_on_trial(server) { RELAPSE_COST } else { SLOW_COST + self.lateness.usual_cost }
+        };
         let costly = self
             .lateness
             .late_servers(is_relieved)

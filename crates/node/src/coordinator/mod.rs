@@ -118,8 +118,8 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         MapLocation::Folder(path) => Box::new(FileRegister::open(&path)?),
         MapLocation::Etcd(etcd) => Box::new(etcd::EtcdRegister::new(etcd)?),
     };
-    let mut listeners = Listeners::open(&settings.addresses, &settings.security).await?;
-    let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
+    let (mut listeners, probes) = Listeners::open(&settings.addresses, &settings.security).await?;
+    let endpoints = http::start(probes, listeners.open_files.for_probes())?;
     let (opened, store) = oneshot::channel();
     std::thread::spawn(move || opened.send(MapStore::open(register, settings.new_cluster)).is_ok());
     // Callers are sent on at once. Left in the queue, they would wait out their timeouts.

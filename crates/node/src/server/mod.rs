@@ -29,6 +29,7 @@ mod orphan;
 mod peers;
 mod replies;
 mod reports;
+mod startup;
 mod witness;
 mod workers;
 
@@ -41,13 +42,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use embank_checkpoint::{CheckpointRoots, TransferService};
 use embank_link::{Listener, Security};
-use embank_placement::{ClusterMap, Contact, Incarnation, Mark, Member, Reporter};
+use embank_placement::{ClusterMap, Mark, Member};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
 use embank_store::SharedReserve;
 use embank_wire::{Role, ServerId};
 use parking_lot::RwLock;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
 use self::buffers::Buffers;
@@ -56,16 +57,13 @@ use self::data_dir::DataDir;
 use self::hosted::HostedReplica;
 use self::metrics::ServerMetrics;
 use self::replies::ReplyQueues;
-use crate::listeners::{Addresses, Listeners};
-use crate::messages::{CoordinatorMessage, Identity, Join, Joined, Witness};
+pub use self::startup::run;
+use crate::listeners::Addresses;
+use crate::messages::{CoordinatorMessage, Identity};
 use crate::open_files::OpenFiles;
-use crate::pings::Pinger;
 use crate::seats::{Seats, Use};
-use crate::{RunState, RunStateReceiver, http, run_state_reaches};
 
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
-/// Each thread may keep this fraction of the memory budget in freed buffers.
-const KEPT_BUFFERS_SHARE: u64 = 128;
 
 /// Besides its files, a replica may have a folder open, and links to and from its partner and one that is catching up.
 const MORE_FILES_A_REPLICA: usize = 5;
@@ -138,159 +136,6 @@ struct Server {
     transfers: Arc<TransferService>,
     capacity: Capacity,
     metrics: ServerMetrics,
-}
-
-/// Runs a server until it is asked to stop. `ready` is told its address once it listens there.
-///
-/// The process should end when this returns. It ends by itself if a disk fails.
-pub async fn run(
-    settings: ServerConfig,
-    run_state: RunStateReceiver,
-    ready: impl FnOnce(&str),
-) -> Result<()> {
-    crate::host::keep_freed_buffers(settings.memory_budget_bytes / KEPT_BUFFERS_SHARE, settings.threads);
-    // Nothing is gained by tearing the threads down, and dropping terabytes of rows takes long.
-    let runtime: &Runtime = Box::leak(Box::new(
-        tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(settings.threads)
-            .thread_name("data")
-            .enable_all()
-            .build()?,
-    ));
-    let mut data_dir = DataDir::open(&settings.data, settings.machine)?;
-    let (addresses, security) = (settings.addresses.clone(), settings.security.clone());
-    let mut listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
-    // It could join, since it dials the coordinators, and nothing would show until it is needed as a backup.
-    settings.security.check_advertised(&listeners.address)?;
-    let endpoints = http::start(listeners.http, listeners.open_files.for_probes())?;
-    let incarnation = Incarnation(embank_link::random());
-    let starting = watch::Sender::new(Join {
-        identity: data_dir.identity(),
-        incarnation,
-        newest_map: None,
-        opening: data_dir.shards()?,
-        is_empty: false,
-        marks: data_dir.saved_marks(),
-    });
-    reports::say_starting(runtime.handle(), &settings.coordinators, &settings.security, &starting).await;
-    ready(&listeners.address);
-
-    // But for its marks, the folder stays as it is until a coordinator has agreed that it is this cluster's.
-    let saved_map = data_dir.saved_map().map(Arc::new);
-    let has_replicas = !data_dir.shards()?.is_empty();
-    // A blank map says nothing of replicas, which came with a later one.
-    let newest_map = saved_map.clone().filter(|map| !(map.is_blank() && has_replicas));
-    let join = Join {
-        identity: data_dir.identity(),
-        incarnation,
-        is_empty: !has_replicas && newest_map.as_ref().is_none_or(|map| map.is_blank()),
-        newest_map,
-        opening: Vec::new(),
-        marks: Vec::new(),
-    };
-    let (from_primaries, mut marks) = mpsc::channel(16);
-    let asking = join.identity.zip(saved_map.clone()).map(|(identity, saved)| {
-        let me = Witness { server: identity.server, coordinators: settings.coordinators.clone() };
-        runtime.spawn(witness::keep_asking(me, saved, settings.security.clone(), from_primaries.clone()))
-    });
-    let (links, listen) = (&mut listeners.links, &settings.addresses.listen);
-    let witnessing = witness::take_marks(links, listen, &settings.security, &data_dir, &starting, &mut marks);
-    let Joined { identity, shards, copies, has_peers, first_copies } = tokio::select! {
-        joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
-        never = witnessing => match never {},
-        () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
-    };
-    let (open_files, held) = (listeners.open_files, data_dir.shards()?.len().max(first_copies as usize));
-    let replica_files = open_files.for_each_replica(held.max(copies as usize));
-    open_files.check_room_for(held, replica_files, has_peers)?;
-    if let Err(error) = open_files.check_room_for(copies as usize, replica_files, has_peers) {
-        tracing::warn!(
-            "if another server dies, some shards may wait, since this one declines its share: {error}"
-        );
-    }
-    let saved_map = saved_map.filter(|map| map.cluster == identity.cluster);
-    let clean_start = data_dir.begin_run(identity)?;
-    let contact = Contact {
-        machine: data_dir.machine(identity.server, &listeners.address),
-        address: listeners.address,
-        metrics: listeners.metrics_url,
-        pid: std::process::id(),
-        data: data_dir.path().display().to_string(),
-        host: crate::host::fingerprint(),
-    };
-    let Contact { address, machine, metrics, .. } = &contact;
-    let (memory_budget, threads) = (settings.memory_budget_bytes, settings.threads);
-    tracing::info!(server = identity.server.0, address, machine, metrics, memory_budget, threads, "serving");
-
-    let buffers = Arc::new(Buffers::new(settings.memory_budget_bytes));
-    let (from_coordinators, told) = mpsc::channel(16);
-    let server = Arc::new(Server {
-        identity,
-        member: Member { server: identity.server, incarnation },
-        coordinators: settings.coordinators,
-        capacity: Capacity::new(data_dir.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
-        shards,
-        config: ReplicaConfig {
-            copy_bytes_per_s: settings.copy_bytes_per_s,
-            scrub_period: settings.scrub_period,
-            ..ReplicaConfig::default()
-        },
-        data_dir,
-        security: settings.security,
-        data_threads: runtime.handle().clone(),
-        map: watch::Sender::new(None),
-        from_coordinators,
-        from_primaries,
-        replicas: RwLock::default(),
-        denied_peers: RwLock::default(),
-        disk_batches: RwLock::default(),
-        disk_reserve: SharedReserve::default(),
-        opened: Notify::new(),
-        report_due: Notify::new(),
-        open_files,
-        replica_files,
-        seats: Seats::new(0),
-        workers: ReplyQueues::new(buffers.clone()),
-        buffers,
-        transfers: TransferService::start(settings.checkpoint_roots, settings.transfer_timeout)?,
-        metrics: ServerMetrics::default(),
-    });
-    server.leave_files_for(0);
-    endpoints.show(server.clone());
-    capacity::watch(server.clone())?;
-    runtime.spawn(accept(server.clone(), listeners.links));
-    let mut maps = server.map.subscribe();
-    runtime.spawn(async move {
-        // A coordinator that cannot store the map admits this run, but tells nobody where it listens.
-        let _ = maps.wait_for(Option::is_some).await;
-        asking.inspect(|task| task.abort());
-    });
-
-    let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
-    if join.identity == Some(identity) {
-        reporter.handle_marks(&starting.borrow().marks);
-    }
-    let pinger = Pinger::start(server.member, listeners.pings)?;
-    let work = async {
-        // A report that left a replica out would pass for one of an empty disk.
-        server.open_all_on_disk().await?;
-        reports::run(&server, &mut reporter, pinger, told, marks, &run_state).await
-    };
-    let overdue = async {
-        run_state_reaches(&run_state, RunState::HandOver).await;
-        tokio::time::sleep(settings.handover_timeout).await;
-    };
-    tokio::select! {
-        handed_over = work => handed_over?,
-        () = overdue => tracing::warn!("stopping before the handover has ended"),
-        () = run_state_reaches(&run_state, RunState::Stop) => {}
-    }
-    server.stop()?;
-    if reporter.can_stop_cleanly() {
-        server.data_dir.end_run()?;
-    }
-    tracing::info!("stopped");
-    Ok(())
 }
 
 async fn accept(server: Arc<Server>, mut listener: Listener) {
