@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import time
+import types
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +17,7 @@ import embank
 
 sys.path += [str(ROOT), str(ROOT / "tests"), str(ROOT / "examples")]
 from harness import embank_command, run_embank, wait_until
-from testing.audit.hosts import Network, Process, sandboxed
+from testing.audit.hosts import OPERATOR, Network, Process, sandboxed
 
 FOLDER = Path("/run/disks")
 PATIENCE_S, FILL_BATCH = 900, 100_000
@@ -94,8 +95,11 @@ class Cluster:
         return self.client.status()["updates_abandoned"]
 
     @contextlib.contextmanager
-    def cut(self, machine, others):
-        rules = [(machine, machine.filter(others, "drop"))]
+    def cut(self, machine, others=None):
+        """By default from all, and from the run itself too, where a launcher's own server listens."""
+        own = [] if others else [types.SimpleNamespace(address=OPERATOR)]
+        others = others or [it for it in self.machines if it is not machine]
+        rules = [(machine, machine.filter(others + own, "drop"))]
         rules += [(it, it.filter([machine], "drop")) for it in others]
         yield
         for filtered, rule in rules:

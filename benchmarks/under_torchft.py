@@ -1,6 +1,7 @@
 """DeepFM under the real torchft, while its hosts and servers come and go."""
 
 import collections
+import contextlib
 import itertools
 import logging
 import multiprocessing
@@ -77,6 +78,7 @@ def churn():
         job.suffer(chance.choice(args.faults), chance)
     batches, loss = job.finish()
     stalls, limit = job.stalls(), args.timeout + max(args.timeout, args.heartbeat_timeout) + SLACK_S
+    job.explain(limit)
     print_table(
         [{"event": key, "times": len(it), "stall, s": spread(it, "{:.2f}")} for key, it in stalls.items()]
     )
@@ -240,10 +242,7 @@ class Job:
             self.note("thaw")
             signal_all(machine, signal.SIGCONT)
         elif fault.startswith("cut"):
-            everyone = [it for it in cluster.machines if it is not machine]
-            with cluster.cut(
-                machine, everyone if fault == "cut off" else [it.host for it in cluster.servers]
-            ):
+            with cluster.cut(machine, None if fault == "cut off" else [it.host for it in cluster.servers]):
                 self.wait_for(others)
                 self.note("reconnection")
         else:
@@ -306,6 +305,16 @@ class Job:
             stalls[event].append(float(gaps[(middles >= began) & (middles < ended)].max(initial=0)))
         return stalls
 
+    def explain(self, limit):
+        """Prints who waited for what in the longest stall, if that is over the limit."""
+        ends = np.sort(self.records.ends[self.records.ends > 0])
+        began, ended = max(itertools.pairwise(ends), key=lambda it: it[1] - it[0])
+        if ended - began > limit:
+            print("After", [event for at, event in self.events if at < ended][-1], end=":")
+            waits = sorted(it.split() for it in (FOLDER / f"{self.name}.waits").read_text().splitlines())
+            for at, seconds, who, phase in (it for it in waits if began - 1 < float(it[0]) < ended):
+                print(f" {who} {phase} {float(at) - began:.1f}+{float(seconds):.1f}", end=",")
+
     def check_counts(self):
         """Returns the lost updates of the main table, and those of two steps of each killed host."""
         lives = self.records.lives[: len(self.lives)]
@@ -345,6 +354,14 @@ def train(name, address, machine, hostname, life, rank, args):
     own, counters = records.lives[life, rank], (life * args.trainers + rank) * COUNTERS + np.arange(COUNTERS)
     signal.signal(signal.SIGTERM, lambda *_: notices.append(True))
 
+    @contextlib.contextmanager
+    def timed(phase):
+        began = time.monotonic()
+        yield
+        if (seconds := time.monotonic() - began) > SLACK_S / 2:
+            with (FOLDER / f"{name}.waits").open("a") as waits:
+                print(began, seconds, f"{machine}/{rank}", phase, file=waits)
+
     def batch(of_hosts):
         """Batches go by their number, so that a calm run has the same."""
         ids, labels = Stream("clicks", seed=args.seed, worker=of_hosts * args.trainers + rank).take(
@@ -371,21 +388,26 @@ def train(name, address, machine, hostname, life, rank, args):
             dist.all_reduce(has_notice := torch.tensor([len(notices)]))
             if has_notice:
                 break
-            optimizer.zero_grad()
-            seat, hosts = manager.participating_rank() or 0, manager.num_participants()
+            with timed("quorum"):
+                optimizer.zero_grad()
+                seat, hosts = manager.participating_rank() or 0, manager.num_participants()
             number = manager.batches_committed() + seat
             ids, labels = ahead.get(number) or batch(number)
-            logits = parallel(numbers, ids)
+            with timed("rows"):
+                logits = parallel(numbers, ids)
             ahead = {key: it for key, it in ahead.items() if key > number}
             ahead[number + 2 * hosts] = batch(number + 2 * hosts)
             model.embedding.prefetch(ahead[number + 2 * hosts][0], steps_ahead=2)
             time.sleep(args.model_ms / 1e3)
-            torch.nn.functional.binary_cross_entropy_with_logits(logits, labels).backward()
-            if not manager.should_commit():
-                continue
+            with timed("all-reduce"):
+                torch.nn.functional.binary_cross_entropy_with_logits(logits, labels).backward()
+            with timed("commit"):
+                if not manager.should_commit():
+                    continue
             if manager.is_participating():
                 counts.update(counters, -np.ones((COUNTERS, 1), np.float32))
-            optimizer.step()
+            with timed("step"):
+                optimizer.step()
             if manager.is_participating():
                 own[STEPS], own[UPDATES] = own[STEPS] + 1, own[UPDATES] + len(embank.Batch(ids.numpy()))
             if rank == 0 and (step := manager.current_step()) > records.progress[0]:

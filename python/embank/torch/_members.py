@@ -22,6 +22,7 @@ T = TypeVar("T")
 
 # A replica that has healed starts to take part within the same quorum, so a term also counts the replicas.
 _TERMS_IN_A_QUORUM = 10_000
+_ROWS_PROBED = 64
 _MEMBERS_OF: WeakKeyDictionary[Job, ref[Members]] = WeakKeyDictionary()
 _NEEDED = "_quorum_id", "_group_world_size", "_user_state_dicts", "_load_state_dict_fns"
 
@@ -152,6 +153,7 @@ class Members:
             if self._step is _Step.FAILED:
                 self._leave_rounds()
                 self.flush()
+                self.job.tables[0].read(range(_ROWS_PROBED))  # It may have had nothing to flush.
             if self.default_state and not self._manager._user_state_dicts:
                 self._manager.register_state_dict_fn("embank", *self.default_state)
             leave_tables_out(self._manager._user_state_dicts, self._manager._load_state_dict_fns)
