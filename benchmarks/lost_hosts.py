@@ -56,7 +56,7 @@ def regroup():
         row = NativeJob(name, cluster, args).run(args.mature_steps if name == "mature" else 0)
         save("regroup", row)
         is_missed |= name == "young" and row["median_steps"] > STEPS_MARK
-    return is_missed
+    return bool(is_missed)
 
 
 class NativeJob:
@@ -206,7 +206,7 @@ def elastic():
     row = {"hosts": args.hosts, "trainers": args.trainers, "kills": args.kills, "steps": args.steps}
     row |= {"median_exit_s": np.median(exits), "longest_exit_s": max(exits), "limit_s": args.host_timeout + 1}
     save("elastic", row | {"log_loss": report["log_loss"], "over_calm_percent": 100 * over})
-    return max(exits) > args.host_timeout + 1 or over > LOSS_MARK
+    return bool(max(exits) > args.host_timeout + 1 or over > LOSS_MARK)
 
 
 def run_torchrun(name, cluster, hosts, kills, args):
@@ -222,6 +222,8 @@ def run_torchrun(name, cluster, hosts, kills, args):
             --report {FOLDER}/{name}.json {args.flags}"""
         command = machine.command([sys.executable, "-m", "torch.distributed.run", *flags.split()])
         environment = os.environ | {"GLOO_SOCKET_IFNAME": "eth0", "OMP_NUM_THREADS": "1"}
+        # Otherwise a new torchrun waits for an address that the survivors have told only once.
+        environment["TORCH_DISABLE_SHARE_RDZV_TCP_STORE"] = "1"
         with (FOLDER / f"{name}-{machine.name}.log").open("ab") as log:
             return subprocess.Popen(command, env=environment, stdout=log, stderr=log)
 

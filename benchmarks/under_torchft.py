@@ -97,7 +97,7 @@ def churn():
         row |= {"over_calm_percent": 100 * over, "updates_abandoned": abandoned}
         is_missed |= over > LOSS_MARK or abs(lost - abandoned) > two_steps
     save("churn", row)
-    return is_missed
+    return bool(is_missed)
 
 
 def steady():
