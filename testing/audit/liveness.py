@@ -7,7 +7,7 @@ first fault until full redundancy is back; outside episodes the cluster is calm.
 import numpy as np
 
 from testing.audit.history import Array, History, Updates
-from testing.audit.record import NEVER, OPEN, Call, is_part_of
+from testing.audit.record import GAVE_UP, NEVER, OPEN, Call, is_part_of
 from testing.audit.safety import holds_at_least
 from testing.audit.verdict import Verdict
 
@@ -118,6 +118,9 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
         if call.error == "Unavailable":
             early = call.seconds < 0.95 * timeout
             verdict.calls("6", "a call waits out its timeout before it raises", early, call)
+        elif call.error == "HostMissing":
+            claim = "no host is called missing in a whole job on a calm cluster"
+            verdict.calls("9", claim, not _may_miss_a_host(history, call, timeout), call)
         elif call.error not in (None, OPEN):
             expected = (
                 call.error == "UpdatesLost"
@@ -126,6 +129,12 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
                 or _is_a_jobs_end(history, call)
             )
             verdict.calls("6", "an error is of the documented kind", not expected, call)
+
+
+def _may_miss_a_host(history: History, call: Call, timeout: float) -> bool:
+    return history.broken_at(_job_of(call)) < call.latest or any(
+        _disturbs(it, call.who) and _overlap(it, call) > -timeout for it in history.of("episode")
+    )
 
 
 def _is_a_jobs_end(history: History, call: Call) -> bool:
@@ -169,7 +178,7 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
                 continue
             key = f"{call.who} {call.kind}"
             first = stuck_since.pop(key, call)
-            if call.error == "Unavailable":
+            if call.error in GAVE_UP:
                 stuck_since[key] = first
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
             if first is call and call.data.get("steps_taken"):

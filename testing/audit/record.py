@@ -23,6 +23,8 @@ NEVER = 1e6
 """A beacon time, in seconds, after the end of any run."""
 
 OPEN = "never returned"
+GAVE_UP = "Unavailable", "HostMissing"
+"""The errors of a call that has stopped waiting."""
 
 
 @dataclass

@@ -6,6 +6,7 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from testing.audit.history import History
+from testing.audit.record import GAVE_UP
 
 _BIN_S = 0.25
 
@@ -38,7 +39,7 @@ def draw(history: History, title: str, path: Path) -> None:
     throughput.set_ylabel("audited rows a second")
     throughput.legend(loc="upper right", fontsize=8)
 
-    ended = [call for call in history.of("lookup", "update", "flush") if call.error in (None, "Unavailable")]
+    ended = [call for call in history.of("lookup", "update", "flush") if call.error in (None, *GAVE_UP)]
     for failed, colour, label in [(False, "tab:blue", "returned"), (True, "tab:red", "timed out")]:
         chosen = [call for call in ended if bool(call.error) == failed and call.seconds > 1e-3]
         times, seconds = [call.latest for call in chosen], [call.seconds for call in chosen]

@@ -107,6 +107,7 @@ class _Member:
         while not self._leaving:
             with suppress(embank.Unavailable):
                 return call()
+            time.sleep(0.1)  # `HostMissing` may come at once.
         raise _ToldToLeave
 
     def _rows(self, batch: int) -> Rows:

@@ -3,7 +3,7 @@
 import re
 
 from testing.audit.history import History
-from testing.audit.record import Call, is_part_of
+from testing.audit.record import GAVE_UP, Call, is_part_of
 from testing.audit.verdict import Verdict
 
 
@@ -19,8 +19,8 @@ def check(history: History, verdict: Verdict) -> None:
             on_that_host = history.settings[call.who]["place"][0] == host
             if absence.data["trouble"] == "kill_trainer" and on_that_host:
                 claim = "nobody on its host waits for a dead trainer"
-                verdict.calls("9", claim, call.error == "Unavailable", absence, call)
-            elif call.error == "Unavailable" and call.latest < absence.latest:
+                verdict.calls("9", claim, call.error in GAVE_UP, absence, call)
+            elif call.error in GAVE_UP and call.latest < absence.latest:
                 if not on_that_host:
                     _names(verdict, absence, call, "host", host)
                 elif trainer is not None:

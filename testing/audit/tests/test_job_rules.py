@@ -202,6 +202,12 @@ def leased_a_timeout_names_the_wrong_host(story: Story, wrong: bool) -> str:
     return "9"
 
 
+def leased_a_host_is_missed_without_cause(story: Story, wrong: bool) -> str:
+    story.add("operator", "episode", worker="free-0" if wrong else story.attempt.name).latest += 5
+    story.add(story.ann, "lookup", error="HostMissing", message="host 1")
+    return "9"
+
+
 def leased_a_trainer_waits_for_a_dead_one(story: Story, wrong: bool) -> str:
     story.absence("kill_trainer", (0, 0))
     story.add(story.bob if wrong else story.cat, "lookup", seconds=5, error="Unavailable", message="host 0")
