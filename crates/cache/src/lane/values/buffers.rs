@@ -17,7 +17,7 @@ const WASTE_SHARE: usize = 8;
 /// Names a buffer. The default is none, which has no floats.
 #[derive(Clone, Copy, Default)]
 #[repr(Rust, packed(2))]
-pub(super) struct Buffer {
+pub(crate) struct Buffer {
     index: u32,
     pool: u16,
 }
@@ -30,7 +30,7 @@ impl Buffer {
 }
 
 /// Buffers of floats, each with a note of type `T`. A new one holds whatever the last row left in it.
-pub(super) struct Buffers<T> {
+pub(crate) struct Buffers<T> {
     /// The first has the one buffer of no floats.
     pools: Vec<Pool<T>>,
     expected_floats: usize,

@@ -7,7 +7,7 @@
 
 use embank_rows::prefetch;
 
-use super::pages::Pages;
+use crate::lane::values::Pages;
 
 /// A row's place among the entries.
 pub(crate) type Slot = u32;
