@@ -45,6 +45,11 @@ impl Sender {
         Ok(self.queued.add(value)?)
     }
 
+    /// The frames that the next [`Self::flush`] writes, for a caller that makes its own.
+    pub fn outgoing(&mut self) -> &mut Outgoing {
+        &mut self.queued
+    }
+
     /// Bytes that are queued and not yet written. The caller bounds them, by flushing.
     pub fn queued_bytes(&self) -> usize {
         self.queued.bytes()

@@ -5,8 +5,10 @@ use embank_rows::{Invalid, ShardId, ShardSalt, TableId, TableSpec, number};
 use serde::{Deserialize, Serialize};
 
 use crate::frame;
+use crate::read::OpenTables;
 use crate::retention::Retention;
 use crate::staleness::Staleness;
+use crate::table_map::TableMap;
 
 number! {
     /// A hash of a job's name.
@@ -150,16 +152,28 @@ impl Catalog {
         self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])
     }
 
+    /// Those of its tables that have a value in `map`, in order of id, each with that value.
+    pub fn tables_in<'a, T: Copy + PartialEq>(
+        &'a self,
+        map: &'a TableMap<T>,
+    ) -> impl Iterator<Item = (&'a TableInfo, T)> + Clone {
+        map.runs().flat_map(|(ids, value)| {
+            let from = &self.tables[self.tables.partition_point(|table| table.id < *ids.start())..];
+            from.iter().take_while(move |table| table.id <= *ids.end()).map(move |table| (table, value))
+        })
+    }
+
     /// The table that workers get under this name.
     pub fn named(&self, name: &str) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.name == name && !table.loading)
     }
 
-    /// Whether all these `tables` are here, and are others than a worker with this `fingerprint` of them means.
-    pub fn contradicts(&self, fingerprint: Fingerprint, tables: impl Iterator<Item = TableId>) -> bool {
-        fingerprint != Fingerprint(0)
-            && Fingerprint::of(tables.map(|id| self.table(id).map(TableInfo::fingerprint)))
-                .is_some_and(|ours| ours != fingerprint)
+    /// Whether all of a host's `tables` are here, and are others than it means. This looks at each, so keep the result.
+    pub fn contradicts(&self, tables: &OpenTables) -> bool {
+        let ours = || self.tables_in(&tables.ids).map(|(table, ())| table);
+        tables.fingerprint != Fingerprint(0)
+            && ours().count() as u64 == tables.ids.count()
+            && Fingerprint::of(ours().map(|table| Some(table.fingerprint()))) != Some(tables.fingerprint)
     }
 
     /// Whether a table of an `older` catalog has been dropped, or given another retention.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use bytes::Bytes;
 use embank_rows::RowId;
 use serde::de::{Deserialize, Deserializer, Error, SeqAccess, Visitor};
 
@@ -72,4 +73,38 @@ pub(crate) fn ids(column: &[u8]) -> impl ExactSizeIterator<Item = RowId> + Clone
 
 pub(crate) fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Malformed> {
     if holds { Ok(()) } else { Err(Malformed::Content(otherwise)) }
+}
+
+/// Appends a column after its length.
+pub(crate) fn put_column(out: &mut Vec<u8>, column: &[u8]) {
+    put(out, column.len() as u64);
+    out.extend_from_slice(column);
+}
+
+#[inline]
+pub(crate) fn take_column<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take(bytes)?.try_into().ok()?;
+    bytes.split_off(..length)
+}
+
+/// Takes a count of rows from `bytes`, and so many from the `ids`.
+#[inline]
+pub(crate) fn take_ids<'a>(bytes: &mut &[u8], ids: &mut &'a [u8]) -> Option<&'a [u8]> {
+    ids.split_off(..u32::try_from(take(bytes)?).ok()? as usize * size_of::<RowId>())
+}
+
+/// Moves what two buffers hold into one new allocation, and leaves them for the next message.
+pub(crate) fn freeze(ids: &mut Vec<u8>, rest: &mut Vec<u8>) -> (Bytes, Bytes) {
+    let mut both = Bytes::from([&ids[..], &rest[..]].concat());
+    let frozen = (both.split_to(ids.len()), both);
+    recycle(ids);
+    recycle(rest);
+    frozen
+}
+
+/// Empties a builder's buffer, and gives back what one huge message has stretched it by.
+pub(crate) fn recycle(buffer: &mut Vec<u8>) {
+    const KEPT_BYTES: usize = 1 << 20;
+    buffer.clear();
+    buffer.shrink_to(KEPT_BYTES);
 }

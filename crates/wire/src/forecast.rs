@@ -6,11 +6,13 @@
 //! [`Overlap`] with the round. So a read that is asked again, even of another replica, gets the same answer.
 
 use bytes::Bytes;
-use embank_rows::{RowId, mix};
+use embank_rows::{RowId, ShardSalt, TableId, mix};
 use serde::{Deserialize, Serialize};
 
+use crate::block::{Runs, RunsWriter};
 use crate::cluster::JobId;
 use crate::columns;
+use crate::read::WantedRows;
 
 /// A set of rows takes at least so many bits for each. At most one row in as many is then wrongly found in it, which
 /// costs only a peek.
@@ -30,14 +32,18 @@ pub struct Forecast {
 /// Rows of any tables, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowList {
-    /// Whose the ids are: so many of one table, then so many of the next. A table is given by its
-    /// [salt](crate::TableInfo::shard_salt), which is the same in every run, as its id is not.
-    #[serde(deserialize_with = "columns::short_list")]
-    tables: Vec<(u64, u32)>,
     #[serde(with = "crate::zero_copy")]
     pub(crate) ids: Bytes,
-    /// Stands for `ids` on a connection, and is empty everywhere else.
-    pub(crate) short_ids: Bytes,
+    /// Whose the ids are.
+    #[serde(with = "crate::zero_copy")]
+    pub(crate) runs: Bytes,
+}
+
+/// Collects a [`RowList`]. Keep one builder for all lists, since it reuses its buffers.
+#[derive(Debug, Default)]
+pub struct RowListBuilder {
+    ids: Vec<u8>,
+    runs: RunsWriter,
 }
 
 /// Says that a read's rows are some of the [`Forecast::reads`] that a host made in its job's last round.
@@ -61,21 +67,39 @@ pub struct Overlap {
 
 /// A bit for each row of a list. A row that it says nothing about counts as marked, which is always safe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(Bytes);
+pub struct Marks(pub(crate) Bytes);
 
 impl Forecast {
     /// The size of its lists.
     pub fn bytes(&self) -> usize {
-        let bytes = |list: &RowList| list.ids.len() + list.short_ids.len() + size_of_val(&list.tables[..]);
+        let bytes = |list: &RowList| list.ids.len() + list.runs.len();
         bytes(&self.pushes) + bytes(&self.reads)
     }
 
-    /// The overlap of each of a job's `forecasts` with all of them.
-    pub fn overlaps(forecasts: &[&Self]) -> Vec<Overlap> {
-        let pushed = RowSet::of(forecasts.iter().map(|it| &it.pushes));
-        let read = RowSet::of(forecasts.iter().map(|it| &it.reads));
-        let overlap = |it: &&Self| Overlap { pushes: read.mark(&it.pushes), reads: pushed.mark(&it.reads) };
-        forecasts.iter().map(overlap).collect()
+    /// The overlap of each of a job's `forecasts` with all of them. A row is known by its table's
+    /// [salt](crate::TableInfo::shard_salt), which is the same in every run, as the table's id is not.
+    pub fn overlaps(forecasts: &[&Self], mut salt_of: impl FnMut(TableId) -> ShardSalt) -> Vec<Overlap> {
+        let mut hashes = |list: fn(&Self) -> &RowList| {
+            let mut all = Vec::with_capacity(forecasts.iter().map(|it| list(it).count()).sum());
+            forecasts.iter().for_each(|it| list(it).add_hashes(&mut salt_of, &mut all));
+            all
+        };
+        let (pushes, reads) = (hashes(|it| &it.pushes), hashes(|it| &it.reads));
+        let (pushed, read) = (RowSet::of(&pushes), RowSet::of(&reads));
+        let (mut marks, mut ends) = (Vec::new(), Vec::with_capacity(forecasts.len()));
+        let (mut pushes, mut reads) = (&pushes[..], &reads[..]);
+        for forecast in forecasts {
+            read.mark(pushes.split_off(..forecast.pushes.count()).expect("each row has a hash"), &mut marks);
+            let middle = marks.len();
+            pushed.mark(reads.split_off(..forecast.reads.count()).expect("each row has a hash"), &mut marks);
+            ends.push((middle, marks.len()));
+        }
+        let (marks, mut start) = (Bytes::from(marks), 0);
+        let overlap = |(middle, end)| Overlap {
+            pushes: Marks(marks.slice(std::mem::replace(&mut start, end)..middle)),
+            reads: Marks(marks.slice(middle..end)),
+        };
+        ends.into_iter().map(overlap).collect()
     }
 }
 
@@ -85,28 +109,54 @@ impl RowList {
         self.ids.len() / size_of::<RowId>()
     }
 
-    /// Calls `visit` with the place and a hash of each row.
-    #[inline]
-    fn for_each_hash(&self, mut visit: impl FnMut(usize, u64)) {
-        let mut ids = columns::ids(&self.ids).enumerate();
-        for &(table, count) in &self.tables {
-            let salt = mix(table);
-            ids.by_ref().take(count as usize).for_each(|(place, id)| visit(place, mix(id.0 ^ salt)));
+    /// Whose they are.
+    pub fn runs(&self) -> Runs<'_> {
+        Runs::new(&self.runs, &self.ids, 0)
+    }
+
+    /// Appends one for each row, even if the runs are malformed.
+    fn add_hashes(&self, salt_of: &mut impl FnMut(TableId) -> ShardSalt, hashes: &mut Vec<u64>) {
+        let end = hashes.len() + self.count();
+        for run in self.runs() {
+            let salt = mix(salt_of(run.table).0);
+            hashes.extend(run.ids().map(|id| mix(id.0 ^ salt)));
         }
+        hashes.resize(end, 0);
     }
 }
 
-impl FromIterator<(u64, RowId)> for RowList {
-    fn from_iter<I: IntoIterator<Item = (u64, RowId)>>(rows: I) -> Self {
-        let (mut tables, mut ids) = (Vec::<(u64, u32)>::new(), Vec::new());
-        rows.into_iter().for_each(|(table, id)| {
-            match tables.last_mut() {
-                Some((last, count)) if *last == table => *count += 1,
-                _ => tables.push((table, 1)),
-            }
-            ids.extend_from_slice(&id.0.to_le_bytes());
-        });
-        Self { tables, ids: ids.into(), short_ids: Bytes::new() }
+impl RowListBuilder {
+    /// Adds a row.
+    #[inline]
+    pub fn add(&mut self, table: TableId, id: RowId) {
+        self.runs.add(table);
+        self.ids.extend_from_slice(&id.0.to_le_bytes());
+    }
+
+    /// Adds all rows of a read, in their order.
+    pub fn add_read(&mut self, rows: &WantedRows) {
+        for run in rows.runs() {
+            self.runs.begin(run.table, 0.0, 0);
+            self.runs.count(run.count());
+            self.ids.extend_from_slice(run.ids);
+        }
+    }
+
+    /// The list. The builder is then empty.
+    pub fn finish(&mut self) -> RowList {
+        let mut runs = Bytes::from([&self.ids[..], self.runs.column()].concat());
+        let ids = runs.split_to(self.ids.len());
+        columns::recycle(&mut self.ids);
+        self.runs.clear();
+        RowList { ids, runs }
+    }
+}
+
+impl FromIterator<(TableId, RowId)> for RowList {
+    fn from_iter<I: IntoIterator<Item = (TableId, RowId)>>(rows: I) -> Self {
+        let mut builder = RowListBuilder::default();
+        rows.into_iter().for_each(|(table, id)| builder.add(table, id));
+        builder.finish()
     }
 }
 
@@ -134,24 +184,19 @@ impl Marks {
 struct RowSet(Vec<u8>);
 
 impl RowSet {
-    fn of<'a>(lists: impl Iterator<Item = &'a RowList> + Clone) -> Self {
-        let rows: usize = lists.clone().map(RowList::count).sum();
-        let mut set = Self(vec![0; (rows * BITS_FOR_A_ROW / 8).next_power_of_two()]);
-        for list in lists {
-            list.for_each_hash(|_, hash| {
-                let byte = set.byte_of(hash);
-                set.0[byte] |= 1 << (hash % 8);
-            });
+    fn of(hashes: &[u64]) -> Self {
+        let mut set = Self(vec![0; (hashes.len() * BITS_FOR_A_ROW / 8).next_power_of_two()]);
+        for &hash in hashes {
+            let byte = set.byte_of(hash);
+            set.0[byte] |= 1 << (hash % 8);
         }
         set
     }
 
-    fn mark(&self, list: &RowList) -> Marks {
-        let mut marks = vec![0; list.count().div_ceil(8)];
-        list.for_each_hash(|place, hash| {
-            marks[place / 8] |= (self.0[self.byte_of(hash)] >> (hash % 8) & 1) << (place % 8);
-        });
-        Marks(marks.into())
+    /// Appends a bit for each of these rows, in whole bytes.
+    fn mark(&self, hashes: &[u64], marks: &mut Vec<u8>) {
+        let bit = |hash: u64| self.0[self.byte_of(hash)] >> (hash % 8) & 1;
+        marks.extend(hashes.chunks(8).map(|rows| rows.iter().rfold(0, |byte, &hash| byte << 1 | bit(hash))));
     }
 
     #[inline]
@@ -166,8 +211,8 @@ mod tests {
 
     use super::*;
 
-    fn list(table: u64, ids: Range<u64>) -> RowList {
-        ids.map(|id| (table, RowId(id))).collect()
+    fn list(table: u32, ids: Range<u64>) -> RowList {
+        ids.map(|id| (TableId(table), RowId(id))).collect()
     }
 
     fn marked(marks: &Marks, places: Range<usize>) -> usize {
@@ -180,7 +225,9 @@ mod tests {
         let reader = Forecast { reads: list(1, 1000..3000), ..Forecast::default() };
         let other_table = Forecast { reads: list(2, 0..1000), ..Forecast::default() };
         let [pusher, reader, other_table] =
-            Forecast::overlaps(&[&pusher, &reader, &other_table]).try_into().unwrap();
+            Forecast::overlaps(&[&pusher, &reader, &other_table], |table| ShardSalt(table.0.into()))
+                .try_into()
+                .unwrap();
         assert_eq!((marked(&pusher.pushes, 1000..2000), marked(&reader.reads, 0..1000)), (1000, 1000));
         let mistakes =
             [(&pusher.pushes, 0..1000), (&reader.reads, 1000..2000), (&other_table.reads, 0..1000)];

@@ -5,12 +5,12 @@
 //! shards and tables there, and gets lists of [`Reply`]s.
 
 pub mod activity;
+mod block;
 mod cluster;
 mod columns;
 pub mod control;
 mod error;
 mod forecast;
-mod found_values;
 pub mod frame;
 mod generation;
 mod hello;
@@ -21,27 +21,29 @@ mod lineage;
 mod malformed;
 mod per_table;
 mod protobuf;
-mod pulled;
 mod push;
+mod read;
 mod retention;
 mod round_times;
+mod segments;
 mod short_ids;
 pub mod size;
 mod staleness;
 pub mod status;
+mod table_map;
 mod time;
 pub mod transfer;
 mod watermark;
 mod worker;
 pub mod zero_copy;
 
+pub use block::{Run, Runs, Shape};
 pub use cluster::{
     Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
-pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
-pub use found_values::{FoundValues, ValuesReader};
+pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList, RowListBuilder};
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
@@ -51,18 +53,23 @@ pub use lineage::{Landmark, Lineage, Mark};
 pub use malformed::Malformed;
 pub use per_table::PerTable;
 pub use protobuf::strict;
-pub use pulled::{Found, FoundRows, FoundRowsBuilder, RowLease, WantedRow, WantedRows, WantedRowsBuilder};
 pub use push::{
-    Attempt, Author, Part, Push, PushedRow, PushedRows, PushedRowsBuilder, RoundTag, TablePush, UpdateAt,
-    UpdateReader,
+    Attempt, Author, Contents, EarlierPush, Part, Push, PushedBlock, PushedRow, PushedRows,
+    PushedRowsBuilder, Rates, RoundTag, UpdateAt, UpdateReader,
+};
+pub use read::{
+    Found, FoundBlock, FoundRows, FoundRowsBuilder, FoundValues, OpenTables, RowLease, TableNews,
+    ValuesReader, WantedBlock, WantedRow, WantedRows, WantedRowsBuilder,
 };
 pub use retention::{RemovalCause, Retention, RetentionCounts, Verdict};
 pub use round_times::RoundTimes;
+pub use segments::{HostEnd, ServerEnd};
 pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use staleness::Staleness;
+pub use table_map::{TableMap, TableSet};
 pub use time::Time;
 pub use watermark::Progress;
 pub use worker::{
     News, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Step,
-    Subject, TableRead, TableRows, WriterId,
+    Subject, WriterId,
 };

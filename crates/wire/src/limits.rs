@@ -1,8 +1,8 @@
 //! How large a request can get on its way to the backup's log. Hosts, connections and shards all count by these, so
 //! that none accepts what the next would refuse.
 
-use crate::push::Push;
-use crate::worker::RequestBody;
+use crate::push::{Push, Rates};
+use crate::worker::{Request, RequestBody};
 
 /// The most bytes of rows in one round. Each of a job's hosts may send an equal share of them.
 pub const MAX_ROUND_BYTES: usize = 32 << 20;
@@ -10,50 +10,48 @@ pub const MAX_ROUND_BYTES: usize = 32 << 20;
 /// backup holds that, after a batch of earlier entries.
 pub const MAX_ROUND_ENTRY_BYTES: usize = 60 << 20;
 
-/// What surrounds a request, a push in the log, or one table's rows in either.
-const ENVELOPE_BYTES: usize = 48;
+/// What surrounds a push's rows in the log.
+const ENVELOPE_BYTES: usize = 96;
 /// The address of a request, and a part's tag and attempt or a read's terms, without their lists.
 const REQUEST_BYTES: usize = 256;
-/// A table's learning rate in a tag.
-const RATE_BYTES: usize = 13;
 /// What a row may gain after it has left the cache: its verdict, the gradient that a candidate keeps, and the flags
 /// of a short name.
-const ADDED_ROW_BYTES: usize = 9;
+const ADDED_ROW_BYTES: usize = 12;
 
 impl Push {
     /// The most that it takes in a log entry, and about the memory that it takes until then.
     pub fn max_bytes(&self) -> usize {
-        let blocks = self.tables.iter().map(|it| Self::max_block_bytes(it.rows.ids().len(), it.rows.bytes()));
-        Self::max_empty_bytes(self.tag.as_ref().map_or(0, |tag| tag.rates.len()))
-            + blocks.sum::<usize>()
+        self.tag.as_ref().map_or(ENVELOPE_BYTES, |tag| Self::max_empty_bytes(&tag.rates))
+            + Self::max_rows_bytes(self.rows.count(), self.rows.bytes())
             + self.forecast().map_or(0, |it| it.bytes())
     }
 
-    /// The same for a push with so many `rates` in its tag, and no rows.
-    pub fn max_empty_bytes(rates: usize) -> usize {
-        ENVELOPE_BYTES + rates * RATE_BYTES
+    /// The same for a push with these `rates` in its tag, and no rows.
+    pub fn max_empty_bytes(rates: &Rates) -> usize {
+        ENVELOPE_BYTES + rates.max_bytes()
     }
 
-    /// What so many `rows` of one table add to that, if their columns have so many `bytes`.
+    /// What so many `rows` add to that, if their columns have so many `bytes`.
     #[inline]
-    pub fn max_block_bytes(rows: usize, bytes: usize) -> usize {
-        ENVELOPE_BYTES + bytes + rows * ADDED_ROW_BYTES
+    pub fn max_rows_bytes(rows: usize, bytes: usize) -> usize {
+        bytes + rows * ADDED_ROW_BYTES
     }
 }
 
-impl RequestBody {
-    /// The most that the request takes in a frame.
+impl Request {
+    /// The most that it takes in a frame.
     pub fn max_bytes(&self) -> usize {
         REQUEST_BYTES
-            + match self {
-                Self::Push(push, attempt) => push.max_bytes() + attempt.max_bytes(),
-                Self::Read(read) => {
-                    read.row_bytes()
-                        + read.row_count()
-                        + read.tables.len() * ENVELOPE_BYTES
+            + self.tables.ids.max_bytes()
+            + match &self.body {
+                RequestBody::Push(push, attempt) => push.max_bytes() + attempt.max_bytes(),
+                RequestBody::Read(read) => {
+                    read.rows.bytes()
+                        + read.rows.count()
+                        + read.unheard.max_bytes()
                         + read.progress.max_bytes()
                 }
-                Self::Open(_) | Self::Close(_) => 0,
+                RequestBody::Open(_) | RequestBody::Close(_) => 0,
             }
     }
 }

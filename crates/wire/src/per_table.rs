@@ -1,74 +1,52 @@
-//! A value for each table, whose size does not grow with the number of tables that are alike.
-
-use std::ops::RangeInclusive;
+//! A value for every table, as one default with exceptions.
 
 use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::columns;
+use crate::table_map::TableMap;
 
-/// The most that one exception takes in a frame: two ids and a number, with their tags.
-const EXCEPTION_BYTES: usize = 32;
-
-/// One usual value, with exceptions. Tables with consecutive ids and equal values share an exception.
+/// One usual value, with exceptions. A clone allocates nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(bound(deserialize = "T: Deserialize<'de>"))]
 pub struct PerTable<T> {
     usual: T,
-    /// The first and the last table of each, in order.
-    #[serde(deserialize_with = "columns::short_list")]
-    exceptions: Vec<(TableId, TableId, T)>,
+    exceptions: TableMap<T>,
 }
 
 impl<T: Copy + PartialEq> PerTable<T> {
     /// The same value for every table.
     pub fn all(usual: T) -> Self {
-        Self { usual, exceptions: Vec::new() }
+        Self { usual, exceptions: TableMap::default() }
     }
 
-    /// These `values`, in any order, and the `usual` one for all other tables. Of two for one table the first counts.
+    /// These `values`, in any order and each table once, and the `usual` one for all other tables.
     pub fn new(usual: T, values: impl IntoIterator<Item = (TableId, T)>) -> Self {
-        let mut values = Vec::from_iter(values);
-        values.sort_by_key(|&(table, _)| table);
-        values.dedup_by_key(|&mut (table, _)| table);
-        let mut exceptions: Vec<(TableId, TableId, T)> = Vec::new();
-        for (table, value) in values.into_iter().filter(|&(_, value)| value != usual) {
-            match exceptions.last_mut() {
-                Some((_, last, shared)) if last.next() == table && *shared == value => *last = table,
-                _ => exceptions.push((table, table, value)),
-            }
-        }
-        Self { usual, exceptions }
+        Self { usual, exceptions: values.into_iter().filter(|&(_, value)| value != usual).collect() }
     }
 
     /// One table's value.
+    #[inline]
     pub fn get(&self, table: TableId) -> T {
-        let place = self.exceptions.partition_point(|&(_, last, _)| last < table);
-        match self.exceptions.get(place) {
-            Some(&(first, _, value)) if first <= table => value,
-            _ => self.usual,
-        }
+        self.exceptions.get(table).unwrap_or(self.usual)
+    }
+
+    /// The value of the tables that are no [exceptions](Self::exceptions).
+    pub fn usual(&self) -> T {
+        self.usual
+    }
+
+    /// The values of the others.
+    pub fn exceptions(&self) -> &TableMap<T> {
+        &self.exceptions
     }
 
     /// Every value that some table has, perhaps more than once.
     pub fn values(&self) -> impl Iterator<Item = T> {
-        self.exceptions.iter().map(|&(.., value)| value).chain([self.usual])
+        self.exceptions.runs().map(|(_, value)| value).chain([self.usual])
     }
 
     /// The most that its exceptions take in a frame.
     pub fn max_bytes(&self) -> usize {
-        self.exceptions.len() * EXCEPTION_BYTES
-    }
-}
-
-impl<T> PerTable<Option<T>> {
-    /// No table outside this range has a value.
-    pub fn span(&self) -> RangeInclusive<TableId> {
-        if self.usual.is_some() {
-            return TableId(0)..=TableId(u32::MAX);
-        }
-        let first = self.exceptions.first().map_or(TableId(0), |&(first, ..)| first);
-        first..=self.exceptions.last().map_or(first, |&(_, last, _)| last.max(first))
+        self.exceptions.max_bytes()
     }
 }
 

@@ -13,13 +13,10 @@
 
 use std::hint::select_unpredictable;
 
-use bytes::Bytes;
-use embank_rows::{Format, prefetch_at};
+use embank_rows::prefetch_at;
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
-use crate::push::Push;
-use crate::worker::{Read, ReadKind, RequestBody};
 
 /// The id is at the cursor, which moves past it.
 const NEXT: u8 = 0;
@@ -121,13 +118,6 @@ impl IdShortener {
     /// For a new connection.
     pub fn new(size: RingSize) -> Self {
         Self { size, ring: Ring { ids: vec![0; size.ids()], oldest: 0 }, index: vec![0; size.ids()] }
-    }
-
-    /// Shortens the ids of a compact request, which must then be sent on this connection, and after all before it.
-    pub fn shorten_request(&mut self, request: &mut RequestBody) {
-        for (ids, short_ids, remember) in id_columns(request).filter(|(ids, ..)| !ids.is_empty()) {
-            *short_ids = self.shorten(&std::mem::take(ids), remember).into();
-        }
     }
 
     /// The short form of a `column` of ids, which are eight bytes each.
@@ -241,19 +231,6 @@ impl IdExpander {
         Self { largest, ring: Ring::default() }
     }
 
-    /// Undoes [`IdShortener::shorten_request`]. It must see all of a connection's requests, in order.
-    pub fn expand_request(&mut self, request: &mut RequestBody) -> Result<(), Malformed> {
-        let mut bytes = 0;
-        for (ids, short_ids, remember) in id_columns(request).filter(|(_, short, _)| !short.is_empty()) {
-            let mut column = Vec::new();
-            self.expand(&std::mem::take(short_ids), remember, &mut column)?;
-            bytes += column.len();
-            ensure(bytes <= MAX_ROWS_BYTES, "a request names too many ids")?;
-            *ids = Bytes::from(column);
-        }
-        Ok(())
-    }
-
     /// Appends to `column` the ids that [`IdShortener::shorten`] was given. After an error the connection must end.
     pub fn expand(
         &mut self,
@@ -302,30 +279,6 @@ impl IdExpander {
         }
         if short.is_empty() { Ok(()) } else { Err(DAMAGED) }
     }
-}
-
-/// Each compact block's ids in full and in short, one of which is empty, and whether they enter the ring.
-fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &mut Bytes, Remember)> {
-    let (of_reads, reads, pushes, forecast) = match request {
-        // These name rows that the connection has just carried, and in the same order, as a push does.
-        RequestBody::Read(Read {
-            kind: ReadKind::Peek { .. } | ReadKind::Ahead { forecast: Some(_), .. },
-            tables,
-            ..
-        }) => (Remember::No, &mut tables[..], &mut [][..], None),
-        RequestBody::Read(Read { tables, .. }) => (Remember::Yes, &mut tables[..], &mut [][..], None),
-        RequestBody::Push(Push { tables, tag, .. }, _) => {
-            (Remember::No, &mut [][..], &mut tables[..], tag.as_mut().and_then(|tag| tag.forecast.as_mut()))
-        }
-        RequestBody::Open(_) | RequestBody::Close(_) => (Remember::No, &mut [][..], &mut [][..], None),
-    };
-    let reads = reads.iter_mut().map(|it| &mut it.rows).filter(|it| it.format() == Format::Compact);
-    let pushes = pushes.iter_mut().map(|it| &mut it.rows).filter(|it| it.format == Format::Compact);
-    let lists = forecast.filter(|it| it.is_compact).into_iter();
-    let lists = lists.flat_map(|it| [(&mut it.pushes, Remember::No), (&mut it.reads, Remember::Yes)]);
-    (reads.map(move |it| (&mut it.ids, &mut it.short_ids, of_reads)))
-        .chain(pushes.map(|it| (&mut it.ids, &mut it.short_ids, Remember::No)))
-        .chain(lists.map(|(it, remember)| (&mut it.ids, &mut it.short_ids, remember)))
 }
 
 #[inline]

@@ -5,10 +5,13 @@
 //! that it waits for, and a row's age counts only up to there. Each expiry logs its cut and acknowledgements return it,
 //! so a host that was not waited for learns that it was overtaken.
 
+use std::sync::Arc;
+
+use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogIndex;
-use crate::per_table::PerTable;
+use crate::table_map::TableSet;
 
 /// How far a writer's host has delivered its updates. A primary keeps the latest, in memory only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,21 +19,28 @@ pub struct Progress {
     /// Never falls, and rises whenever anything else here changes, so that a late request cannot undo a newer one.
     /// A request with 0 says nothing of its host's progress.
     pub serial: u64,
-    /// For each table that the host trains: the date of its oldest unacknowledged update, or else the latest position
-    /// that it has heard. Too low a watermark is safe. The expiry of a table with none does not wait for this host.
-    pub watermarks: PerTable<Option<LogIndex>>,
+    /// The tables that the host trains. The expiry of any other does not wait for it.
+    pub trained: TableSet,
+    /// For all of those: the date of the host's oldest unacknowledged update, or else the latest position that it has
+    /// heard. Too low a watermark is safe.
+    pub watermark: LogIndex,
     /// Counts its trainers' calls. A host whose watermark and count both stand still for a `ttl` is taken to hang.
     pub calls: u64,
-    /// What the status calls the host. If it is empty, the last one holds.
-    pub name: String,
+    /// What the status calls the host. Without one, the last holds.
+    pub name: Option<Arc<str>>,
 }
 
 impl Progress {
     /// A primary keeps so many characters of a name.
     pub const MAX_NAME_CHARS: usize = 96;
 
+    /// The watermark, if the host trains `table`.
+    pub fn watermark_of(&self, table: TableId) -> Option<LogIndex> {
+        self.trained.contains(table).then_some(self.watermark)
+    }
+
     /// The most that its lists take in a frame.
     pub fn max_bytes(&self) -> usize {
-        self.watermarks.max_bytes() + self.name.len()
+        self.trained.max_bytes() + self.name.as_ref().map_or(0, |name| name.len())
     }
 }

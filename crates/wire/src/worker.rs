@@ -2,19 +2,23 @@
 //!
 //! Requests may be lost or repeated, and a host repeats one until it is answered. Some answers wait for the log or
 //! for other hosts, so they may be overtaken.
+//!
+//! A request or a reply is one *segment* of a [frame](crate::HostEnd). A segment is what is numbered, logged, refused and
+//! retried, and a frame promises nothing. Cloning one copies neither rows nor lists of tables.
 
-use embank_rows::{Format, ShardId, TableId, number};
+use embank_rows::{ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, Fingerprint, History, LogIndex, Routes};
-use crate::columns;
+use crate::cluster::{ClusterId, History, LogIndex, Routes};
 use crate::error::{Cause, Error, Full};
 use crate::forecast::{InForecast, Marks};
 use crate::generation::{Claim, Generation};
 use crate::lineage::Landmark;
+use crate::malformed::Malformed;
 use crate::per_table::PerTable;
-use crate::pulled::{FoundRows, WantedRows};
 use crate::push::{Attempt, Author, Part, Push};
+use crate::read::{FoundRows, OpenTables, TableNews, WantedRows};
+use crate::table_map::{TableMap, TableSet};
 use crate::watermark::Progress;
 
 number! {
@@ -51,12 +55,19 @@ pub struct Request {
     pub body: RequestBody,
     /// The latest [`Reply::at`] that the worker has had from this shard, in this history.
     pub seen: Landmark,
-    /// Of the [tables](RequestBody::table_ids) that the body names, as the worker knows them.
-    pub fingerprint: Fingerprint,
+    /// The tables that the host has open.
+    pub tables: OpenTables,
+    /// The [`Rows::position`] of the latest answer from this shard whose [exceptions](Rows::changed) the host has taken,
+    /// in this history. 0 if there is none.
+    pub heard: LogIndex,
 }
 
 /// What a worker can ask of a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly all are pushes and reads, and a box would cost an allocation"
+)]
 pub enum RequestBody {
     /// For a new writer: [`ReplyBody::Opened`]. A repeat opens one more, which expires unused.
     Open(RequestId),
@@ -68,7 +79,7 @@ pub enum RequestBody {
     Read(Read),
 }
 
-/// A read of any number of rows. A table that it names with no rows is only asked for its clock.
+/// A read of any number of rows. With none, it only asks for the clocks of the host's tables.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     /// Echoed in the answer.
@@ -81,12 +92,14 @@ pub struct Read {
     pub confirm: bool,
     /// What the rows are for.
     pub kind: ReadKind,
-    /// The rows. Their answers together must fit in [`crate::MAX_ROWS_BYTES`].
-    #[serde(deserialize_with = "columns::short_list")]
-    pub tables: Vec<TableRead>,
-    /// Who asks, for [`News::outside_writes`].
+    /// The rows. Their answer must fit in [`crate::MAX_ROWS_BYTES`].
+    pub rows: WantedRows,
+    /// The answer lists these tables whether or not they have changed. They are the open ones of which the host has had
+    /// no news from this shard yet, or none that holds up to [`Request::heard`].
+    pub unheard: TableSet,
+    /// Who asks, for [`Rows::rounds`] and for what counts as outside.
     pub author: Author,
-    /// That of `writer`. A read of no table is how an idle host reports it.
+    /// That of `writer`. A read of no rows is how an idle host reports it.
     pub progress: Progress,
 }
 
@@ -105,34 +118,12 @@ pub enum ReadKind {
     /// is answered with [`crate::Found::Deferred`], unless the hosts' forecasts show that nobody pushes it.
     Ahead { step: Step, forecast: Option<InForecast> },
     /// For the deferred rows of `step`. It is answered once the round that holds the writer's push `after` has every
-    /// host's first part, with the values that those parts give the rows.
+    /// host's first part, with the values that those parts give the rows. So a peek at no rows tells whether any host
+    /// has [objected](crate::RoundTag::is_skipped).
     Peek { step: Step },
     /// For a free-running host, so many `steps_ahead` of its next one. The rows have in them what the open round
     /// holds so far, which is enough for `after`. For a later step, an urgent row that is due before it is deferred.
     Free { steps_ahead: u32 },
-}
-
-/// One table's rows in a read.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TableRead {
-    /// Which table.
-    pub table: TableId,
-    /// The [`crate::TableInfo::revision`] whose bounds the host keeps.
-    pub revision: u64,
-    /// The rows, and the versions of them that the host holds.
-    pub rows: WantedRows,
-}
-
-impl Read {
-    /// The size of its rows.
-    pub fn row_bytes(&self) -> usize {
-        self.tables.iter().map(|it| it.rows.bytes()).sum()
-    }
-
-    /// How many rows it asks for.
-    pub fn row_count(&self) -> usize {
-        self.tables.iter().map(|it| it.rows.ids().len()).sum()
-    }
 }
 
 /// From a primary to a worker.
@@ -152,14 +143,14 @@ pub struct Reply {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct News {
     /// With every reply about a writer, a read that names one included: the highest cut under which each table has
-    /// lost rows to its `ttl`. While no cut is beyond any of the writer's watermarks, all tables get the highest of any.
+    /// lost rows to its `ttl`. While no cut is beyond the writer's watermark, all tables get the highest of any.
     pub cuts: PerTable<LogIndex>,
-    /// With `cuts`: the `ttl` of each table that the writer has a watermark for, or that has a cut beyond one. 0 is none.
+    /// With `cuts`: the `ttl` of each table that the writer trains, or that has a cut beyond its watermark. 0 is none.
     /// If such a cut was made under a shorter `ttl`, it is that.
     pub ttls_ms: PerTable<u64>,
-    /// The position of each table's latest push by another [`Author`]. It is given for the tables that were read,
-    /// or with none for those that the writer has watermarks for. All others get 0.
-    pub outside_writes: PerTable<LogIndex>,
+    /// With an acknowledgement: the position of the latest push by another [`Author`], for at least those tables that the
+    /// writer trains in which that is beyond [`Request::heard`]. An answer says the same in its exceptions.
+    pub outside_writes: TableMap<LogIndex>,
     /// The position of [`Request::seen`], if the shard no longer has that entry's checksum. The host's copies may then
     /// be from another log, in which an equal version was another row. So it must drop them.
     pub unvouched: Option<LogIndex>,
@@ -179,59 +170,45 @@ pub enum ReplyBody {
     Rows(Rows),
     /// This request had no effect. An earlier copy of it may have.
     Refused { subject: Subject, refusal: Refusal },
-    /// For the connection itself, after its first compact request: it may use [short names](crate::IdShortener) for
-    /// up to so many `ids`.
-    Remembers { ids: u32 },
     /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
-    /// for these `hosts`.
-    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32> },
+    /// for these `hosts`. It has `waited_ms` on this primary, and those that are `gone` have long had no connection.
+    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32>, waited_ms: u32, gone: Vec<u32> },
     /// For the connection itself, with a [`Refusal::NotPrimary`]: the routes as the server knows them. No coordinator
     /// may be left to tell the worker.
     Routes(Box<Routes>),
 }
 
 /// Rows, all read at one position of the log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rows {
     /// As in the request.
     pub id: RequestId,
     /// The last entry applied. It covers all that the shard had acknowledged to anyone.
     pub position: LogIndex,
     /// The named writer's pushes up to this one are applied at that position. 0 if none was named.
+    /// That acknowledges them, so a shard may leave out a [`ReplyBody::Acknowledged`] that would go with it.
     pub applied: Sequence,
     /// In the order asked for.
-    pub tables: Vec<TableRows>,
+    pub found: FoundRows,
     /// For the first rows of a forecast: which of its [`Forecast::pushes`] some host will peek at.
     pub peeked: Marks,
     /// The shard had no room to keep the job's forecasts, so other rows are peeked at than in another run.
     pub has_forgotten_forecast: bool,
-    /// The announced generation of each table that was read. It says nothing about other tables.
-    pub generations: PerTable<Generation>,
-}
-
-/// The answer to a [`TableRead`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum TableRows {
-    /// The table was dropped.
-    Dropped,
-    /// The table's bounds were changed, so the host must open it again.
-    BoundsChanged,
-    /// Its rows.
-    Found {
-        /// The table's clock on this shard. It rises at least as fast as any row's version: by 1 in each round that
-        /// has rows of the table, and by [`crate::PushedRows::most_steps`] for each [`TablePush`] of a plain push. An
-        /// overwrite adds the read bound to that, and a removal of rows adds one more than the read bound.
-        clock: u64,
-        /// In the order asked for.
-        rows: FoundRows,
-    },
+    /// Rises by at least 1 with every round of the asker's job on this shard, and never falls, whoever is the primary.
+    /// Other jobs' rounds do not move it. See [`TableNews::outside_clock`].
+    pub rounds: u64,
+    /// The *exceptions*, in order of id: at least the tables of [`Read::unheard`], and those of [`Request::tables`] whose
+    /// news has changed after [`Request::heard`]. The news of all others is as the host last heard it.
+    pub changed: Vec<TableNews>,
+    /// The shard cannot tell yet whether some table has been given a `min_count`. Until an answer says otherwise, the host
+    /// must act as if each had one.
+    pub may_lack_min_count: bool,
 }
 
 impl Rows {
-    /// The size of its rows and marks.
+    /// The size of its rows, marks and news.
     pub fn row_bytes(&self) -> usize {
-        let bytes = |it: &TableRows| if let TableRows::Found { rows, .. } = it { rows.bytes() } else { 0 };
-        self.tables.iter().map(bytes).sum::<usize>() + self.peeked.bytes()
+        self.found.bytes() + self.peeked.bytes() + size_of_val(&self.changed[..])
     }
 }
 
@@ -246,21 +223,11 @@ pub enum Subject {
 }
 
 impl RequestBody {
-    /// The tables that it names, as often as it does.
-    pub fn table_ids(&self) -> impl Iterator<Item = TableId> {
-        let (push, read) = match self {
-            Self::Push(push, _) => (Some(push), &[][..]),
-            Self::Read(read) => (None, &read.tables[..]),
-            Self::Open(_) | Self::Close(_) => (None, &[][..]),
-        };
-        push.into_iter().flat_map(Push::table_ids).chain(read.iter().map(|it| it.table))
-    }
-
     /// The size of its rows, if it has any.
     pub fn row_bytes(&self) -> usize {
         match self {
             Self::Push(push, _) => push.row_bytes(),
-            Self::Read(read) => read.row_bytes(),
+            Self::Read(read) => read.rows.bytes(),
             Self::Open(_) | Self::Close(_) => 0,
         }
     }
@@ -277,9 +244,10 @@ impl RequestBody {
     /// Whether it has rows in the compact format.
     pub fn is_compact(&self) -> bool {
         match self {
-            Self::Push(push, _) if push.forecast().is_some_and(|it| it.is_compact) => true,
-            Self::Push(push, _) => push.tables.iter().any(|it| it.rows.format == Format::Compact),
-            Self::Read(read) => read.tables.iter().any(|it| it.rows.format() == Format::Compact),
+            Self::Push(push, _) => {
+                push.forecast().is_some_and(|it| it.is_compact) || push.rows.compact_ids().is_some()
+            }
+            Self::Read(read) => read.rows.is_compact(),
             Self::Open(_) | Self::Close(_) => false,
         }
     }
@@ -332,7 +300,7 @@ pub enum Refusal {
     /// The shard no longer knows the writer, so the outcome of its unacknowledged pushes is unknown.
     #[error("the writer expired long ago")]
     UnknownWriter,
-    /// Give up on that table, and send the rest again.
+    /// Give up on that table, and send [the rest](crate::PushedRows::without_tables) again.
     #[error("the table was dropped")]
     Dropped(TableId),
     /// Give up: the cluster was restored, lost data or was replaced.
@@ -359,6 +327,18 @@ pub enum Refusal {
     /// [`Attempt::alone_since`] it has had an outside write, a removal or a reset of its optimizer's state.
     #[error("somebody else has changed the table")]
     NotAlone(TableId),
+    /// That host takes the round's step as [skipped](crate::RoundTag::is_skipped). Take the step back on all shards, and send
+    /// skipped first parts under the same sequence numbers. It is about a first part that is not skipped, so a host that has
+    /// already taken that step back ignores it.
+    #[error("host {host} has objected to the step")]
+    #[allow(missing_docs, reason = "the variant's comment covers its fields")]
+    Objected { host: u32 },
+}
+
+impl From<Malformed> for Refusal {
+    fn from(why: Malformed) -> Self {
+        Self::Invalid(why.to_string())
+    }
 }
 
 impl Refusal {
@@ -371,7 +351,8 @@ impl Refusal {
             | Self::Gap
             | Self::UnknownWriter
             | Self::Disagreed(_)
-            | Self::NotAlone(_) => Error::unavailable(self.to_string()),
+            | Self::NotAlone(_)
+            | Self::Objected { .. } => Error::unavailable(self.to_string()),
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,

@@ -13,7 +13,7 @@ pub struct Attempt {
     /// The host's generation of each table. A plain or free-running push needs it for the tables that it has rows
     /// or rates of. A synchronous part needs it for every table, since other hosts may train those.
     pub claims: PerTable<Claim>,
-    /// For each table with [whole rows](crate::PushedRows::into_whole_rows): those rows contain all that other
+    /// For each table with [whole rows](crate::Contents::WholeRows): those rows contain all that other
     /// authors have written up to this position. See [`crate::Refusal::NotAlone`].
     pub alone_since: PerTable<LogIndex>,
     /// How far the host has delivered its updates.

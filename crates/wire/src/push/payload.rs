@@ -1,12 +1,12 @@
 //! What a push asks a shard to apply. Retries repeat it unchanged, unless a [`crate::Refusal`] says otherwise.
 
-use embank_rows::{TableId, number};
+use embank_rows::number;
 use serde::{Deserialize, Serialize};
 
 use super::rows::PushedRows;
 use crate::cluster::JobId;
-use crate::columns;
 use crate::forecast::Forecast;
+use crate::table_map::TableMap;
 use crate::worker::{Sequence, Step, WriterId};
 
 number! {
@@ -24,12 +24,20 @@ pub struct Push {
     pub sequence: Sequence,
     /// The round that it is part of. A push without one is *plain*, and is applied on arrival.
     pub tag: Option<RoundTag>,
-    /// The rows and their updates. A table may be named more than once.
-    #[serde(deserialize_with = "columns::short_list")]
-    pub tables: Vec<TablePush>,
+    /// The rows and their updates.
+    pub rows: PushedRows,
     /// Whose writes these count as.
     pub author: Author,
+    /// Whether that author is this host alone, whose copies have these updates in them already. They then do not raise
+    /// the [`crate::TableNews::outside_clock`] that it is told, unless they are an overwrite.
+    pub is_solo: bool,
+    /// How many updates of this shard's rows the host had accepted, and held back from this push and all earlier ones.
+    /// If its writer expires after this push, those count as abandoned.
+    pub held: u64,
 }
+
+/// The learning rate of each table that has gradients in a step.
+pub type Rates = TableMap<f32>;
 
 /// Which round a push is part of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,14 +54,26 @@ pub struct RoundTag {
     pub part: Part,
     /// The step's learning rate for each table for which the host had gradients. The rates inside the pushed rows
     /// do not count in a round, since a host also pushes rows that fall due in a step in which it had none.
-    #[serde(deserialize_with = "columns::short_list")]
-    pub rates: Vec<(TableId, f32)>,
+    pub rates: Rates,
     /// Whether the host holds no gradient back whatever the leases are, as with a `max_read_delay` of 0.
     pub is_exact: bool,
     /// How many empty steps the host takes in a drain. All hosts of a synchronous job must take as many.
     pub steps_to_drain: u32,
     /// In a last part: what the host will do next, if it knows. Unless all hosts do, every urgent row is peeked at.
     pub forecast: Option<Forecast>,
+    /// The stretch of the job in which it has these members, or 0. A round takes parts of one term only.
+    pub term: u64,
+    /// In both parts of a synchronous round: some host has *objected* to the step, so this one takes it without gradients.
+    /// It names no rates, and pushes only older sums that are due.
+    ///
+    /// A round is peeked at and logged only if all hosts' parts agree on this. Once it has a skipped part, the others are
+    /// dropped and [refused](crate::Refusal::Objected). Their hosts then make the first part anew, under the same
+    /// sequence number, and a skipped one replaces one that is not. So nothing that was objected to is ever logged.
+    ///
+    /// A host knows that nobody has objected once any shard has answered its [peek](crate::ReadKind::Peek). Until then it
+    /// must be able to take the step back, and sends no last part. If it leaves the round before that, and an objection
+    /// was possible, it takes the step back and sends that sequence number with no rows.
+    pub is_skipped: bool,
 }
 
 /// A host's part in a round.
@@ -69,34 +89,14 @@ pub enum Part {
     Free,
 }
 
-/// One table's rows in a push.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct TablePush {
-    pub table: TableId,
-    pub rows: PushedRows,
-}
-
 impl Push {
     /// The forecast in its tag, if it has both.
     pub fn forecast(&self) -> Option<&Forecast> {
         self.tag.as_ref()?.forecast.as_ref()
     }
 
-    /// The tables that it has rows or a rate for, as often as it names them.
-    pub fn table_ids(&self) -> impl Iterator<Item = TableId> {
-        let rates = self.tag.iter().flat_map(|tag| &tag.rates);
-        self.tables.iter().map(|block| block.table).chain(rates.map(|&(table, _)| table))
-    }
-
     /// The size of its rows.
     pub fn row_bytes(&self) -> usize {
-        let forecast = self.forecast().map_or(0, Forecast::bytes);
-        self.tables.iter().map(|it| it.rows.bytes()).sum::<usize>() + forecast
-    }
-
-    /// How many rows it has.
-    pub fn row_count(&self) -> usize {
-        self.tables.iter().map(|it| it.rows.ids().len()).sum()
+        self.rows.bytes() + self.forecast().map_or(0, Forecast::bytes)
     }
 }

@@ -3,7 +3,9 @@
 //! The compact format predicts them in two ways. A young row is sent as its change since its first values, which the
 //! worker can compute. And the first rows of a large answer wait until the directions of all have been fitted to them.
 
-use embank_rows::{Basis, BlockBuilder, BlockReader, Format, Init, Precision, RowId, TableSpec, accumulate};
+use embank_rows::{Basis, BlockBuilder, BlockReader, Format, Init, Precision, RowId, accumulate};
+
+use crate::block::Shape;
 
 /// No directions pay in a smaller answer.
 const MIN_ROWS_FOR_BASIS: usize = 100;
@@ -20,30 +22,26 @@ pub struct FoundValues {
 
 /// Decodes an answer's values in their order. Rows may be left out.
 #[derive(Debug)]
-pub struct ValuesReader<'a> {
-    pub(crate) block: BlockReader<'a>,
-    pub(crate) init: Init,
-}
+pub struct ValuesReader<'a>(pub(super) BlockReader<'a>);
 
 impl ValuesReader<'_> {
-    /// Writes the `values` that were `found` for row `id`.
+    /// Writes the `values` that were `found` for row `id`, of a table with this `init`.
     #[inline]
-    pub fn decode(&mut self, found: FoundValues, id: RowId, values: &mut [f32]) {
-        self.block.decode(found.row, values);
+    pub fn decode(&mut self, found: FoundValues, init: &Init, id: RowId, values: &mut [f32]) {
+        self.0.decode(found.row, values);
         if found.is_corrected {
             let mut correction = vec![0.0; values.len()];
-            self.block.decode(found.row + 1, &mut correction);
+            self.0.decode(found.row + 1, &mut correction);
             accumulate(values, &correction, 1.0);
         }
         if found.is_change {
-            self.init.add_to(id, values);
+            init.add_to(id, values);
         }
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct ValuesBuilder {
-    init: Init,
     /// Room for one row's change, if rows may be sent so.
     change: Vec<f32>,
     stage: Stage,
@@ -65,7 +63,7 @@ struct Sample {
 }
 
 impl ValuesBuilder {
-    pub fn new(format: Format, &TableSpec { dim, init, .. }: &TableSpec, rows_wanted: usize) -> Self {
+    pub fn new(Shape { format, dim, .. }: Shape, rows_wanted: usize) -> Self {
         let is_compact = format == Format::Compact;
         let stage = if is_compact && rows_wanted >= MIN_ROWS_FOR_BASIS {
             let (floats, rounding) = (Vec::with_capacity(SAMPLE_ROWS * dim), Vec::with_capacity(SAMPLE_ROWS));
@@ -75,21 +73,20 @@ impl ValuesBuilder {
                 BlockBuilder::new(format, dim, rows_wanted, &Basis::default()).bounding_each_error(),
             )
         };
-        Self { init, change: vec![0.0; if is_compact { dim } else { 0 }], stage }
+        Self { change: vec![0.0; if is_compact { dim } else { 0 }], stage }
     }
 
     /// Adds the first of the `rows_left` to answer for. Returns whether it is sent as a change.
     #[inline]
     pub fn add(
         &mut self,
-        id: RowId,
+        (init, id): (&Init, RowId),
         values: &[f32],
         precision: Precision,
         noise: u64,
         rows_left: usize,
     ) -> bool {
-        let size =
-            if self.change.is_empty() { None } else { self.init.change_of(id, values, &mut self.change) };
+        let size = if self.change.is_empty() { None } else { init.change_of(id, values, &mut self.change) };
         let (floats, precision) =
             size.map_or((values, precision), |size| (&self.change, precision.as_for(size)));
         match &mut self.stage {
@@ -136,7 +133,7 @@ fn add_corrected(block: &mut BlockBuilder, floats: &[f32], precision: Precision,
 
 #[cfg(test)]
 mod tests {
-    use embank_rows::{Block, Optimizer, mean_square, mix};
+    use embank_rows::{Block, mean_square, mix};
 
     use super::*;
 
@@ -144,26 +141,31 @@ mod tests {
 
     /// Sends rows that have moved so far from their first values, all in one direction. Returns the bytes of each.
     fn send(rows: u64, moved: f32) -> usize {
-        let spec = TableSpec { dim: 64, optimizer: Optimizer::sgd(1.0), init: INIT };
+        let shape = Shape { format: Format::Compact, dim: 64, state_floats: 0 };
         let first = |id| {
             let mut values = vec![0.0; 64];
             INIT.fill(RowId(id), &mut values);
             values
         };
-        let (mut builder, mut sent) = (ValuesBuilder::new(Format::Compact, &spec, rows as usize), Vec::new());
+        let (mut builder, mut sent) = (ValuesBuilder::new(shape, rows as usize), Vec::new());
         for id in 0..rows {
             let mut values = first(id);
             accumulate(&mut values, &first(u64::MAX), moved);
-            let is_change =
-                builder.add(RowId(id), &values, Precision::relative(0.09), mix(id), (rows - id) as usize);
+            let is_change = builder.add(
+                (&INIT, RowId(id)),
+                &values,
+                Precision::relative(0.09),
+                mix(id),
+                (rows - id) as usize,
+            );
             sent.push((RowId(id), values, is_change));
         }
         let block = Block { format: Format::Compact, bytes: &builder.finish() };
         assert!(block.is_whole(sent.len(), 64));
-        let mut reader = ValuesReader { block: block.reader(64), init: INIT };
+        let mut reader = ValuesReader(block.reader(64));
         for (row, (id, values, is_change)) in sent.into_iter().enumerate() {
             let mut error = vec![0.0; 64];
-            reader.decode(FoundValues { row, is_change, is_corrected: false }, id, &mut error);
+            reader.decode(FoundValues { row, is_change, is_corrected: false }, &INIT, id, &mut error);
             accumulate(&mut error, &values, -1.0);
             assert!(mean_square(&error) < 0.04 * mean_square(&values));
         }

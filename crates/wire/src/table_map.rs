@@ -1,0 +1,186 @@
+//! Sets of tables and values by table, whose size does not grow with the number of tables that are alike.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use embank_rows::TableId;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::columns;
+
+/// The most that one run takes in a frame: two ids and a number, with their tags.
+const RUN_BYTES: usize = 32;
+
+/// The first and the last of some tables with consecutive ids, and the value that they share.
+type Run<T> = (TableId, TableId, T);
+
+/// A value for each of some tables. Tables with consecutive ids and equal values share a *run*.
+///
+/// A clone allocates nothing. Two maps that were collected from the same values are equal.
+#[derive(Clone, Debug)]
+pub struct TableMap<T>(Runs<T>);
+
+/// Some tables.
+pub type TableSet = TableMap<()>;
+
+/// In order, and without overlap.
+#[derive(Clone, Debug)]
+enum Runs<T> {
+    None,
+    One(Run<T>),
+    Many(Arc<[Run<T>]>),
+}
+
+impl<T: Copy + PartialEq> TableMap<T> {
+    /// The same value for every table that there may ever be.
+    pub fn all(value: T) -> Self {
+        Self(Runs::One((TableId(0), TableId(u32::MAX), value)))
+    }
+
+    /// One table's value.
+    #[inline]
+    pub fn get(&self, table: TableId) -> Option<T> {
+        let runs = self.as_slice();
+        let &(first, _, value) = runs.get(runs.partition_point(|&(_, last, _)| last < table))?;
+        (first <= table).then_some(value)
+    }
+
+    /// Whether a table has a value.
+    #[inline]
+    pub fn contains(&self, table: TableId) -> bool {
+        self.get(table).is_some()
+    }
+
+    /// Whether no table has one.
+    pub fn is_empty(&self) -> bool {
+        self.as_slice().is_empty()
+    }
+
+    /// Each run, in order. A peer may name billions of tables in one, so go by [`crate::Catalog::tables_in`].
+    pub fn runs(&self) -> impl ExactSizeIterator<Item = (RangeInclusive<TableId>, T)> + Clone + '_ {
+        self.as_slice().iter().map(|&(first, last, value)| (first..=last, value))
+    }
+
+    /// Each table and its value, in order. See [`Self::runs`] before using it on a peer's map.
+    pub fn iter(&self) -> impl Iterator<Item = (TableId, T)> + '_ {
+        let tables = |&(first, last, value): &Run<T>| (first.0..=last.0).map(move |id| (TableId(id), value));
+        self.as_slice().iter().flat_map(tables)
+    }
+
+    /// How many tables have a value.
+    pub fn count(&self) -> u64 {
+        self.as_slice().iter().map(|(first, last, _)| u64::from(last.0 - first.0) + 1).sum()
+    }
+
+    /// The same, but with no value for `table`.
+    #[must_use]
+    pub fn without(&self, table: TableId) -> Self {
+        let mut runs = Vec::new();
+        for &(first, last, value) in self.as_slice() {
+            if first < table {
+                runs.push((first, last.min(TableId(table.0 - 1)), value));
+            }
+            if table < last {
+                runs.push((first.max(table.next()), last, value));
+            }
+        }
+        Self::of_runs(runs)
+    }
+
+    /// The most that it takes in a frame.
+    pub fn max_bytes(&self) -> usize {
+        self.as_slice().len() * RUN_BYTES
+    }
+}
+
+impl<T> TableMap<T> {
+    #[inline]
+    fn as_slice(&self) -> &[Run<T>] {
+        match &self.0 {
+            Runs::None => &[],
+            Runs::One(run) => std::slice::from_ref(run),
+            Runs::Many(runs) => runs,
+        }
+    }
+
+    fn of_runs(mut runs: Vec<Run<T>>) -> Self {
+        Self(if runs.len() > 1 { Runs::Many(runs.into()) } else { runs.pop().map_or(Runs::None, Runs::One) })
+    }
+}
+
+impl<T> Default for TableMap<T> {
+    fn default() -> Self {
+        Self(Runs::None)
+    }
+}
+
+impl<T: PartialEq> PartialEq for TableMap<T> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self.as_slice(), other.as_slice()) || self.as_slice() == other.as_slice()
+    }
+}
+
+impl<T: Eq> Eq for TableMap<T> {}
+
+/// The values may come in any order. Of two for one table the first counts.
+impl<T: Copy + PartialEq> FromIterator<(TableId, T)> for TableMap<T> {
+    fn from_iter<I: IntoIterator<Item = (TableId, T)>>(values: I) -> Self {
+        let mut values = Vec::from_iter(values);
+        values.sort_by_key(|&(table, _)| table);
+        values.dedup_by_key(|&mut (table, _)| table);
+        let mut runs: Vec<Run<T>> = Vec::new();
+        for (table, value) in values {
+            match runs.last_mut() {
+                Some((_, last, shared)) if last.next() == table && *shared == value => *last = table,
+                _ => runs.push((table, table, value)),
+            }
+        }
+        Self::of_runs(runs)
+    }
+}
+
+impl FromIterator<TableId> for TableSet {
+    fn from_iter<I: IntoIterator<Item = TableId>>(tables: I) -> Self {
+        tables.into_iter().map(|table| (table, ())).collect()
+    }
+}
+
+impl<T: Serialize> Serialize for TableMap<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.as_slice().serialize(serializer)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for TableMap<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let runs: Vec<Run<T>> = columns::short_list(deserializer)?;
+        let is_in_order = runs.iter().all(|run| run.0 <= run.1) && runs.is_sorted_by(|a, b| a.1 < b.0);
+        if is_in_order { Ok(Self::of_runs(runs)) } else { Err(D::Error::custom("tables out of order")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame;
+
+    #[test]
+    fn a_table_can_be_taken_out_of_any_place_in_a_run() {
+        let ids = [0, 1, 2, 3, 7, 9, 10].map(TableId);
+        for gone in (0..12).map(TableId) {
+            let left = TableSet::from_iter(ids.into_iter().filter(|&id| id != gone));
+            assert_eq!(TableSet::from_iter(ids).without(gone), left);
+        }
+    }
+
+    #[test]
+    fn runs_that_overlap_or_end_before_they_begin_are_refused() {
+        for runs in [&[(3u32, 2u32, 1.0f32)][..], &[(1, 4, 1.0), (4, 5, 2.0)]] {
+            let mut bytes = Vec::new();
+            frame::serialize(runs, &mut bytes);
+            assert!(frame::deserialize::<TableMap<f32>>(&bytes).is_err());
+        }
+    }
+}
