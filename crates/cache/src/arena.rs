@@ -7,8 +7,8 @@
 //!
 //! - A buffer's floats lie in a range of the mapping that no other buffer has, or in a vector that it owns. It keeps
 //!   the mapping alive. Any bits are valid floats.
-//! - [`BatchRows`] lets each shard write only the rows at its own positions, under a lock of its own. It lends the
-//!   floats out only after it has taken away every shard's right to write.
+//! - [`PackRows`] lets each shard write only its own rows, through one writer at a time. It lends the floats out
+//!   only after every shard has given up its right to write.
 //! - A trainer in another process can write to a shared arena at any time, which Rust's rules cannot describe. But no
 //!   length or index comes from these floats, and gradients are made safe as they are read.
 
@@ -17,13 +17,14 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
-use embank_rows::{ShardId, prefetch_at};
+use embank_rows::{ShardId, Version, prefetch_at};
 use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 
-use crate::ahead::{AHEAD, ahead};
-use crate::batch::SplitBatch;
+use crate::batch::{Pack, PackRow, Section};
 
 /// A buffer starts on a cache line.
 const LEAST_FLOATS: usize = 16;
@@ -194,55 +195,123 @@ impl Values {
     }
 }
 
-/// The values of a batch's distinct rows, which all shards fill in at the same time.
+/// The values and versions of a pack's rows, which all shards fill in at the same time.
 #[derive(Debug)]
-pub(crate) struct BatchRows {
-    batch: Arc<SplitBatch>,
+pub(crate) struct PackRows {
+    pack: Arc<Pack>,
     buffer: Buffer,
-    /// For each shard, whether it may still write.
-    is_open: Box<[Mutex<bool>]>,
+    /// In the order of [`Pack::all_rows`].
+    versions: Box<[AtomicU64]>,
+    /// For each shard: [`OPEN`], [`WRITING`] or [`FINISHED`].
+    states: Box<[AtomicU8]>,
+    /// How many rows the shards that have not finished have.
+    unfinished: AtomicUsize,
 }
 
-impl BatchRows {
-    pub fn new(batch: Arc<SplitBatch>, arena: &Arc<Arena>) -> Self {
-        let is_open = (0..batch.shard_count()).map(|_| Mutex::new(true)).collect();
-        Self { buffer: arena.take(batch.rows() * batch.dim()), batch, is_open }
-    }
+const OPEN: u8 = 0;
+const WRITING: u8 = 1;
+const FINISHED: u8 = 2;
 
-    pub fn batch(&self) -> &Arc<SplitBatch> {
-        &self.batch
-    }
-
-    pub fn place(&self) -> Option<Range<usize>> {
-        self.buffer.place()
-    }
-
-    /// Has `fill` write these of a shard's `rows`, each with its number, until it returns `None`.
-    #[inline]
-    pub fn write(
-        &self,
-        shard: ShardId,
-        rows: Range<usize>,
-        mut fill: impl FnMut(usize, &mut [f32]) -> Option<()>,
-    ) -> Option<()> {
-        let is_open = self.is_open[shard.0 as usize].lock().ok()?;
-        assert!(*is_open, "no row is written once all have come");
-        let (positions, dim) = (self.batch.positions(shard), self.batch.dim());
-        let row_at = |position: u32| self.buffer.start.as_ptr().wrapping_add(position as usize * dim);
-        for i in rows {
-            for &later in ahead(positions, i, AHEAD / 2) {
-                prefetch_at(row_at(later).cast(), dim * size_of::<f32>());
-            }
-            // SAFETY: the buffer has a row for each position, and the lock makes those of this shard ours.
-            fill(i, unsafe { std::slice::from_raw_parts_mut(row_at(positions[i]), dim) })?;
+impl PackRows {
+    pub fn new(pack: Arc<Pack>, arena: &Arc<Arena>) -> Self {
+        Self {
+            buffer: arena.take(pack.floats()),
+            versions: (0..pack.rows()).map(|_| AtomicU64::new(0)).collect(),
+            states: (0..pack.shard_count()).map(|_| AtomicU8::new(OPEN)).collect(),
+            unfinished: pack.rows().into(),
+            pack,
         }
-        Some(())
     }
 
-    /// Ends the writing.
-    pub fn values(&self) -> &[f32] {
-        self.is_open.iter().for_each(|it| *it.lock().expect("its shard has reported") = false);
+    pub fn pack(&self) -> &Arc<Pack> {
+        &self.pack
+    }
+
+    /// The right to write a shard's rows, which must not have [finished](RowWriter::finish). It can be had many times.
+    #[inline]
+    pub fn writer(&self, shard: ShardId) -> RowWriter<'_> {
+        let (state, rows) = (&self.states[shard.0 as usize], self.pack.rows_of(shard));
+        let taken = state.compare_exchange(OPEN, WRITING, Acquire, Relaxed);
+        assert!(taken.is_ok(), "a shard has one writer at a time, and none once it has finished");
+        let versions = &self.versions[self.pack.first_of(shard)..][..rows.len()];
+        RowWriter { all: self, rows, versions, state, state_afterwards: OPEN }
+    }
+
+    pub fn is_finished(&self, shard: ShardId) -> bool {
+        self.states[shard.0 as usize].load(Acquire) == FINISHED
+    }
+
+    /// All the floats.
+    ///
+    /// # Panics
+    /// If a shard that has rows has not finished.
+    pub fn buffer(&self) -> &Buffer {
+        assert_eq!(self.unfinished.load(Acquire), 0, "rows are lent out only once all have come");
         &self.buffer
+    }
+
+    /// Each row with its version.
+    pub fn versions(&self) -> impl Iterator<Item = (&PackRow, Version)> {
+        self.pack.all_rows().iter().zip(self.versions.iter().map(|it| Version(it.load(Relaxed))))
+    }
+}
+
+/// Writes one shard's rows of a pack. They go by their numbers in [`Pack::rows_of`], and may be written repeatedly.
+pub(crate) struct RowWriter<'a> {
+    all: &'a PackRows,
+    rows: &'a [PackRow],
+    versions: &'a [AtomicU64],
+    state: &'a AtomicU8,
+    state_afterwards: u8,
+}
+
+impl RowWriter<'_> {
+    /// Any floats beyond the row's width are left out.
+    #[inline]
+    pub fn put(&mut self, i: usize, floats: &[f32], version: Version) {
+        let row = self.row_mut(i);
+        row.copy_from_slice(&floats[..row.len()]);
+        self.set_version(i, version);
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, i: usize) -> &mut [f32] {
+        let (start, dim) = self.place(i);
+        // SAFETY: the buffer has a place for each row, and the shard's state makes those of this shard ours.
+        unsafe { std::slice::from_raw_parts_mut(start, dim) }
+    }
+
+    #[inline]
+    pub fn set_version(&mut self, i: usize, version: Version) {
+        self.versions[i].store(version.0, Relaxed);
+    }
+
+    /// Asks memory for a row that is about to be written, if there is such a row.
+    #[inline]
+    pub fn prefetch(&self, i: usize) {
+        if i < self.rows.len() {
+            let (start, dim) = self.place(i);
+            prefetch_at(start.cast(), dim * size_of::<f32>());
+        }
+    }
+
+    /// Says that all of the shard's rows are as the trainer shall see them. Call it before reporting them.
+    pub fn finish(mut self) {
+        self.state_afterwards = FINISHED;
+        self.all.unfinished.fetch_sub(self.rows.len(), Release);
+    }
+
+    #[inline]
+    fn place(&self, i: usize) -> (*mut f32, usize) {
+        let row = &self.rows[i];
+        let Section { at, dim, .. } = self.all.pack.sections[row.section as usize];
+        (self.all.buffer.start.as_ptr().wrapping_add(at + row.position as usize * dim), dim)
+    }
+}
+
+impl Drop for RowWriter<'_> {
+    fn drop(&mut self) {
+        self.state.store(self.state_afterwards, Release);
     }
 }
 

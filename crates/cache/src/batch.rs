@@ -1,89 +1,156 @@
-//! A trainer's batch as the shards divide it.
+//! A trainer's batches of many tables as one pack, and how the shards divide that.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use embank_rows::{Batch, RowId, ShardId, Version, number};
+use embank_rows::{Batch, RowId, ShardId, number};
 
 use crate::config::{Handle, Table};
 
 number! {
-    /// Names a batch from its announcement to its step, so that its rows are searched for only once.
+    /// Names a pack from its announcement to its step, so that its rows are searched for only once.
     BatchId(u64)
 }
 
-/// One table's batch, with its rows sorted by shard.
+/// Batches of one trainer, each of another table.
 #[derive(Debug)]
-pub(crate) struct SplitBatch {
+pub(crate) struct Pack {
     pub id: BatchId,
+    /// In order of handle.
+    pub sections: Vec<Section>,
+    rows: usize,
+    floats: usize,
+    shards: u32,
+    /// The first lane that needs it makes it, so that no trainer waits for that.
+    split: OnceLock<Split>,
+}
+
+/// One table's batch in a [`Pack`].
+#[derive(Debug)]
+pub(crate) struct Section {
     pub table: Handle,
+    pub dim: usize,
     pub batch: Arc<Batch>,
-    dim: usize,
-    /// Places in the batch's distinct rows, one shard's after another.
-    positions: Vec<u32>,
-    /// Where each shard's positions start, and where the last one's end.
+    /// Where its first float lies among the pack's rows.
+    pub at: usize,
+    salt: u64,
+}
+
+/// One of a pack's distinct rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PackRow {
+    pub id: RowId,
+    pub table: Handle,
+    pub section: u32,
+    /// Its place in its section's batch.
+    pub position: u32,
+    /// How often it occurs there.
+    pub count: u32,
+}
+
+#[derive(Debug)]
+struct Split {
+    /// In order of shard, section and position.
+    rows: Vec<PackRow>,
+    /// Where each shard's rows start, and where the last one's end.
     starts: Vec<u32>,
 }
 
-impl SplitBatch {
-    pub fn new(id: BatchId, table: &Table, batch: Arc<Batch>, shards: u32) -> Self {
-        let salt = table.info.shard_salt();
-        let homes = Vec::from_iter(batch.distinct().iter().map(|id| id.shard(salt, shards).0 as usize));
-        let mut starts = vec![0; shards as usize + 1];
-        homes.iter().for_each(|&shard| starts[shard + 1] += 1);
-        (1..starts.len()).for_each(|shard| starts[shard] += starts[shard - 1]);
-        let (mut positions, mut next) = (vec![0; homes.len()], starts.clone());
-        for (position, &shard) in (0..).zip(&homes) {
-            positions[next[shard] as usize] = position;
-            next[shard] += 1;
-        }
-        Self { id, table: table.handle, batch, dim: table.spec().dim, positions, starts }
+impl Pack {
+    /// The rows' floats will lie in the order in which the `batches` are given.
+    pub fn new<'a>(id: BatchId, batches: impl Iterator<Item = (&'a Table, Arc<Batch>)>, shards: u32) -> Self {
+        let (mut rows, mut floats) = (0, 0);
+        let mut sections = Vec::from_iter(batches.map(|(table, batch)| {
+            let (dim, at) = (table.spec().dim, floats);
+            rows += batch.distinct().len();
+            floats += batch.distinct().len() * dim;
+            Section { table: table.handle, dim, batch, at, salt: table.salt }
+        }));
+        sections.sort_by_key(|it| it.table);
+        assert!(sections.is_sorted_by(|a, b| a.table < b.table), "a pack has a table once");
+        assert!(u32::try_from(rows).is_ok(), "a pack's rows can be numbered");
+        Self { id, sections, rows, floats, shards, split: OnceLock::new() }
     }
 
     /// How many distinct rows it has.
     pub fn rows(&self) -> usize {
-        self.positions.len()
+        self.rows
     }
 
-    /// How many floats each has.
-    pub fn dim(&self) -> usize {
-        self.dim
+    /// How many floats those have.
+    pub fn floats(&self) -> usize {
+        self.floats
     }
 
     pub fn shard_count(&self) -> usize {
-        self.starts.len() - 1
+        self.shards as usize
     }
 
-    /// The places in the batch of one shard's rows.
+    /// The number of a table's section.
+    pub fn section_of(&self, table: Handle) -> Option<usize> {
+        self.sections.binary_search_by_key(&table, |it| it.table).ok()
+    }
+
+    /// One shard's rows, in order of section and position.
     #[inline]
-    pub fn positions(&self, shard: ShardId) -> &[u32] {
-        &self.positions[self.starts[shard.0 as usize] as usize..self.starts[shard.0 as usize + 1] as usize]
+    pub fn rows_of(&self, shard: ShardId) -> &[PackRow] {
+        let Split { rows, starts } = self.split();
+        &rows[starts[shard.0 as usize] as usize..starts[shard.0 as usize + 1] as usize]
     }
 
-    /// The ids of one shard's rows.
-    pub fn ids(&self, shard: ShardId) -> impl ExactSizeIterator<Item = RowId> + Clone {
-        self.positions(shard).iter().map(|&position| self.batch.distinct()[position as usize])
+    /// How many rows the shards before this one have.
+    #[inline]
+    pub fn first_of(&self, shard: ShardId) -> usize {
+        self.split().starts[shard.0 as usize] as usize
+    }
+
+    /// All rows, one shard's after another.
+    pub fn all_rows(&self) -> &[PackRow] {
+        &self.split().rows
     }
 
     /// The shards that have any of its rows.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        (0..)
-            .zip(self.starts.windows(2))
-            .filter(|(_, range)| range[0] < range[1])
-            .map(|(shard, _)| ShardId(shard))
+        (0..self.shards).map(ShardId).filter(|&shard| !self.rows_of(shard).is_empty())
     }
 
+    #[inline]
+    fn split(&self) -> &Split {
+        self.split.get_or_init(|| Split::new(self))
+    }
+}
+
+impl Section {
     /// Whether `batch` has the same rows, in the same order and as often.
     pub fn is_of(&self, batch: &Arc<Batch>) -> bool {
         let own = &self.batch;
         Arc::ptr_eq(own, batch) || (own.distinct() == batch.distinct() && own.counts() == batch.counts())
     }
+
+    /// Where its floats lie among the pack's rows.
+    pub fn floats(&self) -> std::ops::Range<usize> {
+        self.at..self.at + self.batch.distinct().len() * self.dim
+    }
 }
 
-/// Consecutive rows of one shard's share of a batch, whose values have been written.
-#[derive(Debug)]
-pub(crate) struct Piece {
-    pub shard: ShardId,
-    /// How many of that shard's rows come before these.
-    pub offset: usize,
-    pub versions: Vec<Version>,
+impl Split {
+    fn new(pack: &Pack) -> Self {
+        let mut homes = Vec::with_capacity(pack.rows);
+        for Section { batch, salt, .. } in &pack.sections {
+            homes.extend(batch.distinct().iter().map(|id| id.shard(*salt, pack.shards).0));
+        }
+        let mut starts = vec![0; pack.shard_count() + 1];
+        homes.iter().for_each(|&shard| starts[shard as usize + 1] += 1);
+        (1..starts.len()).for_each(|shard| starts[shard] += starts[shard - 1]);
+        let (mut rows, mut next) = (vec![PackRow::default(); pack.rows], starts.clone());
+        let mut homes = homes.into_iter();
+        for (section, &Section { table, ref batch, .. }) in (0..).zip(&pack.sections) {
+            let own = (0..).zip(batch.distinct().iter().zip(batch.counts()));
+            for ((position, (&id, &count)), shard) in own.zip(&mut homes) {
+                let place = &mut next[shard as usize];
+                rows[*place as usize] = PackRow { id, table, section, position, count };
+                *place += 1;
+            }
+        }
+        Self { rows, starts }
+    }
 }

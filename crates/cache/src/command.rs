@@ -1,26 +1,26 @@
-//! What a host's group tells its partitions, and what they tell it. A driver only passes these on, in order.
+//! What a host's group tells its lanes, and what they tell it. A driver only passes these on, in order.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
-use embank_rows::{ShardId, TypicalGradient, number};
+use embank_rows::{Batch, ShardId, TypicalGradient, number};
 use embank_wire::{Claim, Error, Full, Generation, History, Lost, Time};
 
-use crate::arena::{BatchRows, Values};
-use crate::batch::{BatchId, Piece, SplitBatch};
+use crate::arena::{PackRows, Values};
+use crate::batch::{BatchId, Pack, PackRow};
 use crate::config::{Handle, Table};
-use crate::stats::Stats;
+use crate::stats::LaneCounts;
 
 number! {
     /// Matches events with the order that asked for them.
     Ticket(u64)
 }
 
-/// From a [`crate::Group`] to every [`crate::Partition`].
+/// From a [`crate::Group`] to every [`crate::Lane`].
 #[derive(Clone, Debug)]
 pub struct Command(pub(crate) Arc<Order>);
 
-/// From a [`crate::Partition`] to its [`crate::Group`].
+/// From a [`crate::Lane`] to its [`crate::Group`].
 #[derive(Debug)]
 pub struct Event(pub(crate) ShardId, pub(crate) Report);
 
@@ -33,14 +33,14 @@ pub(crate) enum Order {
     /// Forgets every table and the writer, of which the next history knows nothing.
     EndHistory,
     /// Reads the rows that these batches lack.
-    Prefetch(Vec<Arc<SplitBatch>>),
+    Prefetch(Vec<Arc<Pack>>),
     /// These batches will not be named again.
     Release(Vec<BatchId>),
     /// Fills in a batch's rows, checked against news from `horizon` or later. An order can wait through a whole
     /// outage, so it does not keep the buffer of a call that is given up.
-    Lookup { ticket: Ticket, rows: Weak<BatchRows>, horizon: Time },
+    Lookup { ticket: Ticket, rows: Weak<PackRows>, horizon: Time },
     /// Fills in a batch's rows as the shard has them.
-    Read { ticket: Ticket, rows: Weak<BatchRows> },
+    Read { ticket: Ticket, rows: Weak<PackRows> },
     /// Nobody waits for this ticket any more.
     Cancel(Ticket),
     /// A shard gets no other step until it has reported [`Report::Ready`]. It begins this one once its last round is over.
@@ -50,7 +50,7 @@ pub(crate) enum Order {
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
     /// Pushes what is held of a table and then new values for a batch's rows, and reports when that is acknowledged.
-    Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Values, generation: Generation },
+    Overwrite { ticket: Ticket, pack: Arc<Pack>, values: Values, generation: Generation },
     /// Pushes what is held of these tables, which are in order, and drops their copies.
     Evict(Vec<Handle>),
     /// The host trains these tables from now on, so their expiry must wait for it.
@@ -76,46 +76,84 @@ pub(crate) enum Order {
 /// One step of all of a host's trainers.
 #[derive(Debug, Default)]
 pub(crate) struct JointStep {
-    /// In order of handle.
+    /// In order of rank, which is the order in which gradients are added up. A trainer has a table in only one.
+    pub parts: Vec<Part>,
+    /// The tables of those, in order of handle.
     pub tables: Vec<TableGradients>,
-    /// The batches that will not be named again, in order.
+    /// The packs that will not be named again, in order.
     pub finished: Vec<BatchId>,
-    /// Batches whose rows are now to be read, with the step that will use them. In order of step, table and rank.
-    pub announced: Vec<(u64, Arc<SplitBatch>)>,
-    /// In a job, each trainer's first batch of each table in the next step. In order of table and rank.
-    pub next: Vec<Arc<SplitBatch>>,
+    /// Packs whose rows are now to be read, with the step that will use them. In order of step and rank.
+    pub announced: Vec<(u64, Arc<Pack>)>,
+    /// In a job, the packs that the next step will probably have as its parts.
+    pub next: Vec<Arc<Pack>>,
+    /// The buffers that lookups in the step after the next will name, with that step. They may be filled in early.
+    pub prepare: Vec<(u64, Weak<PackRows>)>,
     /// For the shards to check that all hosts agree on it.
     pub steps_to_drain: u32,
     /// From the [call](Order::Date) that dates it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,
+    /// Only a synchronous job of several hosts has any. The group settles the others' by itself.
+    pub objection: Objection,
 }
 
-/// All trainers' gradients for one table.
+/// Whether a step may be void. All trainers of a job must agree on whether it is [`Self::None`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Objection {
+    /// Nobody may object to it.
+    #[default]
+    None,
+    /// Somebody else may.
+    Possible,
+    /// It is void: all trainers of all hosts take it, but none of their gradients counts.
+    Raised,
+}
+
+/// One trainer's gradients for one pack.
+#[derive(Debug)]
+pub(crate) struct Part {
+    pub pack: Arc<Pack>,
+    /// One for each section.
+    pub gradients: Vec<Values>,
+    /// Each float is to be multiplied by this as it is read.
+    pub scale: f32,
+}
+
+/// A table that has gradients in a step.
 #[derive(Debug)]
 pub(crate) struct TableGradients {
     pub table: Arc<Table>,
     pub lr: f32,
-    /// In order of rank, which is the order in which they are added up.
-    pub parts: Vec<(Arc<SplitBatch>, Values)>,
-    /// Measured by whichever partition needs it first.
+    /// Of the trainer that has the most rows of it, the last if several have: its batch, its gradients and their scale.
+    pub largest: (Arc<Batch>, Values, f32),
+    /// Measured by whichever lane needs it first.
     pub typical: OnceLock<Arc<TypicalGradient>>,
 }
 
 impl JointStep {
     /// Whether it has a gradient for any of a shard's rows.
     pub fn touches(&self, shard: ShardId) -> bool {
-        self.tables.iter().flat_map(|it| &it.parts).any(|(batch, _)| !batch.positions(shard).is_empty())
+        self.parts.iter().any(|part| !part.pack.rows_of(shard).is_empty())
+    }
+}
+
+impl Part {
+    /// The gradient of one of the pack's rows, not yet scaled.
+    #[inline]
+    pub fn gradient(&self, row: &PackRow) -> &[f32] {
+        let dim = self.pack.sections[row.section as usize].dim;
+        &self.gradients[row.section as usize].get()[row.position as usize * dim..][..dim]
     }
 }
 
 impl TableGradients {
     pub fn typical(&self) -> &Arc<TypicalGradient> {
         self.typical.get_or_init(|| {
-            let (batch, values) =
-                self.parts.iter().max_by_key(|it| it.0.rows()).expect("a trainer had gradients");
-            TypicalGradient::of(batch.batch.counts(), values.get(), self.table.spec().dim).into()
+            let (batch, values, scale) = &self.largest;
+            let mut typical = TypicalGradient::of(batch.counts(), values.get(), self.table.spec().dim);
+            typical.size *= scale;
+            typical.into()
         })
     }
 }
@@ -124,14 +162,21 @@ impl TableGradients {
 pub(crate) enum Report {
     /// The shard can take another step within the write bound.
     Ready,
-    /// Rows of a lookup or a read. They were within the read bound by the shard's word from `as_of` or later.
-    Rows { ticket: Ticket, piece: Piece, as_of: Time },
+    /// So many rows of a lookup or a read are finished. They were within the read bound by their shards' word from
+    /// `as_of` or later.
+    Rows { ticket: Ticket, rows: usize, as_of: Time },
+    /// Whether a step that might have been objected to is void. A host has one verdict for a step. The updates of a void
+    /// one get no other outcome.
+    Verdict { step: u64, is_void: bool },
     /// A flush or a stop is complete on this shard.
     Done(Ticket),
     /// Rows of this table that were reported earlier may since have been overtaken.
     Outdated(Handle),
-    /// What has happened to a table since the last such report.
-    Counted(Handle, Box<Stats>),
+    /// A lane counts what happens to a table here from now on.
+    Counting(Handle, Arc<LaneCounts>),
+    /// Since the last such report: the updates of all tables that were acknowledged, and each shard's rows that were
+    /// pulled or pushed.
+    Counted { acknowledged: u64, moved: Vec<(ShardId, u64)> },
     /// The shard has named this generation of a table.
     Announced(Handle, Generation),
     /// The shard has named all generations that were asked for with this ticket.

@@ -223,6 +223,10 @@ pub(crate) struct Table {
     pub may_push_whole_rows: bool,
     /// The most steps that a row lease covers. With 0, a job of several hosts trains the table exactly.
     pub longest_lease: u32,
+    /// Whether a job of several hosts reads its rows a whole step before they are used.
+    pub reads_ahead: bool,
+    /// See [`TableInfo::shard_salt`].
+    pub salt: u64,
     /// A solo host pushes a row once it holds so many steps of it.
     pub most_held_steps: u16,
     /// What one of its rows costs the cache.
@@ -251,6 +255,8 @@ impl Table {
             } else {
                 staleness.longest_lease(&spec.optimizer)
             },
+            reads_ahead: !cache.max_read_delay.is_zero() && staleness.read_bound > 0,
+            salt: info.shard_salt(),
             most_held_steps: if cache.flush_interval.is_zero() || !spec.optimizer.has_local_steps() {
                 1
             } else {

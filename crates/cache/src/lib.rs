@@ -30,7 +30,7 @@ mod stream;
 
 pub use arena::{Arena, Buffer};
 pub use call::{Call, FetchedRows, Gradients, Outcome, PendingCall};
-pub use command::{Command, Event};
+pub use command::{Command, Event, Objection};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
 pub use group::Group;
 pub use partition::Partition;

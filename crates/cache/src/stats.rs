@@ -3,6 +3,8 @@
 //! Python's `Stats` class, its documentation and the workers' reports to the coordinators all follow
 //! from the declarations. After adding a counter, run `make docs`.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use embank_wire::Histogram;
 use embank_wire::activity::Activity;
 
@@ -118,7 +120,7 @@ counters! {
         rows_pushed: u64 => rows_pushed,
         /// Rows sent before their lease ended, because they had turned hot or the cache was full.
         pushed_early: u64,
-        /// Rows pulled and pushed, for each shard.
+        /// Rows pulled and pushed, for each shard, of all the cache's tables together.
         rows_moved: Vec<u64> => rows_moved,
 
         /// Rows that the cache keeps now, besides those that only pass through it.
@@ -148,4 +150,42 @@ impl Stats {
     pub fn updates_pending(&self) -> u64 {
         self.updates_accepted - self.updates_acknowledged - self.updates_refused - self.updates_unknown
     }
+}
+
+/// A count that one thread changes and any may read. It wraps, so a lane's share of a level may be negative.
+#[derive(Debug, Default)]
+pub(crate) struct Tally(AtomicU64);
+
+impl Tally {
+    #[inline]
+    pub fn add(&self, more: u64) {
+        self.0.store(self.0.load(Relaxed).wrapping_add(more), Relaxed);
+    }
+
+    #[inline]
+    pub fn sub(&self, less: u64) {
+        self.add(less.wrapping_neg());
+    }
+}
+
+macro_rules! lane_counts {
+    ($($name:ident),*) => {
+        /// One lane's share of a table's [`Stats`]. It is read only when somebody asks, so a step reports nothing by table.
+        #[derive(Debug, Default)]
+        pub(crate) struct LaneCounts {
+            $(pub $name: Tally,)*
+        }
+
+        impl LaneCounts {
+            pub fn add_to(&self, stats: &mut Stats) {
+                $(stats.$name.add(&self.$name.0.load(Relaxed));)*
+            }
+        }
+    };
+}
+
+lane_counts! {
+    host_rows, rows_requested, rows_pulled, rows_unwritten, rows_checked, rows_peeked, updates_acknowledged,
+    updates_overtaken, rows_pushed, pushed_early, cached_rows, dirty_rows, bytes, evictions, foreign_writes,
+    oversized_rounds, unrepeatable_events
 }
