@@ -1,37 +1,47 @@
-//! The union of the trainers' batches of one table in one step. It follows from ids alone, so it is usually worked out
-//! while the model computes, before there are any gradients.
+//! The union of some trainers' packs on one shard. It follows from ids alone, so it is usually worked out two steps before
+//! there are any gradients, in the one pass that searches the index. All later passes see each row once.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use embank_planted::planted;
+use embank_rows::{RowId, ShardId};
 
-use super::copies::Entry;
-use super::index::Slot;
-use super::state::State;
-use crate::ahead::{AHEAD, ahead};
-use crate::batch::{BatchId, SplitBatch};
-use crate::config::{Handle, Mode};
+use super::blocks::sort_by_table;
+use super::cohorts::{Cohort, CohortId};
+use super::directory::{Directory, Share, Slot, Tag};
+use crate::config::Handle;
+use crate::stream::ReadNumber;
 
 const NONE: u32 = u32::MAX;
 
-/// Each of one shard's rows once, in order of the trainers' ranks and batches.
-#[derive(Default)]
-pub(super) struct Joint {
-    pub batches: Vec<BatchId>,
-    /// The rows that must be dealt with before the next lookups: on a solo host those that something else pins too.
-    pub hot: Vec<Row>,
-    pub cold: Vec<Row>,
-    sources: Vec<Source>,
+pub(crate) struct Joint {
+    pub cohort: Arc<Cohort>,
+    /// Each row once, in order of table, rank and batch. It pins them.
+    pub rows: Vec<Row>,
+    /// For each row of each pack, one pack after another: where its gradient lies, and its entry.
+    pub sources: Vec<Source>,
+    pub slots: Vec<Slot>,
+    /// Where each pack's begin, and where the last one's end.
+    starts: Vec<u32>,
+    /// The step that it was announced for, if it was.
+    pub step: Option<u64>,
+    /// The last read that was made for it.
+    pub awaits: ReadNumber,
+    /// Whether it has rows that could not be read so far ahead.
+    pub has_unread_rows: bool,
+    /// Beyond this [pace](super::shard::News::pace), rows that were gathered from it may be past the read bound.
+    pub outdated_at: u64,
 }
 
 /// A row, and this step's gradients for it.
-#[derive(Clone, Copy)]
-pub(super) struct Row {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Row {
     pub slot: Slot,
     pub table: Handle,
-    /// How many batches have it, each of which pins it.
+    /// How many packs have it.
     pub updates: u32,
     pub occurrences: u32,
-    /// The step until which a job of several hosts holds them.
-    pub due: u64,
     /// The ends of its chain of [`Source`]s.
     first: u32,
     last: u32,
@@ -39,65 +49,129 @@ pub(super) struct Row {
 
 /// Where one trainer's gradient for a row lies.
 #[derive(Clone, Copy)]
-pub(super) struct Source {
-    pub part: u32,
+pub(crate) struct Source {
+    pub pack: u32,
+    pub section: u32,
     pub position: u32,
     next: u32,
 }
 
+/// A pack's row on its way through the index.
+#[derive(Clone, Copy)]
+struct Sought {
+    id: RowId,
+    table: Handle,
+    tag: Tag,
+    count: u32,
+    source: u32,
+}
+
+/// One shard's joints, in order of cohort.
+#[derive(Default)]
+pub(crate) struct Joints(VecDeque<Joint>);
+
 impl Row {
     /// A row that has only what it holds already.
-    pub fn without_gradients(slot: Slot, entry: &Entry) -> Self {
-        Self { slot, table: entry.table, updates: 0, occurrences: 0, due: 0, first: NONE, last: NONE }
+    pub fn without_gradients(slot: Slot, table: Handle) -> Self {
+        Self { slot, table, updates: 0, occurrences: 0, first: NONE, last: NONE }
     }
 
-    pub fn held_until(self, due: u64) -> Self {
-        Self { due, ..self }
+    /// Its gradients among a joint's `sources`, in order of rank.
+    #[inline]
+    pub fn sources<'a>(&self, sources: &'a [Source]) -> impl Iterator<Item = &'a Source> + use<'a> {
+        std::iter::successors(sources.get(self.first as usize), |it| sources.get(it.next as usize))
     }
 }
 
 impl Joint {
-    /// Joins these batches, each of which has pinned its rows' entries in the given slots.
-    pub fn new(parts: &[(&SplitBatch, &[Slot])], state: &mut State) -> Self {
-        let most = parts.iter().map(|(_, slots)| slots.len()).sum();
-        let (mut rows, mut sources) = (Vec::<Row>::with_capacity(most), Vec::with_capacity(most));
-        for (part, &(batch, slots)) in (0..).zip(parts) {
-            let (table, counts) = (batch.table, batch.batch.counts());
-            for (i, (&slot, &position)) in slots.iter().zip(batch.positions(state.shard)).enumerate() {
-                ahead(slots, i, AHEAD).for_each(|&slot| state.copies.prefetch_entry(slot));
-                let (entry, source) = (&mut state.copies[slot], sources.len() as u32);
-                let occurrences = counts[position as usize];
-                sources.push(Source { part, position, next: NONE });
-                if let Some(row) = rows.get_mut(entry.place as usize).filter(|row| row.slot == slot) {
-                    (row.updates, row.occurrences) =
-                        (row.updates + 1, row.occurrences.saturating_add(occurrences));
-                    planted!(Bug::JointStepDropsGradient, continue);
-                    sources[std::mem::replace(&mut row.last, source) as usize].next = source;
-                } else {
-                    entry.place = rows.len() as u32;
-                    rows.push(Row {
-                        slot,
-                        table,
-                        updates: 1,
-                        occurrences,
-                        due: 0,
-                        first: source,
-                        last: source,
-                    });
-                }
+    /// Finds or makes the entries of a cohort's rows on one `shard`.
+    pub fn new(cohort: &Arc<Cohort>, shard: ShardId, directory: &mut Directory, share: &mut Share) -> Self {
+        let count = cohort.packs.iter().map(|pack| pack.rows_of(shard).len()).sum();
+        let (mut sought, mut sources) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let mut starts = Vec::with_capacity(cohort.packs.len() + 1);
+        for (number, pack) in (0..).zip(&cohort.packs) {
+            let (rows, start) = (pack.rows_of(shard), sources.len() as u32);
+            starts.push(start);
+            sought.extend(rows.iter().zip(start..).map(|(row, source)| {
+                let tag = directory.tag(row.table, row.id);
+                Sought { id: row.id, table: row.table, tag, count: row.count, source }
+            }));
+            sources.extend(rows.iter().map(|row| Source {
+                pack: number,
+                section: row.section,
+                position: row.position,
+                next: NONE,
+            }));
+        }
+        starts.push(count as u32);
+        sort_by_table(&mut sought, |it| it.table);
+
+        let (mut rows, mut slots) = (Vec::<Row>::with_capacity(count), vec![0; count]);
+        for (i, &Sought { id, table, tag, count, source }) in sought.iter().enumerate() {
+            directory.prefetch_search(&sought, i, |it| it.tag);
+            let slot = directory.find_or_add(share, tag, table, id);
+            slots[source as usize] = slot;
+            let entry = &mut directory[slot];
+            if let Some(row) = rows.get_mut(entry.place as usize).filter(|row| row.slot == slot) {
+                (row.updates, row.occurrences) = (row.updates + 1, row.occurrences.saturating_add(count));
+                planted!(Bug::JointStepDropsGradient, continue);
+                sources[std::mem::replace(&mut row.last, source) as usize].next = source;
+            } else {
+                (entry.place, entry.pins) = (rows.len() as u32, entry.pins + 1);
+                rows.push(Row { slot, table, updates: 1, occurrences: count, first: source, last: source });
             }
         }
-        let batches = parts.iter().map(|(batch, _)| batch.id).collect();
-        if state.mode != Mode::Solo {
-            return Self { batches, hot: rows, cold: Vec::new(), sources };
+        Self {
+            cohort: cohort.clone(),
+            rows,
+            sources,
+            slots,
+            starts,
+            step: None,
+            awaits: ReadNumber::default(),
+            has_unread_rows: false,
+            outdated_at: u64::MAX,
         }
-        let hot = rows.extract_if(.., |row| state.copies[row.slot].pins > row.updates).collect();
-        Self { batches, hot, cold: rows, sources }
     }
 
-    /// A row's gradients, in order of rank.
-    #[inline]
-    pub fn sources_of(&self, row: &Row) -> impl Iterator<Item = &Source> + use<'_> {
-        std::iter::successors(self.sources.get(row.first as usize), |it| self.sources.get(it.next as usize))
+    /// The entries of the pack with this number, in the order of its rows.
+    pub fn slots_of(&self, pack: usize) -> &[Slot] {
+        &self.slots[self.starts[pack] as usize..self.starts[pack + 1] as usize]
+    }
+}
+
+impl Joints {
+    pub fn add(&mut self, joint: Joint) {
+        let place = self.place_of(joint.cohort.id).expect_err("a cohort is joined once");
+        self.0.insert(place, joint);
+    }
+
+    pub fn get(&self, cohort: CohortId) -> Option<&Joint> {
+        self.place_of(cohort).ok().map(|place| &self.0[place])
+    }
+
+    pub fn get_mut(&mut self, cohort: CohortId) -> Option<&mut Joint> {
+        self.place_of(cohort).ok().map(|place| &mut self.0[place])
+    }
+
+    pub fn take(&mut self, cohort: CohortId) -> Option<Joint> {
+        self.0.remove(self.place_of(cohort).ok()?)
+    }
+
+    /// Those that were announced for `step`.
+    pub fn of_step(&self, step: u64) -> impl Iterator<Item = &Joint> + Clone {
+        self.0.iter().filter(move |it| it.step == Some(step))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Joint> {
+        self.0.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Joint> {
+        self.0.iter_mut()
+    }
+
+    fn place_of(&self, cohort: CohortId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&cohort, |it| it.cohort.id)
     }
 }

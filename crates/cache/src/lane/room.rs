@@ -1,12 +1,12 @@
 //! How much a push may take, counted as its shard will count it.
 
-use embank_rows::{BlockBuilder, Format, Invalid, RowId, require};
+use embank_rows::{Format, Invalid, RowId, require};
 use embank_wire::{
-    History, MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES, MAX_ROWS_BYTES, Push, PushedRowsBuilder, TableInfo,
+    History, MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES, MAX_ROWS_BYTES, Push, PushedRows, PushedRowsBuilder,
+    Rates, Shape, TableInfo,
 };
 
 use crate::config::{Handle, HostConfig, Mode, Table};
-use crate::stream::Block;
 
 /// What a pushed row usually takes at most besides its gradient: an id, and a count of occurrences.
 const USUAL_HEADER_BYTES: usize = 10;
@@ -28,10 +28,12 @@ pub fn check_dense_step(config: &HostConfig, tables: &[(&TableInfo, u64)]) -> Re
             let (count, bytes) = &mut loads[id.shard(salt, config.shards).0 as usize];
             (*count, *bytes) = (*count + 1, *bytes + USUAL_HEADER_BYTES + floats);
         }
-        slack =
-            slack.max(PushedRowsBuilder::max_row_bytes(*format, &info.spec) + BlockBuilder::MAX_HEADER_BYTES);
+        let most_for_a_row = PushedRowsBuilder::max_row_bytes(Shape::of(*format, &info.spec));
+        slack = slack.max(most_for_a_row + PushedRowsBuilder::MAX_BLOCK_BYTES);
     }
-    let room = Room::share_of_round(job.hosts, 2, tables.len());
+    // Each table may have a rate of its own.
+    let rates = tables.iter().map(|(it, _)| (it.info.id, it.info.id.0 as f32)).collect();
+    let room = Room::share_of_round(job.hosts, 2, &rates);
     for (rows, bytes) in loads.into_iter().filter(|&(rows, _)| rows > 0) {
         require!(
             room.holds(rows, bytes + slack),
@@ -47,10 +49,10 @@ pub fn check_dense_step(config: &HostConfig, tables: &[(&TableInfo, u64)]) -> Re
 
 /// What is left for rows.
 #[derive(Clone, Copy)]
-pub(super) struct Room {
+pub(crate) struct Room {
     /// For their columns.
     row_bytes: usize,
-    /// For those, and all that surrounds them in the log. Many tables, or very narrow rows, use this up first.
+    /// For those, and all that surrounds them in the log. Very narrow rows use this up first.
     entry_bytes: usize,
 }
 
@@ -58,8 +60,8 @@ impl Room {
     /// In a plain push.
     pub const PLAIN: Self = Self { row_bytes: MAX_ROWS_BYTES, entry_bytes: MAX_ROUND_ENTRY_BYTES };
 
-    /// In all `parts` that one of so many `hosts` has in a round, if each has so many `rates`.
-    pub fn share_of_round(hosts: u32, parts: usize, rates: usize) -> Self {
+    /// In all `parts` that one of so many `hosts` has in a round, if each has these `rates`.
+    pub fn share_of_round(hosts: u32, parts: usize, rates: &Rates) -> Self {
         let (rows, entry) = (MAX_ROUND_BYTES / hosts as usize, MAX_ROUND_ENTRY_BYTES / hosts as usize);
         Self {
             row_bytes: rows.min(MAX_ROWS_BYTES),
@@ -67,13 +69,12 @@ impl Room {
         }
     }
 
-    /// Itself, or as much as one row of `table` can take if that is more.
-    pub fn for_at_least_a_row(self, table: &Table) -> Self {
-        let bytes =
-            PushedRowsBuilder::max_row_bytes(table.format, table.spec()) + 2 * BlockBuilder::MAX_HEADER_BYTES;
+    /// Itself, or as much as one row of so many `bytes` takes in a push if that is more.
+    pub fn for_at_least(self, bytes: usize) -> Self {
+        let bytes = bytes + 2 * PushedRowsBuilder::MAX_BLOCK_BYTES;
         Self {
             row_bytes: self.row_bytes.max(bytes),
-            entry_bytes: self.entry_bytes.max(Push::max_block_bytes(1, bytes)),
+            entry_bytes: self.entry_bytes.max(Push::max_rows_bytes(1, bytes)),
         }
     }
 
@@ -81,17 +82,17 @@ impl Room {
         Self { row_bytes: self.row_bytes / 2, entry_bytes: self.entry_bytes / 2 }
     }
 
-    /// Whether so many `rows` of one table fit, if their columns have so many `bytes`.
+    /// Whether so many `rows` fit, if their columns have so many `bytes`.
     #[inline]
     pub fn holds(self, rows: usize, bytes: usize) -> bool {
-        bytes <= self.row_bytes && Push::max_block_bytes(rows, bytes) <= self.entry_bytes
+        bytes <= self.row_bytes && Push::max_rows_bytes(rows, bytes) <= self.entry_bytes
     }
 
-    pub fn without(self, block: &Block) -> Self {
-        let (rows, bytes) = (block.push.rows.ids().len(), block.push.rows.bytes());
+    pub fn without(self, rows: &PushedRows) -> Self {
+        let (rows, bytes) = (rows.count(), rows.bytes());
         Self {
             row_bytes: self.row_bytes.saturating_sub(bytes),
-            entry_bytes: self.entry_bytes.saturating_sub(Push::max_block_bytes(rows, bytes)),
+            entry_bytes: self.entry_bytes.saturating_sub(Push::max_rows_bytes(rows, bytes)),
         }
     }
 }

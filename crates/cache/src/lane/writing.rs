@@ -1,293 +1,303 @@
 //! Pushes: sending a plan's rows or whatever else is held, and taking in what became of them.
 
-use embank_rows::Format;
+use embank_rows::{Basis, Format};
 use embank_wire::{
-    Cause, Claim, Error, Generation, Lost, Part, PerTable, PushedRow, PushedRowsBuilder, RoundTag, Step,
-    TablePush,
+    Cause, Claim, Contents, Error, Generation, Lost, Part, PerTable, PushedRow, PushedRowsBuilder, Rates,
+    RoundTag, Shape, Step,
 };
 
-use super::copies::Flags;
-use super::execute::encode;
-use super::index::Slot;
+use super::answers;
+use super::blocks::sort_by_table;
+use super::common::Common;
+use super::directory::{Flags, Slot};
+use super::encoding::{Taken, encode};
 use super::joint::Row;
-use super::plan::Plan;
+use super::policy::Plan;
 use super::room::Room;
-use super::state::State;
-use super::watermark::Verdict;
-use crate::ahead::{AHEAD, ahead};
-use crate::batch::SplitBatch;
+use super::shard::{Shard, Verdict};
+use super::values::kernels::Summands;
+use crate::batch::Pack;
 use crate::command::Report;
 use crate::config::{Handle, Mode};
-use crate::stream::{Block, Fate, Outgoing};
+use crate::stream::{Fate, Outgoing, PushedRun, Receipt};
 
 /// A host takes no further step while its unacknowledged pushes hold on to more than this, for all shards together.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
 
-/// Sends the first part of a round. Urgent rows that do not fit go with the last.
-pub(super) fn push_first_part(plan: &mut Plan, state: &mut State) {
-    let mut rows = &plan.first[..];
-    push_part(plan, &mut rows, Part::First, share_of_round(plan, state).half(), state);
-    if !rows.is_empty() {
-        plan.last = [rows, &plan.last].concat();
-        plan.last.sort_by_key(|row| row.table);
+/// What the parts of a host's round have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Round<'a> {
+    pub summands: Summands<'a>,
+    pub rates: Option<&'a Rates>,
+    pub steps_to_drain: u32,
+    pub is_skipped: bool,
+}
+
+/// Makes the first part of a round. Urgent rows that do not fit go with the last.
+pub(crate) fn first_part(lane: &mut Common, shard: &mut Shard, round: Round<'_>, plan: &mut Plan) -> (Outgoing, Taken) {
+    let room = share_of_round(lane, shard, round).half();
+    let (mut part, taken) = encode(lane, shard, round.summands, &mut plan.first, room);
+    let breaks_forecast = plan.breaks_forecast || plan.first.iter().any(|row| lane.tables[row.table].is_exact);
+    part.tag = Some(RoundTag { breaks_forecast, ..tag(lane, shard, round, Part::First) });
+    if !plan.first.is_empty() {
+        plan.first.append(&mut plan.last);
+        std::mem::swap(&mut plan.first, &mut plan.last);
+        sort_by_table(&mut plan.last, |row| row.table);
+    }
+    (part, taken)
+}
+
+/// Sends the last part of a round.
+pub(crate) fn push_last_part(lane: &mut Common, shard: &mut Shard, round: Round<'_>, mut rows: Vec<Row>) {
+    let room = room_in_round(lane, shard, round);
+    push_part(lane, shard, round, &mut rows, Part::Last, room);
+    if let Some(left_over) = rows.first() {
+        report_excess(lane, shard, left_over.table);
+    }
+    push_plainly(lane, shard, round.summands, rows);
+}
+
+/// Sends all that a free-running host pushes in a step.
+pub(crate) fn push_free_parts(lane: &mut Common, shard: &mut Shard, round: Round<'_>, mut rows: Vec<Row>) {
+    let share = share_of_round(lane, shard, round);
+    // It takes the first of the rows even if that is larger than a share.
+    let push = |lane: &mut Common, shard: &mut Shard, rows: &mut Vec<Row>| {
+        let widest = rows.iter().map(|row| PushedRowsBuilder::max_row_bytes(lane.tables[row.table].shape));
+        let (room, before) = (share.for_at_least(widest.max().unwrap_or(0)), rows.len());
+        push_part(lane, shard, round, rows, Part::Free, room);
+        before - rows.len()
+    };
+    let mut fitted = push(lane, shard, &mut rows);
+    if let Some(left_over) = rows.first() {
+        lane.reports.counts(left_over.table).oversized_rounds.add(1);
+    }
+    // A plain push would wait for the round to close, and the next step for that push.
+    let (mut rest, mut offered) = (rows.into_iter(), Vec::new());
+    while rest.len() + offered.len() > 0 {
+        // A part takes time and memory for all the rows that it is offered.
+        offered.extend(rest.by_ref().take((2 * fitted).saturating_sub(offered.len())));
+        fitted = push(lane, shard, &mut offered);
+        assert!(fitted > 0, "a part has room for a row");
+        shard.stream.pushes.mark_continuation();
     }
 }
 
-/// Sends all else that a step pushes.
-pub(super) fn push_rest(plan: &Plan, state: &mut State) {
-    let mut sorted;
-    let mut rows = &plan.last[..];
-    match state.mode {
-        Mode::Solo => {
-            // The rows that go whole come last in their table, and so share a block.
-            sorted = plan.last.clone();
-            for of_table in sorted.chunk_by_mut(|a, b| a.table == b.table) {
-                if state.tables[&of_table[0].table].alone_since().is_some() {
-                    of_table.sort_by_key(|row| row.updates == 0);
-                }
-            }
-            rows = &sorted;
-        }
-        Mode::FreeRunning => {
-            let (share, mut before) = (share_of_round(plan, state), rows.len());
-            push_free_part(plan, &mut rows, share, state);
-            if let Some(left_over) = rows.first() {
-                state.reports.counts(left_over.table).oversized_rounds += 1;
-            }
-            // A plain push would wait for the round to close, and the next step for that push.
-            while (1..before).contains(&rows.len()) {
-                // A part reserves memory for all the rows that it is offered.
-                let offered = rows.len().min(2 * (before - rows.len()));
-                let mut left = &rows[..offered];
-                push_free_part(plan, &mut left, share, state);
-                state.stream.pushes.mark_continuation();
-                (before, rows) = (rows.len(), &rows[offered - left.len()..]);
-            }
-        }
-        Mode::Synchronous => {
-            push_part(plan, &mut rows, Part::Last, room_in_round(plan, state), state);
-            if let Some(left_over) = rows.first() {
-                report_excess(left_over.table, state);
-            }
-        }
+pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summands<'_>, mut rows: Vec<Row>) {
+    while !rows.is_empty() {
+        let (push, taken) = encode(lane, shard, summands, &mut rows, Room::PLAIN);
+        taken.release(lane, shard);
+        shard.stream.pushes.add(push);
     }
-    push_plainly(plan, rows, state);
 }
 
 /// Sends what these rows hold, outside any round.
-pub(super) fn push_held(slots: &[Slot], state: &mut State) {
-    let dirty = slots.iter().filter(|&&slot| state.copies[slot].held.exists());
-    let mut rows = Vec::from_iter(dirty.map(|&slot| Row::without_gradients(slot, &state.copies[slot])));
-    rows.sort_by_key(|row| row.table);
-    push_plainly(&Plan::default(), &rows, state);
+pub(crate) fn push_held(lane: &mut Common, shard: &mut Shard, slots: impl IntoIterator<Item = Slot>) {
+    let dirty = slots.into_iter().filter(|&slot| lane.directory[slot].held.exists());
+    let mut rows = Vec::from_iter(dirty.map(|slot| Row::without_gradients(slot, lane.directory[slot].table)));
+    sort_by_table(&mut rows, |row| row.table);
+    shard.changes += u64::from(!rows.is_empty());
+    push_plainly(lane, shard, Summands::default(), rows);
 }
 
 /// Where a `min_count` may be in force, sends what is held for ids that may have no row, and has their later updates sent
 /// one by one. A shard admits merged steps all together.
-pub(super) fn stop_merging_rowless(state: &mut State) {
-    let doubted =
-        state.tables.iter_mut().filter(|(_, known)| known.has_rowless && !known.admits_all(state.now));
-    let doubted = Vec::from_iter(doubted.map(|(&table, known)| {
-        known.has_rowless = false;
-        table
-    }));
-    if doubted.is_empty() {
+pub(crate) fn stop_merging_rowless(lane: &mut Common, shard: &mut Shard) {
+    if !shard.news.take_doubt_of_rowless(lane.now) {
         return;
     }
-    let slots = state.copies.select(|it| it.is(Flags::ROWLESS) && doubted.binary_search(&it.table).is_ok());
-    for &slot in &slots {
-        state.copies[slot].flags = (state.copies[slot].flags - Flags::ROWLESS) | Flags::URGENT;
+    let mut rowless = lane.directory.select(&shard.share, |entry| entry.is(Flags::ROWLESS));
+    let count = rowless.len();
+    rowless.retain(|&slot| !shard.news.admits_all(lane.directory[slot].table, lane.now));
+    shard.news.has_rowless = rowless.len() < count;
+    for &slot in &rowless {
+        lane.directory[slot].flags = (lane.directory[slot].flags - Flags::ROWLESS) | Flags::URGENT;
     }
-    push_held(&slots, state);
+    push_held(lane, shard, rowless);
 }
 
-/// Sends what these tables hold, and drops their copies and the answers that are on their way.
-pub(super) fn drop_copies(tables: &[Handle], state: &mut State) {
-    let slots = state.copies.select(|entry| tables.binary_search(&entry.table).is_ok());
-    push_held(&slots, state);
-    let_go_of(&slots, state);
-    let is_overwriting = state
-        .stream
-        .pushes
-        .pending()
-        .flat_map(|push| &push.blocks)
-        .any(|block| block.push.rows.is_overwrite());
+/// Sends what these `tables` hold, and drops their copies and the answers that are on their way. They are in order.
+pub(crate) fn drop_copies(lane: &mut Common, shard: &mut Shard, tables: &[Handle]) {
+    let is_meant = |table: Handle| tables.binary_search(&table).is_ok();
+    let slots = lane.directory.select(&shard.share, |entry| is_meant(entry.table));
+    push_held(lane, shard, slots.iter().copied());
+    let_go_of(lane, shard, &slots);
+    answers::void(lane, shard, is_meant);
+    // A row that is read now may lack an overwrite that is on its way.
+    let is_overwriting = shard.stream.pushes.pending().any(|push| push.receipt.runs.iter().any(|it| it.date.is_none()));
     for &table in tables {
-        if let Some(it) = state.tables.get_mut(&table) {
-            it.void_reads = state.stream.reads.last_number();
-            // A row that is read now may lack an overwrite that is on its way.
-            if !is_overwriting {
-                it.solitude.drop_copies();
-            }
+        if !is_overwriting {
+            shard.news.solitude(table).drop_copies();
         }
-        state.reports.add(Report::Outdated(table));
+        lane.reports.recall(table);
     }
 }
 
-/// Sends what a table holds, and then the new `values` of a batch's rows, exactly whatever the table's wire is.
-pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], generation: Generation, state: &mut State) {
-    let handle = batch.table;
-    let Some(known) = state.tables.get(&handle) else { return };
-    let (table, spec) = (known.table.info.id, *known.table.spec());
-    (known.dirty_rows > 0).then(|| state.count_unrepeatable(handle));
-    drop_copies(&[handle], state);
-    for positions in batch.positions(state.shard).chunks(PushedRowsBuilder::max_rows(Format::F32, &spec)) {
-        let mut rows = PushedRowsBuilder::new(Format::F32, spec.dim, 0.0, positions.len());
-        for position in positions.iter().map(|&it| it as usize) {
-            let row = PushedRow { id: batch.batch.distinct()[position], updates: 1, occurrences: 0 };
-            rows.add(row, &values[position * spec.dim..][..spec.dim], 0);
+/// Sends what a table holds, and then the new `values` of a pack's rows, exactly whatever the table's wire is.
+pub(crate) fn overwrite(lane: &mut Common, shard: &mut Shard, pack: &Pack, values: &[f32], generation: Generation) {
+    let handle = pack.sections[0].table;
+    if lane.tables[handle].is_forgotten {
+        return;
+    }
+    if !shard.dirty_tables(lane, &[handle]).is_empty() {
+        shard.count_unrepeatable(lane, handle);
+    }
+    drop_copies(lane, shard, &[handle]);
+    let (table, shape) = (lane.tables[handle].id, Shape { format: Format::F32, ..lane.tables[handle].shape });
+    for rows in pack.rows_of(shard.id).chunks(PushedRowsBuilder::max_rows(shape)) {
+        lane.pushed.begin_block(shape, Contents::Values, rows.len(), &Basis::default());
+        lane.pushed.begin_table(table, 0.0, 0);
+        for row in rows {
+            let values = &values[row.position as usize * shape.dim..][..shape.dim];
+            lane.pushed.add(PushedRow { id: row.id, updates: 1, occurrences: 0 }, values, 0);
         }
-        let (bytes, push) = (rows.bytes(), TablePush { table, rows: rows.finish().into_overwrite() });
-        let updates = positions.len() as u64;
-        let blocks = vec![Block { handle, push, whole: None, updates, date: None, entries: Vec::new() }];
-        let claims = PerTable::all(Claim::Settled(generation));
-        state.stream.pushes.add(Outgoing { tag: None, blocks, claims, last_step: u64::MAX, bytes });
-        state.tables.entry(handle).and_modify(|known| known.solitude.fall_behind());
+        let runs = vec![PushedRun { handle, table, updates: rows.len() as u64, date: None }];
+        let rows = lane.pushed.finish();
+        shard.stream.pushes.add(Outgoing {
+            bytes: rows.bytes(),
+            rows,
+            receipt: Receipt { runs, entries: Vec::new() },
+            claims: PerTable::all(Claim::Settled(generation)),
+            held: shard.watermark.held_updates,
+            last_step: u64::MAX,
+            ..Outgoing::default()
+        });
+        shard.news.solitude(handle).fall_behind();
     }
 }
 
-/// Forgets a table, and gives up on all of its updates.
-pub(super) fn forget(table: Handle, reason: &Error, state: &mut State) {
-    let Some(known) = state.tables.remove(&table) else { return };
-    state.stream.pushes.remove_table(known.table.info.id, reason);
-    let slots = state.copies.select(|entry| entry.table == table);
-    let mut refused = 0;
+/// Gives up on all updates of these `tables`, which are in order and have just been forgotten.
+pub(crate) fn forget(lane: &mut Common, shard: &mut Shard, tables: &[Handle], reason: &Error) {
+    let is_meant = |table: Handle| tables.binary_search(&table).is_ok();
+    tables.iter().for_each(|&table| shard.stream.pushes.remove_table(lane.tables[table].id, reason));
+    let (slots, mut refused) = (lane.directory.select(&shard.share, |it| is_meant(it.table)), Vec::new());
     for &slot in &slots {
-        if state.copies[slot].held.exists() {
-            let held = state.copies.drop_held(slot);
-            state.watermark.release(held.date);
-            refused += u64::from(held.updates);
+        let (table, buffer) = (lane.directory[slot].table, std::mem::take(&mut lane.directory[slot].held));
+        if buffer.exists() {
+            let held = lane.held.note(buffer);
+            shard.watermark.release(held.date);
+            shard.watermark.held_updates -= u64::from(held.updates);
+            refused.push((table, u64::from(held.updates)));
+            lane.held.give_back(buffer);
+            lane.reports.counts(table).dirty_rows.sub(1);
         }
     }
-    state.watermark.set_trained(known.table.info.id, false);
-    let_go_of(&slots, state);
-    state.copies.values.trim();
-    state.copies.held.trim();
-    let counts = state.reports.counts(table);
-    counts.dirty_rows = counts.dirty_rows.wrapping_sub(known.dirty_rows as u64);
-    if refused > 0 {
-        state.reports.add(Report::Lost(table, Lost { refused, unknown: 0, reason: reason.clone().into() }));
+    let_go_of(lane, shard, &slots);
+    answers::void(lane, shard, is_meant);
+    sort_by_table(&mut refused, |it| it.0);
+    for of_table in refused.chunk_by(|a, b| a.0 == b.0) {
+        let (refused, reason) = (of_table.iter().map(|it| it.1).sum(), reason.clone().into());
+        lane.reports.add(shard.id, Report::Lost(of_table[0].0, Lost { refused, unknown: 0, reason }));
     }
 }
 
-/// Takes in a block's fate. Returns its table if that one's copies may now be wrong.
-pub(super) fn settle(block: Block, fate: Fate, state: &mut State) -> Option<Handle> {
-    let Block { handle, updates, date, entries, .. } = block;
-    let is_applied = matches!(fate, Fate::Acknowledged);
-    for (i, &(slot, steps)) in entries.iter().enumerate() {
-        ahead(&entries, i, 2 * AHEAD).for_each(|it| state.copies.prefetch_entry(it.0));
-        let entry = &mut state.copies[slot];
-        if is_applied && steps > 0 && entry.is(Flags::ROWLESS) && entry.version.age() == 0 {
-            state.tables.entry(handle).and_modify(|known| known.first_pushed.push(entry.id));
+/// Takes in the fate of some pushed rows.
+pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entries }: Receipt, fate: &Fate) {
+    if matches!(fate, Fate::Acknowledged) {
+        let mut rise = u64::from(!entries.is_empty());
+        for (i, pushed) in entries.iter().enumerate() {
+            lane.directory.prefetch_ahead(&entries, i, |it| it.slot);
+            let entry = &mut lane.directory[pushed.slot];
+            if pushed.steps > 0 && entry.is(Flags::ROWLESS) && entry.version.age() == 0 {
+                shard.news.first_pushed.push((entry.table, entry.id));
+            }
+            entry.version.0 = entry.version.0.saturating_add(pushed.steps.into());
+            rise = rise.max(pushed.steps.into());
         }
-        entry.version.0 = entry.version.0.saturating_add(u64::from(steps) * u64::from(is_applied));
+        shard.news.pace += rise;
     }
-    state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
-    let lost = match fate {
-        Fate::Acknowledged => {
-            let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
-            let mut verdict = Verdict::InTime;
-            if let Some(known) = state.tables.get_mut(&handle) {
-                known.own_clock += rise;
-                verdict = date.map_or(verdict, |date| known.cut.judge(date, state.now));
+    lane.unpin_all(&mut shard.share, &entries, |it| it.slot);
+    for PushedRun { handle, updates, date, .. } in runs {
+        let lost = match fate {
+            Fate::Acknowledged => {
+                let verdict = date.map_or(Verdict::InTime, |date| shard.news.judge(handle, date, lane.now));
+                if verdict != Verdict::InTime {
+                    lane.reports.counts(handle).updates_overtaken.add(updates);
+                }
+                if verdict != Verdict::Lost {
+                    lane.reports.count_acknowledged(handle, updates);
+                    continue;
+                }
+                let why = format!(
+                    "this host was paused or cut off for so long that shard {} stopped waiting for it, and rows have expired \
+                     meanwhile. Its updates are applied, but some may have started a new row. Restore a checkpoint to get \
+                     those rows back, and use a longer ttl",
+                    shard.id
+                );
+                Lost { refused: 0, unknown: updates, reason: Error::from(Cause::Other(why)).into() }
             }
-            let counts = state.reports.counts(handle);
-            if verdict != Verdict::InTime {
-                counts.updates_overtaken += updates;
-            }
-            if verdict != Verdict::Lost {
-                counts.updates_acknowledged += updates;
-                return None;
-            }
-            let why = format!(
-                "this host was paused or cut off for so long that shard {} stopped waiting for it, and rows have expired \
-                 meanwhile. Its updates are applied, but some may have started a new row. Restore a checkpoint to get \
-                 those rows back, and use a longer ttl",
-                state.shard
-            );
-            Lost { refused: 0, unknown: updates, reason: Error::from(Cause::Other(why)).into() }
-        }
-        Fate::Refused(reason) => Lost { refused: updates, unknown: 0, reason: reason.into() },
-        Fate::Unknown(reason) => Lost { refused: 0, unknown: updates, reason: reason.into() },
-    };
-    state.reports.add(Report::Lost(handle, lost));
-    // The copies have the lost updates in them.
-    state.tables.entry(handle).and_modify(|known| known.solitude.fall_behind());
-    Some(handle)
+            Fate::Refused(reason) => Lost { refused: updates, unknown: 0, reason: reason.clone().into() },
+            Fate::Unknown(reason) => Lost { refused: 0, unknown: updates, reason: reason.clone().into() },
+        };
+        lane.reports.add(shard.id, Report::Lost(handle, lost));
+        // The copies have the lost updates in them.
+        shard.news.solitude(handle).fall_behind();
+        shard.spoiled.push(handle);
+    }
 }
 
 /// Whether the shard could take another step within the write bound.
-pub(super) fn has_room(state: &State) -> bool {
-    let pending = || state.stream.pushes.pending();
-    let most_bytes = MAX_UNACKNOWLEDGED_BYTES / state.config.shards as usize;
-    let is_backlog_small =
-        pending().len() <= 1 || pending().map(|push| push.bytes).sum::<usize>() <= most_bytes;
-    is_backlog_small && pending().all(|push| state.step <= push.last_step)
-}
-
-fn let_go_of(slots: &[Slot], state: &mut State) {
-    for &slot in slots {
-        state.copies.pin_and_let_go(slot, &mut state.reports);
-        state.copies.drop_copy(slot);
-        state.copies.unpin(slot);
-    }
-}
-
-/// It takes the first of the `rows` even if that is larger than a `share`.
-fn push_free_part(plan: &Plan, rows: &mut &[Row], share: Room, state: &mut State) {
-    let first = rows.first().and_then(|row| state.tables.get(&row.table));
-    let room = first.map_or(share, |known| share.for_at_least_a_row(&known.table));
-    push_part(plan, rows, Part::Free, room, state);
-}
-
-fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, room: Room, state: &mut State) {
-    let mut push = encode(plan, rows, room, state);
-    let job = state.config.job.as_ref().expect("only a job has rounds");
-    let known = plan.step.tables.iter().filter(|it| state.tables.contains_key(&it.table.handle));
-    let rates = known.map(|it| (it.table.info.id, it.lr)).collect();
-    push.tag = Some(RoundTag {
-        job: job.id(),
-        step: Step(state.step - 1),
-        host: job.host,
-        hosts: job.hosts,
-        part,
-        rates,
-        is_exact: state.config.cache.max_read_delay.is_zero(),
-        steps_to_drain: plan.step.steps_to_drain,
-        forecast: None,
-    });
-    state.stream.pushes.add(push);
-}
-
-fn push_plainly(plan: &Plan, mut rows: &[Row], state: &mut State) {
-    while !rows.is_empty() {
-        let push = encode(plan, &mut rows, Room::PLAIN, state);
-        state.stream.pushes.add(push);
-    }
-}
-
-/// What this host may put in the round of a `plan`.
-fn share_of_round(plan: &Plan, state: &State) -> Room {
-    let hosts = state.config.job.as_ref().map_or(1, |job| job.hosts);
-    Room::share_of_round(hosts, if state.mode == Mode::Synchronous { 2 } else { 1 }, plan.step.tables.len())
+pub(crate) fn has_room(lane: &Common, shard: &Shard) -> bool {
+    let pending = || shard.stream.pushes.pending();
+    let most_bytes = MAX_UNACKNOWLEDGED_BYTES / lane.config.shards as usize;
+    let is_backlog_small = pending().len() <= 1 || pending().map(|push| push.bytes).sum::<usize>() <= most_bytes;
+    is_backlog_small && pending().all(|push| shard.step <= push.last_step)
 }
 
 /// What a synchronous host's parts have left of its share.
-pub(super) fn room_in_round(plan: &Plan, state: &State) -> Room {
-    let parts = state.stream.pushes.pending().filter(|push| push.tag.is_some());
-    parts.flat_map(|part| &part.blocks).fold(share_of_round(plan, state), Room::without)
+pub(crate) fn room_in_round(lane: &Common, shard: &Shard, round: Round<'_>) -> Room {
+    let parts = shard.stream.pushes.pending().filter(|push| push.tag.is_some());
+    parts.fold(share_of_round(lane, shard, round), |room, part| room.without(&part.rows))
+}
+
+fn let_go_of(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
+    for &slot in slots {
+        lane.directory.pin_and_let_go(&mut shard.share, slot, &lane.reports);
+        lane.drop_copy(slot);
+        lane.unpin(&mut shard.share, slot);
+    }
+}
+
+fn push_part(lane: &mut Common, shard: &mut Shard, round: Round<'_>, rows: &mut Vec<Row>, part: Part, room: Room) {
+    let (mut push, taken) = encode(lane, shard, round.summands, rows, room);
+    taken.release(lane, shard);
+    push.tag = Some(tag(lane, shard, round, part));
+    shard.stream.pushes.add(push);
+}
+
+fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {
+    let job = lane.job();
+    RoundTag {
+        job: lane.signature.job,
+        step: Step(shard.step - 1),
+        host: job.host,
+        hosts: job.hosts,
+        part,
+        rates: round.rates.cloned().unwrap_or_default(),
+        is_exact: lane.config.cache.max_read_delay.is_zero(),
+        steps_to_drain: round.steps_to_drain,
+        term: job.term.unwrap_or(0),
+        is_skipped: round.is_skipped,
+        ..RoundTag::default()
+    }
+}
+
+/// What this host may put in a `round`.
+fn share_of_round(lane: &Common, shard: &Shard, round: Round<'_>) -> Room {
+    let parts = if shard.mode == Mode::Synchronous { 2 } else { 1 };
+    Room::share_of_round(lane.job().hosts, parts, round.rates.unwrap_or(&Rates::default()))
 }
 
 /// Rows that do not fit in their round take a step of their own, which an exact job cannot allow.
-fn report_excess(table: Handle, state: &mut State) {
-    state.reports.counts(table).oversized_rounds += 1;
-    state.count_unrepeatable(table);
-    if state.tables.values().any(|known| known.table.longest_lease == 0) {
-        state.reports.add(Report::Broken(format!(
+fn report_excess(lane: &mut Common, shard: &Shard, table: Handle) {
+    lane.reports.counts(table).oversized_rounds.add(1);
+    shard.count_unrepeatable(lane, table);
+    if lane.tables.summary().has_exact {
+        let why = format!(
             "in step {} a host had more gradients for shard {} than its share of a round, so that step was not \
              exact. Use more shards, smaller batches or a smaller wire format",
-            state.step - 1,
-            state.shard
-        )));
+            shard.step - 1,
+            shard.id
+        );
+        lane.reports.add(shard.id, Report::Broken(why));
     }
 }

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use embank_wire::{
-    Author, Landmark, LogIndex, Progress, Read, ReadKind, RequestId, Retention, Sequence, Time,
-};
+use embank_wire::{Landmark, LogIndex, Read, RequestId, Retention, Time};
 
 use super::writer::Incarnation;
 
@@ -38,16 +36,7 @@ impl Heartbeat {
     }
 
     pub fn read(under: Incarnation) -> Read {
-        Read {
-            id: Self::id(under),
-            writer: under.writer,
-            after: Sequence(0),
-            confirm: false,
-            kind: ReadKind::Plain,
-            tables: Vec::new(),
-            author: Author::default(),
-            progress: Progress::default(),
-        }
+        Read { id: Self::id(under), writer: under.writer, ..Read::default() }
     }
 
     pub fn deadline(&self, seen: Landmark) -> Option<Time> {

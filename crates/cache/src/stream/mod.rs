@@ -21,20 +21,24 @@ use embank_wire::{History, Landmark, Refusal, ReplyBody, RequestBody, Rows, Subj
 pub(crate) use self::event::{Fate, StreamEvent};
 use self::heartbeat::Heartbeat;
 pub(crate) use self::pushes::Pushes;
-pub(crate) use self::queue::{Block, Outgoing, WholeRows};
-pub(crate) use self::reads::{Destination, Question, ReadNumber, Reads, Section};
+pub(crate) use self::queue::{Outgoing, PushedEntry, PushedRun, Receipt, WholeRows};
+pub(crate) use self::reads::{Answered, Question, ReadNumber, Reads};
 
-#[derive(Default)]
-pub(crate) struct Stream {
+pub(crate) struct Stream<D> {
     pub pushes: Pushes,
-    pub reads: Reads,
+    pub reads: Reads<D>,
     pub is_connected: bool,
     /// The history of the host's tables, and the latest entry of that which the shard has named.
     pub seen: Landmark,
     heartbeat: Heartbeat,
 }
 
-impl Stream {
+impl<D> Stream<D> {
+    pub fn new() -> Self {
+        let (pushes, reads, seen, heartbeat) = Default::default();
+        Self { pushes, reads, is_connected: false, seen, heartbeat }
+    }
+
     /// The next request to send, and whether it was sent before. It has yet to be given its author and progress.
     pub fn poll(&mut self, now: Time) -> Option<(RequestBody, bool)> {
         if !self.is_connected {
@@ -67,6 +71,8 @@ impl Stream {
     }
 
     /// `host` is this host's number in its job. A server may be full for `full_timeout` before that is final.
+    ///
+    /// If the reply is an answer to take, it is returned. The events that it has caused come before it.
     pub fn handle_reply(
         &mut self,
         now: Time,
@@ -74,7 +80,7 @@ impl Stream {
         at: Landmark,
         host: u32,
         full_timeout: Duration,
-    ) {
+    ) -> Option<Answered<D>> {
         let is_ours = at.history == self.seen.history;
         match &reply {
             _ if !is_ours => {}
@@ -95,21 +101,22 @@ impl Stream {
             }
             ReplyBody::Acknowledged { writer, applied } => self.pushes.handle_applied(now, writer, applied),
             ReplyBody::Closed { writer, applied } => self.pushes.handle_closed(now, writer, applied),
-            ReplyBody::Rows(rows) => self.handle_rows(now, rows),
-            ReplyBody::Waiting { writer, staged, hosts }
+            ReplyBody::Rows(rows) => return self.handle_rows(now, rows),
+            ReplyBody::Waiting { writer, staged, hosts, gone, waited_ms }
                 if self.pushes.handle_staged(now, writer, staged) =>
             {
                 // A round that waits for this very host may be waiting for a peek that was lost.
                 if !hosts.contains(&host) {
                     self.reads.handle_waiting(now);
                 }
-                self.tell(StreamEvent::Waiting(hosts));
+                self.tell(StreamEvent::Waiting { hosts, gone, waited_ms });
             }
-            ReplyBody::Waiting { .. } | ReplyBody::Remembers { .. } | ReplyBody::Routes(_) => {}
+            ReplyBody::Waiting { .. } | ReplyBody::Routes(_) => {}
             ReplyBody::Refused { subject, refusal } => {
                 self.handle_refusal(now, subject, refusal, full_timeout)
             }
         }
+        None
     }
 
     /// Starts on a `history`, of whose log nothing is known.
@@ -137,13 +144,12 @@ impl Stream {
         all.into_iter().flatten().min().filter(|_| self.is_connected)
     }
 
-    fn handle_rows(&mut self, now: Time, rows: Rows) {
+    fn handle_rows(&mut self, now: Time, rows: Rows) -> Option<Answered<D>> {
         let present = self.pushes.writer.incarnation();
         if let Some(writer) = present.writer.filter(|_| rows.id == Heartbeat::id(present)) {
             self.pushes.handle_applied(now, writer, rows.applied);
-        } else if let Some((question, as_of)) = self.reads.handle_rows(now, &rows, &mut self.pushes) {
-            self.tell(StreamEvent::Answer(question, rows, as_of));
         }
+        if Heartbeat::is_one(rows.id) { None } else { self.reads.handle_rows(now, rows, &mut self.pushes) }
     }
 
     fn handle_refusal(&mut self, now: Time, subject: Subject, refusal: Refusal, full_timeout: Duration) {
@@ -165,6 +171,7 @@ impl Stream {
             Refusal::Full(full) => self.tell(StreamEvent::Full(full)),
             Refusal::Dropped(table) => self.tell(StreamEvent::Dropped(table)),
             Refusal::NotAlone(table) => self.tell(StreamEvent::NotAlone(table)),
+            Refusal::Objected { .. } => self.tell(StreamEvent::Objected),
             Refusal::Disagreed(claims) => self.tell(StreamEvent::Agreed(claims)),
             _ => {}
         }

@@ -7,10 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_wire::{
-    Attempt, Author, Error, Progress, Push, Refusal, RequestBody, RequestId, Sequence, Subject, TablePush,
-    Time, WriterId,
-};
+use embank_wire::{Attempt, Error, Push, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId};
 
 use super::backoff::Backoff;
 use super::event::{Fate, StreamEvent};
@@ -80,7 +77,7 @@ impl Pushes {
 
     /// Has all rows that are pending sent as merged updates, since the copies behind them may be wrong.
     pub fn merge_whole_rows(&mut self) {
-        self.queue.merge_whole_rows(|_| true);
+        self.queue.merge_whole_rows();
     }
 
     /// Stops trying, and settles every push as far as can be known without the shard.
@@ -253,6 +250,8 @@ impl Pushes {
                 self.handle_reset();
                 return true;
             }
+            // It stays as it is until its owner replaces it.
+            Refusal::Objected { .. } => return self.is_first_part_unskipped(),
             Refusal::Full(_) => {
                 let is_overdue = now - *self.full_since.get_or_insert(now) >= full_timeout;
                 is_final = is_overdue && !self.has_only_empty_parts();
@@ -298,22 +297,17 @@ impl Pushes {
 
     /// The push at this `place` in the queue. The stream signs it.
     fn request(&self, writer: WriterId, place: usize) -> RequestBody {
-        let Outgoing { tag, blocks, claims, .. } = &self.queue.pushes[place];
-        let sequence = Sequence(self.writer.acknowledged.0 + place as u64 + 1);
-        let tables = blocks.iter().map(|block| match &block.whole {
-            Some(whole) => TablePush { table: block.push.table, rows: whole.rows.clone() },
-            None => block.push.clone(),
-        });
-        let alone_since =
-            blocks.iter().filter_map(|it| Some((it.push.table, it.whole.as_ref()?.alone_since)));
-        RequestBody::Push(
-            Push { writer, sequence, tag: tag.clone(), tables: tables.collect(), author: Author::default() },
-            Attempt {
-                claims: claims.clone(),
-                alone_since: alone_since.collect(),
-                progress: Progress::default(),
-            },
-        )
+        let Outgoing { tag, rows, whole, claims, held, .. } = &self.queue.pushes[place];
+        let push = Push {
+            writer,
+            sequence: Sequence(self.writer.acknowledged.0 + place as u64 + 1),
+            tag: tag.clone(),
+            rows: whole.as_ref().map_or(rows, |whole| &whole.rows).clone(),
+            held: *held,
+            ..Push::default()
+        };
+        let alone_since = whole.as_ref().map(|whole| whole.alone_since.clone()).unwrap_or_default();
+        RequestBody::Push(push, Attempt { claims: claims.clone(), alone_since, ..Attempt::default() })
     }
 
     fn made_progress(&mut self, now: Time) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use embank_rows::TableId;
-use embank_wire::{Claim, LogIndex, Part, PerTable, PushedRows, RoundTag, TablePush};
+use embank_wire::{Claim, LogIndex, Part, PerTable, PushedRows, PushedRowsBuilder, RoundTag};
 
 use super::event::{Fate, StreamEvent};
 use crate::config::Handle;
@@ -13,33 +13,53 @@ use crate::date::Date;
 #[derive(Default)]
 pub(crate) struct Outgoing {
     pub tag: Option<RoundTag>,
-    pub blocks: Vec<Block>,
+    pub rows: PushedRows,
+    /// What is sent in place of those `rows`, for as long as the shard would take it.
+    pub whole: Option<Box<WholeRows>>,
+    pub receipt: Receipt,
+    /// That of the oldest update. An overwrite has none, since it does not build on the row.
+    pub date: Option<Date>,
     /// The generations that its updates were accepted under.
     pub claims: PerTable<Claim>,
+    /// See [`embank_wire::Push::held`].
+    pub held: u64,
     /// The write bound allows no step after this one while the push is unacknowledged.
     pub last_step: u64,
     /// The memory that it holds on to.
     pub bytes: usize,
 }
 
-/// One table's rows in a push, and what the cache has to know once their fate is.
-pub(crate) struct Block {
-    pub handle: Handle,
-    pub push: TablePush,
-    /// What is sent in place of the merged updates in `push`, for as long as the shard would take it.
-    pub whole: Option<Box<WholeRows>>,
-    pub updates: u64,
-    /// That of the oldest update. An overwrite has none, since it does not build on the row.
-    pub date: Option<Date>,
-    /// The entries that wait for the acknowledgement, each with the steps by which its copy's version then rises.
-    pub entries: Vec<(u32, u16)>,
+/// What the cache has to know of some pushed rows once their fate is.
+#[derive(Default)]
+pub(crate) struct Receipt {
+    pub runs: Vec<PushedRun>,
+    /// The entries that wait for the acknowledgement: a solo host's, and no others.
+    pub entries: Vec<PushedEntry>,
 }
 
-/// A lone writer's copies, as its steps have left them.
+/// Some of one table's rows in a push.
+#[derive(Clone, Copy)]
+pub(crate) struct PushedRun {
+    pub handle: Handle,
+    pub table: TableId,
+    pub updates: u64,
+    /// As for the push.
+    pub date: Option<Date>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PushedEntry {
+    pub slot: u32,
+    pub table: TableId,
+    /// By so much its copy's version rises.
+    pub steps: u16,
+}
+
+/// A push in which a lone writer's copies, as its steps have left them, stand for the merged updates of some tables.
 pub(crate) struct WholeRows {
     pub rows: PushedRows,
-    /// They have in them all that others have written up to here.
-    pub alone_since: LogIndex,
+    /// The copies have in them all that others have written up to here.
+    pub alone_since: PerTable<LogIndex>,
 }
 
 #[derive(Default)]
@@ -53,8 +73,42 @@ pub(super) struct Queue {
 }
 
 impl Outgoing {
-    pub(super) fn is_synchronous(&self) -> bool {
+    pub fn is_synchronous(&self) -> bool {
         self.tag.as_ref().is_some_and(|tag| tag.part != Part::Free)
+    }
+
+    fn has(&self, table: TableId) -> bool {
+        self.receipt.runs.iter().any(|run| run.table == table)
+    }
+
+    /// Takes a table's rows and rate out.
+    fn strike(&mut self, table: TableId) -> Option<Receipt> {
+        if let Some(tag) = &mut self.tag {
+            tag.rates = tag.rates.without(table);
+        }
+        if !self.has(table) {
+            return None;
+        }
+        self.rows = self.rows.without_tables(|it| it == table);
+        if let Some(whole) = &mut self.whole {
+            whole.rows = whole.rows.without_tables(|it| it == table);
+        }
+        let runs = self.receipt.runs.extract_if(.., |run| run.table == table).collect();
+        let entries = self.receipt.entries.extract_if(.., |entry| entry.table == table).collect();
+        self.date = self.receipt.runs.iter().filter_map(|run| run.date).min();
+        Some(Receipt { runs, entries })
+    }
+
+    /// Has one table's rows sent as merged updates.
+    fn merge(&mut self, table: TableId) {
+        if self.has(table)
+            && let Some(whole) = &mut self.whole
+        {
+            let mut builder = PushedRowsBuilder::default();
+            whole.rows.blocks().for_each(|block| builder.copy_block(block, |it| it != table));
+            self.rows.blocks().for_each(|block| builder.copy_block(block, |it| it == table));
+            whole.rows = builder.finish();
+        }
     }
 }
 
@@ -62,8 +116,8 @@ impl Queue {
     /// Takes the first so many pushes off.
     pub fn settle(&mut self, count: usize, fate: &Fate, events: &mut VecDeque<StreamEvent>) {
         let has_parts = self.pushes.iter().take(count).any(|push| push.tag.is_some());
-        let blocks = self.pushes.drain(..count).flat_map(|push| push.blocks);
-        events.extend(blocks.map(|block| StreamEvent::Settled(block, fate.clone())));
+        let receipts = self.pushes.drain(..count).map(|push| push.receipt).filter(|it| !it.runs.is_empty());
+        events.extend(receipts.map(|receipt| StreamEvent::Settled(receipt, fate.clone())));
         self.settled += count as u64;
         self.sent = self.sent.saturating_sub(count);
         self.ever_sent = self.ever_sent.saturating_sub(count);
@@ -71,7 +125,7 @@ impl Queue {
             && count > 0
         {
             // Later whole rows have the lost updates in them.
-            self.merge_whole_rows(|_| true);
+            self.merge_whole_rows();
             events.extend(has_parts.then(|| StreamEvent::PartLost(reason.clone())));
         }
     }
@@ -84,26 +138,21 @@ impl Queue {
         events: &mut VecDeque<StreamEvent>,
     ) {
         for (place, push) in self.pushes.iter_mut().enumerate() {
-            let Some(fate) = fate(place, push) else { continue };
-            let removed = push.blocks.extract_if(.., |block| block.push.table == table);
-            events.extend(removed.map(|block| StreamEvent::Settled(block, fate.clone())));
-            if let Some(tag) = &mut push.tag {
-                tag.rates.retain(|&(id, _)| id != table);
+            match fate(place, push) {
+                Some(fate) => events.extend(push.strike(table).map(|it| StreamEvent::Settled(it, fate))),
+                None => push.merge(table),
             }
         }
-        self.merge_whole_rows(|id| id == table);
     }
 
-    /// Has some tables' rows sent as merged updates from now on.
-    pub fn merge_whole_rows(&mut self, is_meant: impl Fn(TableId) -> bool) {
-        let blocks = self.pushes.iter_mut().flat_map(|push| &mut push.blocks);
-        blocks.filter(|block| is_meant(block.push.table)).for_each(|block| block.whole = None);
+    /// Has all rows sent as merged updates from now on.
+    pub fn merge_whole_rows(&mut self) {
+        self.pushes.iter_mut().for_each(|push| push.whole = None);
     }
 
     /// The size of the rows that are on their way.
     pub fn sent_bytes(&self) -> usize {
-        let blocks = self.pushes.iter().take(self.sent).flat_map(|push| &push.blocks);
-        blocks.map(|block| block.push.rows.bytes()).sum()
+        self.pushes.iter().take(self.sent).map(|push| push.rows.bytes()).sum()
     }
 
     /// A shard stages the parts of a round and queues plain pushes, so one kind waits until the other is acknowledged.

@@ -1,78 +1,59 @@
 //! The reads that one shard has yet to answer.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use embank_rows::number;
+use embank_rows::{TableId, number};
 use embank_wire::{
-    Author, InForecast, LogIndex, Progress, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, Sequence,
-    TableRead, Time, WantedRow, WantedRows, WantedRowsBuilder,
+    InForecast, LogIndex, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, Sequence, Time, WantedRow,
+    WantedRows, WantedRowsBuilder,
 };
 
 use super::backoff::Backoff;
 use super::event::StreamEvent;
 use super::pushes::Pushes;
 use super::writer::Incarnation;
-use crate::arena::BatchRows;
-use crate::command::Ticket;
-use crate::config::{Handle, JobSpec, Table};
 
 number! {
     /// Counts a stream's reads, from 1.
     ReadNumber(u64)
 }
 
-/// A read, until it is answered.
-pub(crate) struct Question {
-    pub number: ReadNumber,
+/// A read, until it is answered. Its `destination` is its owner's note of where the rows go.
+pub(crate) struct Question<D> {
     pub kind: ReadKind,
     /// The answer must hold the first so many of the stream's pushes.
     pub after: u64,
     pub confirm: bool,
-    /// The host's step that the rows are for.
-    pub step: u64,
-    pub sections: Vec<Section>,
-    /// The most that the answer takes.
-    pub answer_bytes: usize,
-}
-
-/// One table's rows in a read.
-pub(crate) struct Section {
-    pub table: Arc<Table>,
     pub rows: WantedRows,
-    pub destination: Destination,
-    /// The places of the rows whose gradients the host is holding back, each with the step in which it pushes those.
-    pub held_until: Vec<(usize, u64)>,
+    pub destination: D,
 }
 
-/// Where the rows of an answer go.
-pub(crate) enum Destination {
-    /// Into these entries, as soon as they come.
-    Copies(Vec<u32>),
-    /// Into these entries, once the step that they are for has come.
-    LaterCopies(Vec<u32>),
-    /// Only their leases, into these entries.
-    Leases(Vec<u32>),
-    /// To a trainer's exact read, after so many of this shard's rows.
-    Trainer { ticket: Ticket, rows: Arc<BatchRows>, offset: usize },
-    /// It has none, and only asks for the table's generation. The call with this ticket waits for that.
-    Generations(Option<Ticket>),
+/// A question with what the shard has said, which holds `as_of` some time.
+pub(crate) struct Answered<D> {
+    pub question: Question<D>,
+    pub answer: Rows,
+    pub as_of: Time,
 }
 
-#[derive(Default)]
-pub(crate) struct Reads {
+pub(crate) struct Reads<D> {
     /// In order of number.
-    pending: VecDeque<Pending>,
+    pending: VecDeque<Pending<D>>,
     last_number: ReadNumber,
     last_request: RequestId,
+    /// The writer that the last request named, and the last request that named another.
+    last_writer: Option<Incarnation>,
+    earlier_writers: RequestId,
     backoff: Backoff,
     /// The position of the newest answer taken, and the time as of which that holds.
     position: LogIndex,
     as_of: Time,
 }
 
-struct Pending {
-    question: Question,
+struct Pending<D> {
+    number: ReadNumber,
+    question: Question<D>,
+    /// The most that the answer takes.
+    answer_bytes: usize,
     attempt: Option<Attempt>,
     was_sent: bool,
 }
@@ -88,32 +69,43 @@ struct Attempt {
     acknowledged: Sequence,
 }
 
-impl Reads {
-    /// Gives the question its number.
-    pub fn add(&mut self, question: Question) {
+impl<D> Default for Reads<D> {
+    fn default() -> Self {
+        let (pending, last_number, last_request, backoff, position, as_of) = Default::default();
+        let (last_writer, earlier_writers) = Default::default();
+        Self { pending, last_number, last_request, last_writer, earlier_writers, backoff, position, as_of }
+    }
+}
+
+impl<D> Reads<D> {
+    /// Gives the question the next number.
+    pub fn add(&mut self, question: Question<D>) {
         self.last_number = self.last_number.next();
-        let question = Question { number: self.last_number, ..question };
-        self.pending.push_back(Pending { question, attempt: None, was_sent: false });
+        let (number, answer_bytes) = (self.last_number, question.rows.max_answer_bytes());
+        self.pending.push_back(Pending { number, question, answer_bytes, attempt: None, was_sent: false });
     }
 
     /// Notes in the reads ahead, which were just added, that a forecast has listed their rows in order.
-    pub fn place_in_forecast(&mut self, job: &JobSpec) {
-        let mut place = 0;
+    pub fn place_in_forecast(&mut self, mut next: InForecast) {
         for Pending { question, .. } in &mut self.pending {
             if let ReadKind::Ahead { forecast, .. } = &mut question.kind {
-                *forecast = Some(InForecast { job: job.id(), host: job.host, place });
-                place += question.sections.iter().map(|it| it.rows.ids().len() as u32).sum::<u32>();
+                *forecast = Some(next);
+                next.place += question.rows.count() as u32;
             }
         }
     }
 
-    /// Has no read say any more that the host has a copy of a row of these `tables`.
-    pub fn forget_versions(&mut self, tables: &[Handle]) {
-        let sections = self.pending.iter_mut().flat_map(|pending| &mut pending.question.sections);
-        for Section { rows, .. } in sections.filter(|section| tables.contains(&section.table.handle)) {
-            let mut plain = WantedRowsBuilder::new(rows.ids().len());
-            rows.iter().for_each(|row| plain.add(WantedRow { held: None, ..row }));
-            *rows = plain.finish(rows.format());
+    /// Has no read say any more that the host has a copy of a row of the tables that `is_meant`.
+    pub fn forget_versions(&mut self, is_meant: impl Fn(TableId) -> bool) {
+        let mut builder = WantedRowsBuilder::default();
+        for Pending { question, .. } in &mut self.pending {
+            for block in question.rows.blocks() {
+                builder.begin_block(block.shape);
+                for row in block.iter() {
+                    builder.add(WantedRow { held: row.held.filter(|_| !is_meant(row.table)), ..row });
+                }
+            }
+            question.rows = builder.finish();
         }
     }
 
@@ -123,15 +115,22 @@ impl Reads {
 
     /// Whether this read and all before it are answered or cancelled.
     pub fn are_done_through(&self, number: ReadNumber) -> bool {
-        self.pending.front().is_none_or(|oldest| oldest.question.number > number)
+        self.pending.front().is_none_or(|oldest| oldest.number > number)
     }
 
-    pub fn pending(&self) -> impl Iterator<Item = &Question> {
+    pub fn pending(&self) -> impl Iterator<Item = &Question<D>> {
         self.pending.iter().map(|pending| &pending.question)
     }
 
+    pub fn destinations(&mut self) -> impl Iterator<Item = &mut D> {
+        self.pending.iter_mut().map(|pending| &mut pending.question.destination)
+    }
+
     /// Removes some reads. Their answers will be ignored.
-    pub fn cancel(&mut self, is_unwanted: impl Fn(&Question) -> bool) -> Vec<Question> {
+    pub fn cancel(&mut self, is_unwanted: impl Fn(&Question<D>) -> bool) -> Vec<Question<D>> {
+        if !self.pending().any(&is_unwanted) {
+            return Vec::new();
+        }
         let (cancelled, kept): (VecDeque<_>, _) =
             self.pending.drain(..).partition(|it| is_unwanted(&it.question));
         self.pending = kept;
@@ -157,6 +156,9 @@ impl Reads {
         let (after, pending) = unsent.find_map(|it| Some((pushes.sequence_of(it.question.after)?, it)))?;
         self.last_request = self.last_request.next();
         let (id, writer) = (self.last_request, pushes.writer.incarnation());
+        if self.last_writer.replace(writer) != Some(writer) {
+            self.earlier_writers = RequestId(id.0 - 1);
+        }
         pending.attempt = Some(Attempt {
             id,
             sent_at: now,
@@ -164,35 +166,28 @@ impl Reads {
             position: self.position,
             acknowledged: pushes.writer.acknowledged,
         });
-        let Question { kind, confirm, ref sections, answer_bytes, .. } = pending.question;
-        self.backoff.sent(now, answer_bytes);
-        let tables = sections.iter().map(|Section { table, rows, .. }| TableRead {
-            table: table.info.id,
-            revision: table.info.revision,
-            rows: rows.clone(),
-        });
-        let (author, progress) = (Author::default(), Progress::default());
-        let read = Read {
-            id,
-            writer: writer.writer,
-            after,
-            confirm,
-            kind,
-            tables: tables.collect(),
-            author,
-            progress,
-        };
+        let Question { kind, confirm, ref rows, .. } = pending.question;
+        self.backoff.sent(now, pending.answer_bytes);
+        let read = Read { id, writer: writer.writer, after, confirm, kind, rows: rows.clone(), ..Read::default() };
         Some((RequestBody::Read(read), std::mem::replace(&mut pending.was_sent, true)))
     }
 
-    /// Takes an answer, unless it is unwanted or out of date. Returns its question, and the time as of which it holds.
+    /// Takes an answer, unless it is unwanted or out of date.
     pub(super) fn handle_rows(
         &mut self,
         now: Time,
-        rows: &Rows,
+        rows: Rows,
         pushes: &mut Pushes,
-    ) -> Option<(Question, Time)> {
-        let i = self.position_of(rows.id)?;
+    ) -> Option<Answered<D>> {
+        let Some(i) = self.position_of(rows.id) else {
+            // It may be the only acknowledgement that the shard sends.
+            let present = pushes.writer.incarnation();
+            let is_about_it = self.last_writer == Some(present) && rows.id > self.earlier_writers;
+            if let Some(writer) = present.writer.filter(|_| is_about_it) {
+                pushes.handle_applied(now, writer, rows.applied);
+            }
+            return None;
+        };
         let attempt = self.pending[i].attempt.take()?;
         if rows.position < attempt.position || rows.applied < attempt.acknowledged {
             pushes.events.push_back(StreamEvent::GoneBack);
@@ -216,13 +211,13 @@ impl Reads {
         }
         // The answer is from no earlier in the log than any before it, so it inherits their times.
         (self.position, self.as_of) = (rows.position, self.as_of.max(attempt.sent_at));
-        Some((self.pending.remove(i)?.question, self.as_of))
+        Some(Answered { question: self.pending.remove(i)?.question, answer: rows, as_of: self.as_of })
     }
 
     /// The shard is alive, so nothing need be sent again yet.
     pub(super) fn handle_waiting(&mut self, now: Time) {
         let awaited = self.pending.iter().filter(|pending| pending.attempt.is_some());
-        self.backoff.answered(now, awaited.map(|pending| pending.question.answer_bytes).reduce(|a, b| a + b));
+        self.backoff.answered(now, awaited.map(|pending| pending.answer_bytes).reduce(|a, b| a + b));
     }
 
     /// Asks again after a pause. Returns `None` if the refusal is out of date.
@@ -246,7 +241,7 @@ impl Reads {
         self.backoff.renew(now);
     }
 
-    pub(super) fn handle_reset(&mut self) {
+    pub fn handle_reset(&mut self) {
         self.pending.iter_mut().for_each(|pending| pending.attempt = None);
         self.backoff = Backoff::default();
     }

@@ -1,8 +1,9 @@
 //! What only applies to the pushes that are parts of a round.
 
-use embank_wire::{Claim, Forecast, PerTable};
+use embank_wire::{Claim, Forecast, Part, PerTable, Rates};
 
 use super::pushes::Pushes;
+use super::queue::Outgoing;
 
 /// Whether to repeat an open round's first part, which a shard answers with whom it waits for.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -30,7 +31,7 @@ impl Pushes {
     /// Says that the part which was just added only continues the one before it, by naming no rates.
     pub fn mark_continuation(&mut self) {
         if let Some(tag) = self.queue.pushes.back_mut().and_then(|push| push.tag.as_mut()) {
-            tag.rates = Vec::new();
+            tag.rates = Rates::default();
         }
     }
 
@@ -43,6 +44,17 @@ impl Pushes {
             .for_each(|push| push.claims = new.clone());
     }
 
+    /// Puts another first `part` in the place of the one that was just added, under the same sequence number.
+    pub fn replace_first_part(&mut self, part: Outgoing) {
+        self.queue.pushes.pop_back_if(|push| push.tag.as_ref().is_some_and(|tag| tag.part == Part::First));
+        self.add(part);
+        self.handle_reset();
+    }
+
+    pub(super) fn is_first_part_unskipped(&self) -> bool {
+        self.pending().next().and_then(|push| push.tag.as_ref()).is_some_and(|tag| !tag.is_skipped)
+    }
+
     /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.
     pub fn leave_rounds(&mut self) {
         if self.queue.pushes.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
@@ -52,6 +64,6 @@ impl Pushes {
 
     /// Giving up on those would end a synchronous job, although it has lost nothing.
     pub(super) fn has_only_empty_parts(&self) -> bool {
-        self.pending().len() > 0 && self.pending().all(|push| push.is_synchronous() && push.blocks.is_empty())
+        self.pending().len() > 0 && self.pending().all(|push| push.is_synchronous() && push.rows.is_empty())
     }
 }

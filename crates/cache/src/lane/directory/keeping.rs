@@ -81,36 +81,31 @@ impl Budget {
 impl Directory {
     /// Counts a row's memory as staying in the cache.
     #[inline]
-    pub fn count_as_kept(&self, share: &mut Share, slot: Slot, reports: &mut Reports) {
+    pub fn count_as_kept(&self, share: &mut Share, slot: Slot, reports: &Reports) {
         let (table, cost) = (self[slot].table, self.cost(self[slot].table));
         share.budget.keep(cost);
         let counts = reports.counts(table);
-        (counts.cached_rows, counts.bytes) = (counts.cached_rows.wrapping_add(1), counts.bytes.wrapping_add(cost));
+        counts.cached_rows.add(1);
+        counts.bytes.add(cost);
     }
 
     /// Undoes [`Self::count_as_kept`].
     #[inline]
-    pub fn count_as_passing(&self, share: &mut Share, slot: Slot, reports: &mut Reports) {
+    pub fn count_as_passing(&self, share: &mut Share, slot: Slot, reports: &Reports) {
         let (table, cost) = (self[slot].table, self.cost(self[slot].table));
         share.budget.let_go(cost);
         let counts = reports.counts(table);
-        (counts.cached_rows, counts.bytes) = (counts.cached_rows.wrapping_sub(1), counts.bytes.wrapping_sub(cost));
+        counts.cached_rows.sub(1);
+        counts.bytes.sub(cost);
     }
 
     /// Counts a solo host's use of these rows, and lets in those that are worth keeping.
-    pub fn record_uses<T>(
-        &mut self,
-        share: &mut Share,
-        rows: &[T],
-        slot_of: impl Fn(&T) -> Option<Slot>,
-        reports: &mut Reports,
-    ) {
-        for (i, row) in rows.iter().enumerate() {
-            for later in ahead(rows, i, AHEAD).filter_map(&slot_of).filter(|&later| !self[later].is_kept()) {
+    pub fn record_uses(&mut self, share: &mut Share, slots: &[Slot], reports: &Reports) {
+        for (i, &slot) in slots.iter().enumerate() {
+            for &later in ahead(slots, i, AHEAD).filter(|&&later| !self[later].is_kept()) {
                 let set = self.sighting(share, later).0;
                 prefetch(share.sightings.sets.get(set..=set).unwrap_or_default());
             }
-            let Some(slot) = slot_of(row) else { continue };
             let is_on_trial = || {
                 share.budget.kept_bytes + self.cost(self[slot].table) <= share.budget.limit / TRIAL_SHARE
             };
@@ -124,7 +119,7 @@ impl Directory {
     }
 
     /// Takes rows out of a solo cache until it is within its budget. They are pinned, so that what they hold can be pushed.
-    pub fn evict(&mut self, share: &mut Share, reports: &mut Reports) -> Vec<Slot> {
+    pub fn evict(&mut self, share: &mut Share, reports: &Reports) -> Vec<Slot> {
         let (mut evicted, room) = (Vec::new(), share.budget.room());
         while share.budget.kept_bytes > room {
             share.hand = if share.hand + 1 < share.len { share.hand + 1 } else { 0 };
@@ -132,7 +127,7 @@ impl Directory {
             match self[slot].uses {
                 0 => {}
                 1 => {
-                    reports.counts(self[slot].table).evictions += 1;
+                    reports.counts(self[slot].table).evictions.add(1);
                     self.pin_and_let_go(share, slot, reports);
                     evicted.push(slot);
                 }
@@ -143,7 +138,7 @@ impl Directory {
     }
 
     /// Pins an entry, and stops keeping it.
-    pub fn pin_and_let_go(&mut self, share: &mut Share, slot: Slot, reports: &mut Reports) {
+    pub fn pin_and_let_go(&mut self, share: &mut Share, slot: Slot, reports: &Reports) {
         self[slot].pins += 1;
         if std::mem::take(&mut self[slot].uses) > 0 {
             self.count_as_passing(share, slot, reports);

@@ -92,11 +92,11 @@ impl Directory {
         Tag::new(mix(id.0 ^ self.seed.wrapping_add(u64::from(table.0) << 40)) as u32)
     }
 
-    /// In a loop that finds rows by their `tags`, at `i`: asks for what later turns will need.
+    /// In a loop that finds rows by their tags, at `i`: asks for what later turns will need.
     #[inline]
-    pub fn prefetch_search(&self, tags: &[Tag], i: usize) {
-        ahead(tags, i, 2 * AHEAD).for_each(|&tag| self.index.prefetch(tag));
-        ahead(tags, i, AHEAD).for_each(|&tag| self.prefetch(self.index.guess(tag)));
+    pub fn prefetch_search<T>(&self, items: &[T], i: usize, tag_of: impl Fn(&T) -> Tag) {
+        ahead(items, i, 2 * AHEAD).for_each(|item| self.index.prefetch(tag_of(item)));
+        ahead(items, i, AHEAD).for_each(|item| self.prefetch(self.index.guess(tag_of(item))));
     }
 
     pub fn find(&self, table: Handle, id: RowId) -> Option<Slot> {

@@ -1,208 +1,152 @@
-//! What a step does with each of one shard's rows. All of the policy is here, and no floats.
+//! In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
 //!
-//! A plan follows from ids, leases and step numbers alone. Its lists are in the order of the trainers' ranks and
-//! batches, and never in that of slots or of arrival. So a synchronous job builds the same pushes on every run.
+//! Planning changes nothing. So a synchronous host plans before it has any gradients, and can drop a plan if they turn out
+//! to be for other rows, or if somebody objects to them.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use embank_planted::planted;
-use embank_wire::Lost;
-
-use super::batches::Batches;
-use super::copies::{Copies, Entry, Flags};
-use super::index::Slot;
-use super::joint::{Joint, Row};
-use super::state::State;
-use crate::command::{JointStep, Report, TableGradients};
+use super::Plan;
 use crate::config::Mode;
-use crate::date::Date;
+use crate::lane::blocks::sort_by_table;
+use crate::lane::common::Common;
+use crate::lane::directory::{Entry, Flags, Slot};
+use crate::lane::joint::Row;
+use crate::lane::shard::Shard;
+use crate::lane::values::kernels::HeldRow;
 
-/// For each step, the rows whose leases end in it. It pins them, and counts them as kept.
-pub(super) type Calendar = BTreeMap<u64, Vec<Slot>>;
-
-/// The lists are grouped by table.
+/// For each step from some `first` on, the rows whose leases end in it. It pins them, and counts them as kept.
 #[derive(Default)]
-pub(super) struct Plan {
-    pub step: Arc<JointStep>,
-    number: u64,
-    /// When the step's updates were made.
-    pub date: Date,
-    /// For each of the step's tables.
-    pub joints: Vec<Joint>,
-    /// The rows that take a step on their copy, on a solo host, or else add to a sum.
-    pub held: Vec<Row>,
-    /// The rows that are pushed in a round's first part.
-    pub first: Vec<Row>,
-    /// All other rows that are pushed.
-    pub last: Vec<Row>,
-    /// The entries that the plan pins.
-    pub pinned: Vec<Vec<Slot>>,
+pub(crate) struct Calendar {
+    first: u64,
+    steps: VecDeque<Vec<Slot>>,
 }
 
-/// Has the step that `state` is in push whatever these rows hold, although their leases go on.
-pub(super) fn make_due(slots: impl Iterator<Item = Slot>, state: &mut State, calendar: &mut Calendar) {
-    for slot in slots {
-        let held = state.copies[slot].held;
-        if held.exists() && state.copies.held.note(held).due > state.step {
-            state.copies.held.get_mut(held).1.due = state.step;
-            state.copies[slot].pins += 1;
-            state.copies.count_as_kept(slot, true, &mut state.reports);
-            calendar.entry(state.step).or_default().push(slot);
+impl Calendar {
+    pub fn new(first: u64) -> Self {
+        Self { first, steps: VecDeque::new() }
+    }
+
+    pub fn due_in(&self, step: u64) -> &[Slot] {
+        self.steps.get((step - self.first) as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Slot> {
+        self.steps.iter().flatten().copied()
+    }
+
+    #[inline]
+    fn add(&mut self, slot: Slot, due: u64) {
+        let place = (due - self.first) as usize;
+        if place >= self.steps.len() {
+            self.steps.resize_with(place + 1, Vec::new);
+        }
+        self.steps[place].push(slot);
+    }
+
+    fn take_first(&mut self) -> Vec<Slot> {
+        self.first += 1;
+        self.steps.pop_front().unwrap_or_default()
+    }
+}
+
+/// Has the shard's next step push whatever these rows hold, although their leases go on.
+pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
+    for &slot in slots {
+        let held = lane.directory[slot].held;
+        if held.exists() && lane.held.note(held).due > shard.step {
+            lane.held.get_mut(held).1.due = shard.step;
+            list(lane, shard, slot, shard.step);
         }
     }
 }
 
-impl Plan {
-    /// Plans the step that `state` is in, as far as the next lookups depend on it.
-    pub fn new(
-        step: Arc<JointStep>,
-        state: &mut State,
-        batches: &mut Batches,
-        calendar: &mut Calendar,
-    ) -> Self {
-        let date = state.watermark.date_of(step.calls.start).expect("a call is dated until its step is over");
-        planted!(Bug::DatesStepWhenTaken, let date = Date { position: state.stream.seen.position, time: state.now });
-        let mut plan = Self { step: step.clone(), number: state.step, date, ..Self::default() };
-        let mut planned = Vec::new();
-        for gradients in &step.tables {
-            let joint = plan.join(gradients, state, batches);
-            match state.mode {
-                _ if joint.hot.is_empty() => {}
-                Mode::Solo => plan.add_local_steps(&joint.hot, state),
-                _ => plan.add_leased(&joint.hot, &mut planned, state, calendar),
+/// Plans the `step` that has gradients for these `rows`.
+pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) -> Plan {
+    let Common { tables, directory, held: buffers, .. } = lane;
+    let (mut plan, mut budget) = (Plan::default(), shard.share.budget);
+    plan.held.reserve(rows.len());
+    plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
+    let add_push = |plan: &mut Plan, row: Row, entry: &Entry| {
+        let is_first = entry.is(Flags::URGENT) && shard.mode == Mode::Synchronous;
+        if is_first { &mut plan.first } else { &mut plan.last }.push(row);
+    };
+    for (i, &row) in rows.iter().enumerate().filter(|(_, row)| !tables[row.table].is_forgotten) {
+        directory.look_ahead(rows, i, |row| row.slot).for_each(|it| buffers.prefetch_note(it.held));
+        let (cost, entry) = (directory.cost(row.table), &mut directory[row.slot]);
+        entry.place = i as u32;
+        let held = buffers.note(entry.held);
+        let listed = if entry.held.exists() { held.due } else { u64::MAX };
+        let due = entry.due().min(listed);
+        let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
+        if due > step && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost)) {
+            plan.held.push(HeldRow { row, due });
+            if due < listed {
+                plan.listed.push((row.slot, due));
+                budget.keep(cost);
             }
-            plan.joints.push(joint);
+            continue;
         }
-        plan.add_due(calendar.remove(&state.step).unwrap_or_default(), planned, state);
-        plan
+        if due > step {
+            plan.early.push((row.slot, row.table, has_turned_hot));
+        }
+        add_push(&mut plan, row, entry);
     }
 
-    /// Plans the rest.
-    pub fn add_cold_rows(&mut self, state: &mut State) {
-        let joints = std::mem::take(&mut self.joints);
-        joints.iter().filter(|it| !it.cold.is_empty()).for_each(|it| self.add_local_steps(&it.cold, state));
-        self.joints = joints;
-        self.last.sort_by_key(|row| row.table);
-    }
-
-    /// Lists each row of one table once, with the gradients of all trainers that have it.
-    fn join(&mut self, gradients: &TableGradients, state: &mut State, batches: &mut Batches) -> Joint {
-        let table = gradients.table.handle;
-        let Some(known) = state.tables.get_mut(&table) else {
-            // It has failed since these were accepted, and the group knows why.
-            let refused = gradients.parts.iter().map(|it| it.0.positions(state.shard).len() as u64).sum();
-            let lost = Lost { refused, unknown: 0, reason: embank_wire::Error::Closed.into() };
-            if refused > 0 {
-                state.reports.add(Report::Lost(table, lost));
-            }
-            return Joint::default();
+    // The rows whose leases end, though no trainer has used them in this step.
+    let due = shard.calendar.due_in(step);
+    for (i, &slot) in due.iter().enumerate() {
+        directory.look_ahead(due, i, |&slot| slot).for_each(|it| buffers.prefetch_note(it.held));
+        let entry = &mut directory[slot];
+        let is_planned = match (entry.place as usize).checked_sub(rows.len()) {
+            None => rows[entry.place as usize].slot == slot,
+            Some(place) => due[..i].get(place) == Some(&slot),
         };
-        known.lr = gradients.lr;
-        let joint = batches.take_joint(gradients, &self.step.finished, &mut self.pinned, state);
-        let rows = joint.hot.len() + joint.cold.len();
-        if rows > 0 {
-            state.reports.counts(table).host_rows += rows as u64;
-        }
-        joint
-    }
-
-    /// A solo host steps its copy of a row if it will be used again, and pushes the outcome when it has to.
-    fn add_local_steps(&mut self, rows: &[Row], state: &mut State) {
-        let known = &state.tables[&rows[0].table];
-        let (row_floats, may_hold) = (known.table.spec().row_floats(), self.number >= known.shared_until);
-        let can_step = known.table.can_step_copies();
-        for (i, &row) in rows.iter().enumerate() {
-            state
-                .copies
-                .look_ahead(rows, i, |row| row.slot)
-                .for_each(|it| state.copies.held.prefetch_note(it.held));
-            let Copies { entries, values, held, .. } = &mut state.copies;
-            let entry = &mut entries[row.slot as usize];
-            let (is_needed, stays) = (entry.pins > row.updates, entry.is_kept() && may_hold);
-            let is_current = can_step
-                && entry.expires == u64::MAX
-                && !entry.flags.intersects(Flags::ASKED | Flags::URGENT)
-                && values.width(entry.copy) == row_floats;
-            if entry.held.exists() || (is_current && (is_needed || stays)) {
-                self.held.push(row);
-                let steps = held.note(entry.held).steps.steps() + 1;
-                if !stays || u64::from(steps) >= known.most_held_steps(entry.version) {
-                    self.last.push(Row::without_gradients(row.slot, entry));
-                }
-            } else {
-                // Lookups that began before this step may still have the copy.
-                entry.expires = entry.expires.min(self.number + 1);
-                entry.flags.set(Flags::ANSWER_IS_LATE, entry.is(Flags::ASKED));
-                self.last.push(row);
+        if !is_planned {
+            entry.place = (rows.len() + i) as u32;
+            if entry.held.exists() && buffers.note(entry.held).due <= step {
+                add_push(&mut plan, Row::without_gradients(slot, entry.table), entry);
             }
         }
     }
+    sort_by_table(&mut plan.first, |row| row.table);
+    sort_by_table(&mut plan.last, |row| row.table);
+    plan
+}
 
-    /// In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
-    fn add_leased(
-        &mut self,
-        rows: &[Row],
-        planned: &mut Vec<Slot>,
-        state: &mut State,
-        calendar: &mut Calendar,
-    ) {
-        let (step, mut pushed_early) = (state.step, 0);
-        for (i, &row) in rows.iter().enumerate() {
-            let copies = &mut state.copies;
-            copies.look_ahead(rows, i, |row| row.slot).for_each(|it| copies.held.prefetch_note(it.held));
-            let (has_room, held) = (copies.has_room_for(row.slot), *copies.held.note(copies[row.slot].held));
-            let entry = &mut copies[row.slot];
-            entry.place = planned.len() as u32;
-            planned.push(row.slot);
-            let listed = if entry.held.exists() { held.due } else { u64::MAX };
-            let due = entry.due().min(listed);
-            let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
-            if due > step && !has_turned_hot && (has_room || entry.held.exists()) {
-                self.held.push(row.held_until(due));
-                if due < listed {
-                    entry.pins += 1;
-                    calendar.entry(due).or_default().push(row.slot);
-                    state.copies.count_as_kept(row.slot, true, &mut state.reports);
-                }
-                continue;
-            }
-            if due > step && has_turned_hot {
-                // The next step's batches count on the copy. Later ones read the row again.
-                (entry.expires, entry.lease_beyond_copy) = (entry.expires.min(step + 2), 0);
-            }
-            pushed_early += u64::from(due > step);
-            self.add_push(row, entry, state.mode);
+/// Notes in the entries and the calendar that the `step` is taken as planned. Returns the rows that were due in it, which
+/// stay pinned until they are pushed.
+pub(crate) fn record(lane: &mut Common, shard: &mut Shard, plan: &Plan, step: u64) -> Vec<Slot> {
+    for (i, &(slot, due)) in plan.listed.iter().enumerate() {
+        lane.directory.prefetch_ahead(&plan.listed, i, |it| it.0);
+        list(lane, shard, slot, due);
+    }
+    for &(slot, table, has_turned_hot) in &plan.early {
+        lane.reports.counts(table).pushed_early.add(1);
+        if has_turned_hot {
+            // The next step's batches count on the copy. Later ones read the row again.
+            let entry = &mut lane.directory[slot];
+            (entry.expires, entry.lease_beyond_copy) = (entry.expires.min(step + 2), 0);
         }
-        state.reports.counts(rows[0].table).pushed_early += pushed_early;
     }
+    let due = shard.calendar.take_first();
+    for (i, &slot) in due.iter().enumerate() {
+        lane.directory.prefetch_ahead(&due, i, |&slot| slot);
+        lane.directory.count_as_passing(&mut shard.share, slot, &lane.reports);
+    }
+    due
+}
 
-    /// Adds the rows whose leases end in this step, though no trainer has used them in it.
-    fn add_due(&mut self, listed: Vec<Slot>, mut planned: Vec<Slot>, state: &mut State) {
-        for (i, &slot) in listed.iter().enumerate() {
-            state
-                .copies
-                .look_ahead(&listed, i, |&slot| slot)
-                .for_each(|it| state.copies.held.prefetch_note(it.held));
-            let due = state.copies.held.note(state.copies[slot].held).due;
-            state.copies.count_as_kept(slot, false, &mut state.reports);
-            let entry = &mut state.copies[slot];
-            if planned.get(entry.place as usize) == Some(&slot) {
-                continue;
-            }
-            entry.place = planned.len() as u32;
-            planned.push(slot);
-            if entry.held.exists() && due <= state.step {
-                self.add_push(Row::without_gradients(slot, entry), entry, state.mode);
-            }
-        }
-        self.pinned.push(listed);
-        self.first.sort_by_key(|row| row.table);
-        self.last.sort_by_key(|row| row.table);
+/// Empties the calendar of a shard whose rows hold nothing any more.
+pub(crate) fn end_leases(lane: &mut Common, shard: &mut Shard) {
+    for slot in std::mem::take(&mut shard.calendar).all() {
+        lane.directory.count_as_passing(&mut shard.share, slot, &lane.reports);
+        lane.unpin(&mut shard.share, slot);
     }
+}
 
-    fn add_push(&mut self, row: Row, entry: &Entry, mode: Mode) {
-        if entry.is(Flags::URGENT) && mode == Mode::Synchronous { &mut self.first } else { &mut self.last }
-            .push(row);
-    }
+#[inline]
+fn list(lane: &mut Common, shard: &mut Shard, slot: Slot, due: u64) {
+    lane.directory[slot].pins += 1;
+    lane.directory.count_as_kept(&mut shard.share, slot, &lane.reports);
+    shard.calendar.add(slot, due);
 }

@@ -1,80 +1,97 @@
 //! The generations that one shard's pushes name. The group takes them, and a synchronous job's hosts agree on them.
 
-use std::collections::BTreeMap;
-
 use embank_rows::TableId;
 use embank_wire::{Claim, Generation, PerTable};
 
-use super::state::State;
-use super::writing::push_held;
+use super::Shard;
 use crate::command::{JointStep, Report};
 use crate::config::Handle;
+use crate::lane::common::Common;
+use crate::lane::tables::Tables;
+use crate::lane::writing::push_held;
+
+/// Tables with consecutive ids nearly always have the same claim, so this is small.
+#[derive(Default)]
+pub(crate) struct Claims(PerTable<Claim>);
+
+impl Claims {
+    pub fn published(&self) -> PerTable<Claim> {
+        self.0.clone()
+    }
+
+    /// Sets the claims of some tables, of which the first counts, and leaves out the tables that are forgotten.
+    fn set(&mut self, tables: &Tables, new: impl Iterator<Item = (TableId, Claim)>) {
+        let old = tables.handles().map(|table| (tables[table].id, self.0.get(tables[table].id)));
+        self.0 = PerTable::new(Claim::None, new.chain(old));
+    }
+
+    /// The next history's tables may have the same ids.
+    pub fn end_history(&mut self) {
+        self.0 = PerTable::default();
+    }
+}
 
 /// Takes up the claims that have changed with a `step`. What is held was accepted under the old ones, and goes as such.
-pub(super) fn begin_step(step: &JointStep, state: &mut State) {
-    let is_overtaken = |&&(table, claim): &&(_, Claim)| {
-        let known = state.tables.get(&table);
-        known.is_some_and(|known| known.dirty_rows > 0 && known.claim.generation() != claim.generation())
-    };
-    let overtaken = Vec::from_iter(step.claims.iter().filter(is_overtaken).map(|&(table, _)| table));
+pub(super) fn begin_step(lane: &mut Common, shard: &mut Shard, step: &JointStep) {
+    if step.claims.is_empty() {
+        return;
+    }
+    let new = || step.claims.iter().copied().filter(|&(table, _)| !lane.tables[table].is_forgotten);
+    let dirty = shard.dirty_tables(lane, &Vec::from_iter(new().map(|it| it.0)));
+    let is_dirty = |table: Handle| dirty.binary_search(&table).is_ok();
+    let is_same = |&(table, claim): &(Handle, Claim)| shard.claims.0.get(lane.tables[table].id).generation() == claim.generation();
+    let overtaken = Vec::from_iter(new().filter(|it| is_dirty(it.0) && !is_same(it)).map(|it| it.0));
+    // What is still held is of the same generation, and must not move to a higher one with a new proposal.
+    let taken = new().filter(|it| !is_dirty(it.0) || !is_same(it));
+    let taken = Vec::from_iter(taken.map(|(table, claim)| (lane.tables[table].id, claim)));
     if !overtaken.is_empty() {
-        overtaken.iter().for_each(|&table| state.count_unrepeatable(table));
-        push_held(&state.copies.select(|entry| overtaken.binary_search(&entry.table).is_ok()), state);
+        overtaken.iter().for_each(|&table| shard.count_unrepeatable(lane, table));
+        let slots = lane.directory.select(&shard.share, |entry| overtaken.binary_search(&entry.table).is_ok());
+        push_held(lane, shard, slots);
     }
-    for (table, claim) in &step.claims {
-        // What is still held is of the same generation, and must not move to a higher one with a new proposal.
-        if let Some(known) = state.tables.get_mut(table).filter(|known| known.dirty_rows == 0) {
-            known.claim = *claim;
-        }
-    }
-    if !step.claims.is_empty() {
-        publish(state);
-    }
+    shard.claims.set(&lane.tables, taken.into_iter());
+    shard.changes += 1;
 }
 
 /// Takes up what the hosts of the open round have `agreed` on.
-pub(super) fn adopt(agreed: Vec<(TableId, Claim)>, state: &mut State) {
-    let agreed = BTreeMap::from_iter(agreed);
-    for (&table, known) in &mut state.tables {
-        let Some(&claim) = agreed.get(&known.table.info.id) else { continue };
-        known.claim = known.claim.merge(claim);
-        if let Some(generation) = known.claim.generation() {
-            state.reports.add(Report::Adopted { table, generation, step: state.step.saturating_sub(1) });
+pub(super) fn adopt(lane: &mut Common, shard: &mut Shard, agreed: Vec<(TableId, Claim)>) {
+    let known = agreed.into_iter().filter_map(|(id, claim)| Some((lane.tables.find(id)?, id, claim)));
+    let merged = Vec::from_iter(known.map(|(table, id, claim)| (table, id, shard.claims.0.get(id).merge(claim))));
+    for &(table, _, claim) in &merged {
+        if let Some(generation) = claim.generation() {
+            lane.reports.add(shard.id, Report::Adopted { table, generation, step: shard.step.saturating_sub(1) });
         }
     }
-    republish(state);
+    replace(lane, shard, merged.into_iter().map(|(_, id, claim)| (id, claim)));
 }
 
-/// The same for a `generation` that another shard has told of.
-pub(super) fn follow(table: Handle, generation: Generation, state: &mut State) {
-    let Some(known) = state.tables.get_mut(&table) else { return };
-    let merged = known.claim.merge(Claim::Proposed(generation));
-    if std::mem::replace(&mut known.claim, merged) != merged {
-        republish(state);
+/// The same for generations that another shard has `told` of.
+pub(crate) fn follow(lane: &Common, shard: &mut Shard, told: &[(Handle, Generation)]) {
+    let known = told.iter().filter(|it| it.0.0 < lane.tables.count() && !lane.tables[it.0].is_forgotten);
+    let changed = known.rev().filter_map(|&(table, generation)| {
+        let (id, old) = (lane.tables[table].id, shard.claims.0.get(lane.tables[table].id));
+        Some((id, old.merge(Claim::Proposed(generation)))).filter(|&(_, merged)| merged != old)
+    });
+    let changed = Vec::from_iter(changed);
+    if !changed.is_empty() {
+        replace(lane, shard, changed.into_iter());
     }
 }
 
 /// A job that has had a round under a generation adopts no higher one.
-pub(super) fn close_round(state: &mut State) {
-    let mut has_changed = false;
-    for known in state.tables.values_mut() {
-        if let Claim::Proposed(generation) = known.claim {
-            known.claim = Claim::Settled(generation);
-            has_changed = true;
-        }
-    }
-    if has_changed {
-        publish(state);
+pub(super) fn close_round(lane: &Common, shard: &mut Shard) {
+    if shard.claims.0.values().any(|claim| matches!(claim, Claim::Proposed(_))) {
+        let proposed = shard.claims.0.exceptions().iter().filter_map(|(id, claim)| match claim {
+            Claim::Proposed(generation) => Some((id, Claim::Settled(generation))),
+            _ => None,
+        });
+        let settled = Vec::from_iter(proposed);
+        shard.claims.set(&lane.tables, settled.into_iter());
     }
 }
 
-fn republish(state: &mut State) {
-    let old = state.claims.clone();
-    publish(state);
-    state.stream.pushes.replace_claims(&old, &state.claims);
-}
-
-fn publish(state: &mut State) {
-    let claims = state.tables.values().map(|known| (known.table.info.id, known.claim));
-    state.claims = PerTable::new(Claim::None, claims);
+fn replace(lane: &Common, shard: &mut Shard, new: impl Iterator<Item = (TableId, Claim)>) {
+    let old = shard.claims.published();
+    shard.claims.set(&lane.tables, new);
+    shard.stream.pushes.replace_claims(&old, &shard.claims.0);
 }

@@ -1,274 +1,359 @@
-//! What all stages of one shard's step work on.
+//! What one shard has said of the host's tables.
+//!
+//! An answer counts the job's rounds, and names only the tables that anything else has changed. So a step reads one number
+//! here, and no list of tables. A table's [`Standing`] is touched when it is named, and by a solo host's rows.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_rows::{RowId, ShardId, TypicalGradient, Version};
-use embank_wire::{Claim, FoundRows, Generation, LogIndex, News, PerTable, Retention, Time};
+use embank_planted::planted;
+use embank_rows::{RowId, Version};
+use embank_wire::{LogIndex, PerTable, Retention, Rows, TableNews, Time};
 
-use super::copies::{Copies, Flags};
-use super::reports::Reports;
 use super::solitude::Solitude;
-use super::watermark::{Cut, Watermark};
-use crate::command::{JointStep, Report};
-use crate::config::{Handle, HostConfig, Mode, Table};
-use crate::stream::{ReadNumber, Stream};
+use super::watermark::{Cut, Verdict};
+use crate::config::{Handle, Mode};
+use crate::date::Date;
+use crate::lane::tables::{Known, Tables};
 
-pub(super) struct State {
-    pub shard: ShardId,
-    pub config: Arc<HostConfig>,
-    /// It turns solo when the host leaves its job.
-    pub mode: Mode,
-    /// The step that lookups are now for: one more than the last that was taken.
-    pub step: u64,
-    /// The pushes that a host made before it left its job, of which no entry knows.
-    pub left_after: u64,
-    pub now: Time,
-    pub watermark: Watermark,
-    /// Every table's [`TableState::claim`], as a push names them.
-    pub claims: PerTable<Claim>,
-    pub tables: BTreeMap<Handle, TableState>,
-    pub copies: Copies,
-    pub stream: Stream,
-    pub reports: Reports,
+pub(crate) struct News {
+    /// By handle.
+    standings: Vec<Standing>,
+    /// For each table, whether a read of its rows would tell its [`Solitude`] nothing new.
+    is_watched: Vec<bool>,
+    pub clocks: Clocks,
+    /// Rises at least as fast as the version of any row on the shard, with the host's own updates.
+    pub pace: u64,
+    /// The time as of which the clocks are known.
+    pub as_of: Option<Time>,
+    /// The position of the latest answer, and the first table that it may have left out.
+    pub position: LogIndex,
+    pub tables_heard: Handle,
+    /// The tables that have just lost rows.
+    removals: Vec<Removal>,
+    /// Whether any entry may be `ROWLESS`, and the rows of those whose first push was acknowledged since the latest answer.
+    pub has_rowless: bool,
+    pub first_pushed: Vec<(Handle, RowId)>,
+    has_new_admission: bool,
+    may_lack_min_count: bool,
+    /// Whether cuts and `ttl`s were ever told, and the last that have been taken.
+    has_cuts: bool,
+    expiry: (PerTable<LogIndex>, PerTable<u64>),
+    /// It is worked out when it is next needed.
+    limits: Option<TrainedLimits>,
 }
 
-/// What the host knows of one table on this shard.
-pub(super) struct TableState {
-    pub table: Arc<Table>,
-    /// The table's clock, less what a solo host's own pushes have added to it. A copy lacks at most as many steps of
-    /// others as this has risen since it was read.
-    pub clock: u64,
-    pub own_clock: u64,
-    /// The version of the ids that have no row. When it rises, rows were removed, which makes the clock jump.
-    first_version: Version,
-    /// As the shard last told it.
-    pub retention: Retention,
-    /// The same, or as an acknowledgement has told it since.
-    pub ttl: Option<f64>,
-    has_short_leases: bool,
-    /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
-    pub holds_too_much: bool,
-    /// Whether any entry may be [`Flags::ROWLESS`].
-    pub has_rowless: bool,
-    /// The ids of such entries whose first push has been acknowledged since the latest answer.
-    pub first_pushed: Vec<RowId>,
-    /// The time as of which the clock is known, and the host's step when it was told.
-    pub heard: Option<(Time, u64)>,
-    /// The clock as it was known before the latest removal, as of when, and the step in which that was heard of.
-    pub before_removal: Option<(u64, Time, u64)>,
-    /// The latest read that asked for the clock alone.
-    pub clock_read: ReadNumber,
-    /// The shard's clock at which the oldest copy that was gathered in this step, or may yet be, was current. The group
-    /// may be keeping it for a lookup that has not begun.
-    pub oldest_gathered: Option<u64>,
-    /// Answers to reads up to this one are for copies that have since been dropped.
-    pub void_reads: ReadNumber,
-    /// Whether the shard has stopped answering for it, because it was dropped or its bounds were changed.
-    pub is_unreadable: bool,
+/// Each table's clock. A copy lacks at most as many steps of others as that has risen since it was read.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Clocks {
+    rounds: u64,
+    /// By handle, what else has raised it since the host first heard. It is empty while nothing has. The sum wraps.
+    rises: Option<Arc<Vec<u64>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Standing {
+    solitude: Solitude,
+    /// Its outside clock when the host first heard.
+    first_clock: Option<u64>,
     /// A solo host that has seen someone else's writes holds nothing back before this step.
     pub shared_until: u64,
-    /// The latest learning rate, and under the compact format what the latest gradients were like.
-    pub lr: f32,
-    pub typical: Arc<TypicalGradient>,
-    /// How many rows hold gradients.
-    pub dirty_rows: usize,
-    /// The generation that the shard last named, and the one that the host's updates go under.
-    pub announced: Option<Generation>,
-    pub claim: Claim,
-    pub solitude: Solitude,
-    pub cut: Cut,
-    /// How many of a solo host's steps have had gradients for it since its last push.
-    pub untold_steps: u32,
+    /// Its [`Known::steps`] at a solo host's last push.
+    told_steps: u32,
+    /// Most tables have none.
+    limits: Option<Box<Limits>>,
 }
 
-impl State {
-    pub fn new(shard: ShardId, config: Arc<HostConfig>) -> Self {
-        Self {
-            shard,
-            mode: config.mode(),
-            step: config.first_step(),
-            left_after: 0,
-            now: Time::default(),
-            watermark: Watermark::default(),
-            claims: PerTable::default(),
-            tables: BTreeMap::new(),
-            copies: Copies::new(config.cache.row_budget() / u64::from(config.shards), config.seed),
-            stream: Stream::default(),
-            reports: Reports::default(),
-            config,
-        }
+/// What is known of a table that may lose rows.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Limits {
+    /// As the shard last told it.
+    retention: Retention,
+    /// The same, or as an acknowledgement has told it since.
+    ttl: Option<f64>,
+    /// The version of the ids that have no row. When it rises, rows were removed, which makes the clock jump.
+    first_version: Version,
+    has_short_leases: bool,
+    cut: Cut,
+}
+
+/// The strictest limits among the tables that the host trains.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TrainedLimits {
+    /// How often the shard must hear from the host so that rows expire.
+    pub heartbeat: Option<Duration>,
+    pub flush_interval: Option<Duration>,
+}
+
+/// A table's clock as it was known before it lost rows, `as_of` some time, and the step in which that was heard of.
+struct Removal {
+    table: Handle,
+    clock: u64,
+    as_of: Time,
+    heard_in: u64,
+}
+
+/// What a table's news calls for.
+#[derive(Default)]
+pub(crate) struct Consequences {
+    /// Whether rows may hold more steps than a `max_rows` allows, since that is new.
+    pub holds_too_much: bool,
+    pub is_unrepeatable: bool,
+}
+
+impl Clocks {
+    #[inline]
+    pub fn of(&self, table: Handle) -> u64 {
+        let rise = self.rises.as_ref().and_then(|rises| rises.get(table.0 as usize));
+        self.rounds.wrapping_add(rise.copied().unwrap_or(0))
     }
 
-    /// Notes, if it is one, that a synchronous job will not give the bits of another run.
-    pub fn count_unrepeatable(&mut self, table: Handle) {
-        if self.mode == Mode::Synchronous {
-            self.reports.counts(table).unrepeatable_events += 1;
-        }
-    }
-
-    /// Notes that a lookup has been given copies that were read at this `clock`, or may yet be.
-    pub fn note_gathered(&mut self, table: Handle, clock: u64) {
-        if let Some(known) = self.tables.get_mut(&table) {
-            let current_at = clock.saturating_add(known.own_clock);
-            known.oldest_gathered = Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
-        }
-    }
-
-    /// Recalls the rows that were gathered in advance, once a trainer could be shown a version more than R above theirs.
-    pub fn recall_overtaken_rows(&mut self) {
-        for (&table, known) in &mut self.tables {
-            let oldest_good = known.oldest_good_clock(known.clock.saturating_add(known.own_clock));
-            if known.oldest_gathered.take_if(|oldest| *oldest < oldest_good).is_some() {
-                self.reports.add(Report::Outdated(table));
-            }
-        }
-    }
-
-    /// Takes a table's `clock` from an answer that holds `as_of` some time, and returns it without the host's own share.
-    pub fn hear_clock(&mut self, table: Handle, clock: u64, rows: &FoundRows, as_of: Time) -> Option<u64> {
-        let known = self.tables.get_mut(&table)?;
-        let clock = clock.saturating_sub(known.own_clock).max(known.clock);
-        let rise = clock - std::mem::replace(&mut known.clock, clock);
-        let has_lost_rows = known.heard.is_some() && rows.first_version() > known.first_version;
-        if has_lost_rows {
-            known.before_removal = known.heard.map(|(then, _)| (clock - rise, then, self.step));
-        }
-        // A table's first eviction begins by shortening its fixed leases. Those that are earned are short enough.
-        let is_eviction_due = known.heard.is_some() && rows.has_short_leases && !known.has_short_leases;
-        let is_limit_new = rows.retention().max_rows.is_some() && known.retention.max_rows.is_none();
-        known.holds_too_much |= match self.mode {
-            Mode::Solo => known.heard.is_some() && is_limit_new,
-            Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
-        };
-        known.has_short_leases |= rows.has_short_leases;
-        (known.first_version, known.retention) =
-            (rows.first_version().max(known.first_version), rows.retention());
-        // An acknowledgement does not say whether an update was admitted, but a later answer without a `min_count` does.
-        for id in known.first_pushed.drain(..).filter(|_| !rows.retention().has_admission()) {
-            if let Some(slot) = self.copies.find(table, id) {
-                self.copies[slot].flags -= Flags::ROWLESS;
-            }
-        }
-        known.ttl = known.retention.ttl;
-        known.heard = Some((as_of, self.step));
-        if has_lost_rows || is_eviction_due {
-            self.count_unrepeatable(table);
-        }
-        Some(clock)
-    }
-
-    /// Counts a solo host's `step`, even if it has none of this shard's rows. A shard counts rounds by itself.
-    pub fn count_step(&mut self, step: &JointStep) {
-        for gradients in step.tables.iter().filter(|_| self.config.mode() == Mode::Solo) {
-            if let Some(known) = self.tables.get_mut(&gradients.table.handle) {
-                known.untold_steps = known.untold_steps.saturating_add(1);
-            }
-        }
-    }
-
-    /// Takes the cut and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
-    pub fn hear_of_expiry(&mut self, news: &News) {
-        if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0) {
-            return;
-        }
-        for known in self.tables.values_mut() {
-            let ttl = Duration::from_millis(news.ttls_ms.get(known.table.info.id));
-            if !ttl.is_zero() {
-                known.cut = known.cut.renewed(news.cuts.get(known.table.info.id), ttl, self.now);
-                known.ttl = Some(ttl.as_secs_f64());
-            }
-        }
-    }
-
-    /// Takes the position of each table's `latest` write by somebody outside this host's job.
-    pub fn hear_of_outside_writes(&mut self, latest: &PerTable<LogIndex>) {
-        if latest.values().all(|position| position == LogIndex(0)) {
-            return;
-        }
-        for (&table, known) in &mut self.tables {
-            if !known.solitude.hear_of_write(latest.get(known.table.info.id)) {
-                continue;
-            }
-            let staleness = known.table.info.staleness;
-            // A client that only reads has nothing to hold back, and goes on caching.
-            if staleness.adaptive && self.step > self.config.first_step() {
-                known.shared_until = self.step + u64::from(staleness.write_bound);
-            }
-            let counts = self.reports.counts(table);
-            counts.foreign_writes += 1;
-            counts.unrepeatable_events += u64::from(self.mode == Mode::Synchronous);
-        }
+    fn set(&mut self, table: Handle, clock: u64) {
+        let rises = Arc::make_mut(self.rises.get_or_insert_default());
+        rises.resize(rises.len().max(table.0 as usize + 1), 0);
+        rises[table.0 as usize] = clock.wrapping_sub(self.rounds);
     }
 }
 
-impl TableState {
-    pub fn new(table: Arc<Table>) -> Self {
-        Self {
-            clock: 0,
-            own_clock: 0,
-            first_version: Version(0),
-            retention: table.info.retention,
-            ttl: table.info.retention.ttl,
-            has_short_leases: false,
-            holds_too_much: false,
-            has_rowless: false,
-            first_pushed: Vec::new(),
-            heard: None,
-            before_removal: None,
-            clock_read: ReadNumber::default(),
-            oldest_gathered: None,
-            void_reads: ReadNumber::default(),
-            is_unreadable: false,
-            shared_until: 0,
-            lr: table.spec().optimizer.lr(),
-            typical: Arc::default(),
-            dirty_rows: 0,
-            announced: None,
-            claim: Claim::None,
-            solitude: Solitude::default(),
-            cut: Cut::default(),
-            untold_steps: 0,
-            table,
-        }
-    }
-
+impl Standing {
     /// How many steps a solo host may hold on a row of this `version`. Under a `max_rows` that is no more than the
     /// row has taken, since the shard allows for just so many when it judges how idle the row is.
     #[inline]
-    pub fn most_held_steps(&self, version: Version) -> u64 {
-        let most = u64::from(self.table.most_held_steps);
-        if self.retention.max_rows.is_some() { most.min(version.age()) } else { most }
+    pub fn most_held_steps(&self, known: &Known, version: Version) -> u64 {
+        let most = u64::from(known.table.most_held_steps);
+        if self.limits.as_ref().is_some_and(|it| it.retention.max_rows.is_some()) { most.min(version.age()) } else { most }
     }
 
     /// If the host pushes its copies in place of merged updates: the position up to which they have all outside writes.
-    pub fn alone_since(&self) -> Option<LogIndex> {
-        self.solitude.alone_since().filter(|_| self.table.may_push_whole_rows && self.retention.keeps_all())
+    #[inline]
+    pub fn alone_since(&self, known: &Known) -> Option<LogIndex> {
+        let keeps_all = self.limits.as_ref().is_none_or(|it| it.retention.keeps_all());
+        self.solitude.alone_since().filter(|_| known.table.may_push_whole_rows && keeps_all)
     }
 
-    /// Whether an update that has been accepted by `now` comes before the return of any change that sets a `min_count`.
-    pub fn admits_all(&self, now: Time) -> bool {
-        !self.retention.has_admission()
-            && self.heard.is_some_and(|(as_of, _)| now < as_of + Retention::NOTICE)
+    fn limits(&self) -> Limits {
+        self.limits.as_deref().copied().unwrap_or_default()
     }
 
-    /// The oldest clock at which a copy may have been read, once the shard's is known to be at `clock`.
-    pub fn oldest_good_clock(&self, clock: u64) -> u64 {
-        clock.saturating_sub(self.table.info.staleness.read_bound.into())
+    /// Returns whether they are new.
+    fn set_limits(&mut self, limits: Limits) -> bool {
+        let is_new = limits != self.limits();
+        if is_new {
+            **self.limits.get_or_insert_default() = limits;
+        }
+        is_new
+    }
+}
+
+impl News {
+    pub fn new() -> Self {
+        Self {
+            standings: Vec::new(),
+            is_watched: Vec::new(),
+            clocks: Clocks::default(),
+            // So that 0 is before any.
+            pace: 1,
+            as_of: None,
+            position: LogIndex(0),
+            tables_heard: Handle(0),
+            removals: Vec::new(),
+            has_rowless: false,
+            first_pushed: Vec::new(),
+            has_new_admission: false,
+            may_lack_min_count: false,
+            has_cuts: false,
+            expiry: Default::default(),
+            limits: None,
+        }
     }
 
-    /// The clock that a lookup in `step` goes by, and as of when, unless all news is from before `horizon`.
+    /// Starts on the table with the next handle.
+    pub fn add_table(&mut self, retention: Retention) {
+        let standing = self.standings.push_mut(Standing::default());
+        standing.set_limits(Limits { retention, ttl: retention.ttl, ..Limits::default() });
+        self.is_watched.push(false);
+        self.expiry = Default::default();
+    }
+
+    /// Forgets all clocks, since those of the next answers may count from anywhere. No copy may be left.
+    pub fn forget_clocks(&mut self) {
+        self.standings.iter_mut().for_each(|it| (it.first_clock, it.shared_until) = (None, 0));
+        (self.clocks, self.as_of, self.position, self.tables_heard) = Default::default();
+        self.removals.clear();
+    }
+
+    #[inline]
+    pub fn standing(&self, table: Handle) -> &Standing {
+        &self.standings[table.0 as usize]
+    }
+
+    pub fn solitude(&mut self, table: Handle) -> &mut Solitude {
+        self.is_watched[table.0 as usize] = false;
+        &mut self.standings[table.0 as usize].solitude
+    }
+
+    /// Notes that the latest answer has rows of this `table`.
+    #[inline]
+    pub fn note_read(&mut self, table: Handle) {
+        if !std::mem::replace(&mut self.is_watched[table.0 as usize], true) {
+            self.standings[table.0 as usize].solitude.note_read(self.position);
+        }
+    }
+
+    /// The same for rows that a trainer sees as they are. It may now know that one has gone, and no later lookup may show it.
+    #[inline]
+    pub fn note_exact_read(&mut self, table: Handle) {
+        self.note_read(table);
+        self.removals.retain(|it| it.table != table);
+    }
+
+    /// Takes the position of a table's latest write by somebody outside the host's job, and returns whether that is news.
+    pub fn hear_of_outside_write(&mut self, table: Handle, position: LogIndex) -> bool {
+        self.standings[table.0 as usize].solitude.hear_of_write(position)
+    }
+
+    pub fn share_until(&mut self, table: Handle, step: u64) {
+        self.standings[table.0 as usize].shared_until = step;
+    }
+
+    /// How many steps have had gradients for a table since this was last asked.
+    #[inline]
+    pub fn take_untold_steps(&mut self, known: &Known) -> u32 {
+        let told = &mut self.standings[known.table.handle.0 as usize].told_steps;
+        known.steps.wrapping_sub(std::mem::replace(told, known.steps))
+    }
+
+    /// Takes an `answer` that holds `as_of` some time, and has news of the tables before `tables_open`. The shard is in `step`.
+    /// `heed` is given each table that is named, with what follows from that.
+    pub fn hear(
+        &mut self,
+        answer: &Rows,
+        (as_of, tables_open): (Time, Handle),
+        (mode, step): (Mode, u64),
+        tables: &Tables,
+        mut heed: impl FnMut(Handle, Consequences),
+    ) {
+        self.removals.retain(|it| step <= it.heard_in + 1);
+        let new_rounds = answer.rounds.saturating_sub(self.clocks.rounds);
+        let mut most_risen = 0;
+        for news in answer.changed.iter().filter(|it| !it.is_dropped) {
+            let Some(table) = tables.find(news.table) else { continue };
+            let before = self.clocks.of(table);
+            let (rise, has_lost_rows, consequences) = self.hear_of_table(table, news, mode);
+            most_risen = most_risen.max(rise);
+            // An exact table's rows are read again at once.
+            if let Some(as_of) = self.as_of.filter(|_| has_lost_rows && !tables[table].is_exact) {
+                self.removals.retain(|it| it.table != table);
+                self.removals.push(Removal { table, clock: before, as_of, heard_in: step });
+            }
+            heed(table, consequences);
+        }
+        self.clocks.rounds += new_rounds;
+        self.pace += new_rounds + most_risen;
+        self.has_new_admission |= answer.may_lack_min_count;
+        (self.as_of, self.position, self.tables_heard) = (Some(as_of), answer.position, tables_open);
+        self.may_lack_min_count = answer.may_lack_min_count;
+    }
+
+    /// Takes the cut and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
+    pub fn hear_of_expiry(&mut self, news: &embank_wire::News, tables: &Tables, now: Time) {
+        if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0) || (&news.cuts, &news.ttls_ms) == (&self.expiry.0, &self.expiry.1) {
+            return;
+        }
+        (self.has_cuts, self.expiry) = (true, (news.cuts.clone(), news.ttls_ms.clone()));
+        for table in tables.handles() {
+            let (id, standing) = (tables[table].id, &mut self.standings[table.0 as usize]);
+            let (ttl, old) = (Duration::from_millis(news.ttls_ms.get(id)), standing.limits());
+            let (cut, seconds) = (old.cut.renewed(news.cuts.get(id), ttl, now), Some(ttl.as_secs_f64()));
+            if !ttl.is_zero() && standing.set_limits(Limits { cut, ttl: seconds, ..old }) && seconds != old.ttl {
+                self.limits = None;
+            }
+        }
+    }
+
+    /// Judges an update of this `date` that is acknowledged `now`.
+    #[inline]
+    pub fn judge(&self, table: Handle, date: Date, now: Time) -> Verdict {
+        if self.has_cuts { self.standing(table).limits().cut.judge(date, now) } else { Verdict::InTime }
+    }
+
+    /// The clocks that a lookup in `step` goes by, and as of when, unless all news is from before `horizon`.
     ///
     /// A removal has every copy checked. A job has already read its rows for this step and the next, and all of its
     /// hosts would wait while one read them again. So for those steps the earlier news will do, while it is recent enough.
-    pub fn bound(&self, mode: Mode, step: u64, horizon: Time) -> Option<(u64, Time)> {
-        let earlier =
-            self.before_removal.filter(|&(.., heard_in)| mode != Mode::Solo && step <= heard_in + 1);
-        let news = [
-            earlier.map(|(clock, as_of, _)| (clock, as_of)),
-            self.heard.map(|(as_of, _)| (self.clock, as_of)),
-        ];
-        news.into_iter().flatten().find(|&(_, as_of)| as_of >= horizon)
+    pub fn bound(&self, mode: Mode, step: u64, horizon: Time) -> Option<(Clocks, Time)> {
+        let (mut clocks, mut as_of) = (self.clocks.clone(), self.as_of.filter(|&as_of| as_of >= horizon)?);
+        for removal in self.removals.iter().filter(|it| mode != Mode::Solo && step <= it.heard_in + 1 && it.as_of >= horizon) {
+            clocks.set(removal.table, removal.clock);
+            as_of = as_of.min(removal.as_of);
+        }
+        Some((clocks, as_of))
+    }
+
+    /// Whether a `min_count` may be in force for a table, by the latest answer.
+    pub fn has_admission(&self, table: Handle) -> bool {
+        self.may_lack_min_count || self.standing(table).limits.as_ref().is_some_and(|it| it.retention.has_admission())
+    }
+
+    /// Whether an update that has been accepted by `now` comes before the return of any change that sets a `min_count`.
+    pub fn admits_all(&self, table: Handle, now: Time) -> bool {
+        !self.has_admission(table) && self.is_recent(now)
+    }
+
+    /// Whether [`Self::admits_all`] may have ceased to hold for a `ROWLESS` entry since this was last asked.
+    pub fn take_doubt_of_rowless(&mut self, now: Time) -> bool {
+        (std::mem::take(&mut self.has_new_admission) || !self.is_recent(now)) && self.has_rowless
+    }
+
+    /// Has [`Self::trained_limits`] worked out anew.
+    pub fn note_new_trained(&mut self) {
+        self.limits = None;
+    }
+
+    pub fn trained_limits(&mut self, tables: &Tables) -> TrainedLimits {
+        *self.limits.get_or_insert_with(|| {
+            let trained = || tables.handles().filter(|&table| tables[table].is_trained);
+            let limits = || trained().filter_map(|table| self.standings[table.0 as usize].limits.as_deref());
+            let expiring = limits().filter(|it| it.ttl.is_some());
+            TrainedLimits {
+                heartbeat: expiring.map(|it| Retention { ttl: it.ttl, ..it.retention }.heartbeat()).min(),
+                flush_interval: limits().filter_map(|it| it.retention.flush_interval()).min(),
+            }
+        })
+    }
+
+    fn is_recent(&self, now: Time) -> bool {
+        self.as_of.is_some_and(|as_of| now < as_of + Retention::NOTICE)
+    }
+
+    /// Returns how far the table's clock has risen by that, and whether it has lost rows.
+    fn hear_of_table(&mut self, table: Handle, news: &TableNews, mode: Mode) -> (u64, bool, Consequences) {
+        let standing = &mut self.standings[table.0 as usize];
+        let (was_heard, old) = (standing.first_clock.is_some(), standing.limits());
+        let risen = news.outside_clock.saturating_sub(*standing.first_clock.get_or_insert(news.outside_clock));
+        let rise = (self.clocks.rounds + risen).saturating_sub(self.clocks.of(table));
+        planted!(Bug::IgnoresException, let rise = 0);
+        if rise > 0 {
+            self.clocks.set(table, self.clocks.rounds + risen);
+        }
+        let new = Limits {
+            retention: news.retention,
+            ttl: news.retention.ttl,
+            first_version: news.first_version.max(old.first_version),
+            has_short_leases: news.has_short_leases || old.has_short_leases,
+            cut: old.cut,
+        };
+        if standing.set_limits(new) && (new.retention, new.ttl) != (old.retention, old.ttl) {
+            (self.limits, self.expiry) = Default::default();
+            self.has_new_admission |= new.retention.has_admission();
+        }
+        let has_lost_rows = was_heard && new.first_version > old.first_version;
+        // A table's first eviction begins by shortening its fixed leases. Those that are earned are short enough.
+        let is_eviction_due = was_heard && new.has_short_leases && !old.has_short_leases;
+        let holds_too_much = match mode {
+            Mode::Solo => was_heard && new.retention.max_rows.is_some() && old.retention.max_rows.is_none(),
+            Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
+        };
+        (rise, has_lost_rows, Consequences { holds_too_much, is_unrepeatable: has_lost_rows || is_eviction_due })
     }
 }

@@ -1,119 +1,202 @@
-//! What a shard's replies mean for the host's cache of it.
+//! What a shard's replies mean for the host.
+
+use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::TableId;
-use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, Rows, TableRows, Time};
+use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, Rows};
 
-use super::state::TableState;
-use super::{ShardCache, claims, writing};
-use crate::command::Report;
-use crate::config::Mode;
-use crate::stream::{Destination, Question, StreamEvent};
+use super::{Shard, claims};
+use crate::command::{Report, StepVerdict, Wait};
+use crate::config::{Handle, Mode};
+use crate::lane::answers::{self, Destination};
+use crate::lane::common::Common;
+use crate::lane::directory::Flags;
+use crate::lane::writing;
+use crate::stream::{Answered, StreamEvent};
 
-impl ShardCache {
-    pub fn handle_reply(&mut self, now: Time, Reply { body, at, news, .. }: Reply) {
-        let state = &mut self.state;
-        state.now = now;
-        let news = if at.history == state.stream.seen.history { news } else { News::default() };
-        let host = state.config.job.as_ref().map_or(0, |job| job.host);
-        state.stream.handle_reply(now, body, at, host, state.config.full_timeout);
-        state.hear_of_expiry(&news);
-        if let Some(position) = news.unvouched {
-            self.distrust_copies(position);
+impl Shard {
+    pub fn handle_reply(&mut self, lane: &mut Common, Reply { body, at, news, .. }: Reply) {
+        let news = if at.history == self.stream.seen.history { news } else { News::default() };
+        let host = lane.config.job.as_ref().map_or(0, |job| job.host);
+        let answered = self.stream.handle_reply(lane.now, body, at, host, lane.config.full_timeout);
+        self.news.hear_of_expiry(&news, &lane.tables, lane.now);
+        let answered = match news.unvouched {
+            Some(position) => self.distrust_copies(lane, position, answered),
+            None => answered,
+        };
+        self.handle_events(lane);
+        if let Some(answered) = answered {
+            self.handle_answer(lane, answered);
         }
-        self.handle_events();
-        self.state.hear_of_outside_writes(&news.outside_writes);
-        self.wake();
+        for (ids, position) in news.outside_writes.runs() {
+            for table in lane.tables.find_all(ids) {
+                self.hear_of_outside_write(lane, table, position);
+            }
+        }
     }
 
     /// Acts on all that the stream has to tell.
-    pub(super) fn handle_events(&mut self) {
-        while let Some(event) = self.state.stream.poll_event() {
-            let state = &mut self.state;
-            let is_synchronous = state.mode == Mode::Synchronous;
-            match event {
-                StreamEvent::Answer(question, answer, as_of) => self.handle_answer(question, answer, as_of),
-                StreamEvent::Settled(block, fate) => self.spoiled.extend(writing::settle(block, fate, state)),
+    pub fn handle_events(&mut self, lane: &mut Common) {
+        while let Some(event) = self.stream.poll_event() {
+            let is_synchronous = self.mode == Mode::Synchronous;
+            let report = match event {
+                StreamEvent::Settled(receipt, fate) => {
+                    match self.stepping.as_mut().filter(|it| it.is_unrecorded()) {
+                        // It is the first part, whose step may yet be void.
+                        Some(stepping) => stepping.lost.push((receipt, fate)),
+                        None => writing::settle(lane, self, receipt, &fate),
+                    }
+                    continue;
+                }
                 // The other hosts may have closed that round or not, so a step that is queued must not begin another.
                 StreamEvent::PartLost(reason) if is_synchronous => {
-                    self.leaves_at = Some(state.now);
-                    state.reports.add(Report::Broken(reason.to_string()));
+                    self.leaves_at = Some(lane.now);
+                    Report::Broken(reason.to_string())
                 }
-                StreamEvent::Agreed(agreed) if is_synchronous => claims::adopt(agreed, state),
+                StreamEvent::Agreed(agreed) if is_synchronous => {
+                    claims::adopt(lane, self, agreed);
+                    continue;
+                }
                 StreamEvent::Full(full) if is_synchronous => {
                     self.has_reported_wait = true;
-                    state.reports.add(Report::Full(full));
+                    Report::Full(full)
                 }
-                StreamEvent::PartLost(_) | StreamEvent::Agreed(_) | StreamEvent::Full(_) => {}
-                StreamEvent::RoundClosed => claims::close_round(state),
-                StreamEvent::Waiting(hosts) => {
+                StreamEvent::PartLost(_) | StreamEvent::Agreed(_) | StreamEvent::Full(_) => continue,
+                StreamEvent::Objected if self.hear_verdict(lane, StepVerdict::Objected) => continue,
+                StreamEvent::Objected => Report::Broken(format!(
+                    "another host objected to step {}, which this one took as a step that nobody may object to: all \
+                     trainers of a job must agree on that",
+                    self.step.saturating_sub(1)
+                )),
+                StreamEvent::RoundClosed => {
+                    claims::close_round(lane, self);
+                    continue;
+                }
+                StreamEvent::Waiting { hosts, gone, waited_ms } => {
                     self.has_reported_wait = true;
-                    state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
+                    let (step, waited) = (self.step.saturating_sub(1), Duration::from_millis(waited_ms.into()));
+                    Report::Waiting(Some(Wait { step, hosts, gone, waited }))
                 }
                 StreamEvent::NotAlone(id) => {
-                    self.table(id).into_iter().for_each(|known| known.solitude.fall_behind())
+                    lane.tables.find(id).inspect(|&table| self.news.solitude(table).fall_behind());
+                    continue;
                 }
-                StreamEvent::Dropped(id) => {
-                    if let Some(table) = self.table(id).map(|known| known.table.handle) {
-                        self.state.reports.add(Report::Dropped(table));
-                    }
-                }
-                StreamEvent::HistoryOver => state.reports.add(Report::HistoryOver(state.stream.seen.history)),
-                StreamEvent::GoneBack => state.reports.add(Report::GoneBack(state.stream.seen.history)),
-                StreamEvent::Invalid(why) => state.reports.add(Report::Broken(why)),
+                StreamEvent::Dropped(id) => match lane.tables.find(id) {
+                    Some(table) => Report::Dropped(table),
+                    None => continue,
+                },
+                StreamEvent::HistoryOver => Report::HistoryOver(self.stream.seen.history),
+                StreamEvent::GoneBack => Report::GoneBack(self.stream.seen.history),
+                StreamEvent::Invalid(why) => Report::Broken(why),
+            };
+            lane.reports.add(self.id, report);
+        }
+    }
+
+    fn handle_answer(&mut self, lane: &mut Common, Answered { question, mut answer, as_of }: Answered<Destination>) {
+        self.hear_of_tables(lane, &answer);
+        let (heard, state, mut unrepeatable) = ((as_of, question.destination.tables_open), (self.mode, self.step), Vec::new());
+        self.news.hear(&answer, heard, state, &lane.tables, |table, consequences| {
+            self.overfull.extend(consequences.holds_too_much.then_some(table));
+            unrepeatable.extend(consequences.is_unrepeatable.then_some(table));
+        });
+        // An acknowledgement does not say whether an update was admitted, but a later answer without a `min_count` does.
+        for (table, id) in std::mem::take(&mut self.news.first_pushed) {
+            if let Some(slot) = lane.directory.find(table, id).filter(|_| !self.news.has_admission(table)) {
+                lane.directory[slot].flags -= Flags::ROWLESS;
+            }
+        }
+        if answer.has_forgotten_forecast {
+            let rows = question.destination.purpose.rows();
+            unrepeatable.extend(rows.chunk_by(|a, b| a.table == b.table).map(|rows| rows[0].table));
+        }
+        unrepeatable.into_iter().for_each(|table| self.count_unrepeatable(lane, table));
+        if matches!(question.kind, ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }) {
+            self.expected.peeked = std::mem::take(&mut answer.peeked);
+        }
+        let is_peek = matches!(question.kind, ReadKind::Peek { .. });
+        answers::take(lane, self, question, Some((&answer.found, as_of)));
+        if is_peek {
+            self.hear_verdict(lane, StepVerdict::Go);
+        }
+        if answer.is_forecast_broken || answer.has_forgotten_forecast {
+            // Some host may push such a row unforeseen, or in its last part. It is read again after the round.
+            let is_exact = Vec::from_iter((0..lane.tables.count()).map(|table| lane.tables[Handle(table)].is_exact));
+            answers::void(lane, self, |table| is_exact[table.0 as usize]);
+        }
+        for news in &answer.changed {
+            if let Some(table) = lane.tables.find(news.table) {
+                self.hear_of_outside_write(lane, table, news.outside_write);
             }
         }
     }
 
-    fn handle_answer(&mut self, question: Question, answer: Rows, as_of: Time) {
-        let state = &mut self.state;
-        for (section, found) in question.sections.iter().zip(&answer.tables) {
-            let table = section.table.handle;
-            let Some(known) = state.tables.get_mut(&table).filter(|_| *found != TableRows::Dropped) else {
+    /// Takes what an `answer` says of tables that is the same for all shards.
+    fn hear_of_tables(&self, lane: &mut Common, answer: &Rows) {
+        for news in &answer.changed {
+            let Some(table) = lane.tables.find(news.table) else { continue };
+            let known = &mut lane.tables[table];
+            if news.is_dropped {
+                if !std::mem::replace(&mut known.is_dropped, true) {
+                    lane.reports.add(self.id, Report::Dropped(table));
+                }
                 continue;
-            };
-            let announced = answer.generations.get(section.table.info.id);
-            if known.announced.replace(announced) != Some(announced) {
-                state.reports.add(Report::Announced(table, announced));
             }
-            if section.rows.ids().len() > 0 && question.number > known.void_reads {
-                known.solitude.note_read(answer.position);
+            if news.revision > known.latest_revision {
+                known.latest_revision = news.revision;
+                if news.revision > known.table.info.revision {
+                    lane.reports.add(self.id, Report::BoundsChanged(table, known.table.info.revision));
+                }
             }
-            if answer.has_forgotten_forecast {
-                state.count_unrepeatable(table);
+            if known.announced < Some(news.announced) {
+                known.announced = Some(news.announced);
+                lane.reports.add(self.id, Report::Announced(table, news.announced));
             }
         }
-        if let Some(&Destination::Generations(Some(ticket))) =
-            question.sections.last().map(|it| &it.destination)
-        {
-            state.reports.add(Report::Answered(ticket));
+    }
+
+    /// Takes the `position` of a table's latest write by somebody outside this host's job.
+    fn hear_of_outside_write(&mut self, lane: &Common, table: Handle, position: LogIndex) {
+        if !self.news.hear_of_outside_write(table, position) {
+            return;
         }
-        if matches!(question.kind, ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }) {
-            self.expected.peeked = answer.peeked;
+        let staleness = lane.tables[table].table.info.staleness;
+        // A client that only reads has nothing to hold back, and goes on caching.
+        if staleness.adaptive && self.step > lane.config.first_step() {
+            let until = self.step + u64::from(staleness.write_bound);
+            self.news.share_until(table, until);
+            self.shared_until = self.shared_until.max(until);
         }
-        self.reader.handle_answer(question, &answer.tables, as_of, state);
+        lane.reports.counts(table).foreign_writes.add(1);
+        self.count_unrepeatable(lane, table);
     }
 
     /// The shard cannot tell whether its log is the one that the host saw at this `position`. In another log an equal
     /// version may be another row, so no copy is served again, and no answer that says that one is unchanged is taken.
-    fn distrust_copies(&mut self, position: LogIndex) {
-        planted!(Bug::KeepsUnvouchedCopies, return);
-        let state = &mut self.state;
+    fn distrust_copies(
+        &mut self,
+        lane: &mut Common,
+        position: LogIndex,
+        mut answered: Option<Answered<Destination>>,
+    ) -> Option<Answered<Destination>> {
+        planted!(Bug::KeepsUnvouchedCopies, return answered);
         // The requests that were sent along with that one bring the same news.
         if self.unvouched.replace(position) == Some(position) {
-            return;
+            return answered;
         }
-        state.stream.pushes.merge_whole_rows();
-        for (&table, known) in &mut state.tables {
-            known.void_reads = state.stream.reads.last_number();
-            known.solitude.fall_behind();
+        self.stream.pushes.merge_whole_rows();
+        self.stream.reads.forget_versions(|_| true);
+        answers::void(lane, self, |_| true);
+        answered.iter_mut().for_each(|it| it.question.destination.purpose.void());
+        // What has changed in that log cannot be told from the position either.
+        self.news.forget_clocks();
+        answered.iter_mut().for_each(|it| it.question.destination.tables_open = Handle(0));
+        self.stream.reads.destinations().for_each(|it| it.tables_open = Handle(0));
+        for table in lane.tables.handles() {
+            self.news.solitude(table).fall_behind();
             self.spoiled.push(table);
+            self.count_unrepeatable(lane, table);
         }
-        state.stream.reads.forget_versions(&self.spoiled);
-        self.spoiled.iter().for_each(|&table| state.count_unrepeatable(table));
-    }
-
-    fn table(&mut self, id: TableId) -> Option<&mut TableState> {
-        self.state.tables.values_mut().find(|known| known.table.info.id == id)
+        answered
     }
 }

@@ -3,7 +3,7 @@
 use embank_wire::LogIndex;
 
 #[derive(Default)]
-pub(super) struct Solitude {
+pub(crate) struct Solitude {
     /// Outside writes after this position are news. It starts at the host's first read.
     watched_from: Option<LogIndex>,
     copies: Copies,

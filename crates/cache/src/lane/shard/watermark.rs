@@ -4,36 +4,43 @@
 //! that was made in time. An update counts from the trainer's call on: while that call is blocked, while a row holds
 //! it, and while its push is on the way. A host that was silent for too long learns that it was [overtaken](Cut).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::TableId;
-use embank_wire::{LogIndex, PerTable, Progress, Time};
+use embank_wire::{LogIndex, Progress, TableSet, Time};
 
 use crate::command::Ticket;
 use crate::date::Date;
-use crate::stream::Stream;
+use crate::stream::Pushes;
 
 /// An overtaken update that is younger than this only brings a warning, so that a hitch ends no job.
 const HITCH: Duration = Duration::from_secs(60);
 
 /// All tables that the host trains share one watermark, so a request does not grow with their number.
 #[derive(Default)]
-pub(super) struct Watermark {
-    tables: BTreeSet<TableId>,
-    /// The dates of the trainers' calls whose steps are not finished.
-    calls: BTreeMap<Ticket, Date>,
-    /// For each date, how many rows hold updates of which the first has it.
-    held: BTreeMap<Date, usize>,
-    /// What was last reported.
+pub(crate) struct Watermark {
+    /// The dates of the trainers' calls whose steps are not finished, in order of ticket.
+    calls: Vec<(Ticket, Date)>,
+    /// By number: a date, and how many rows hold updates of which the first has it. So a row's loop searches nothing.
+    dates: Vec<(Date, u32)>,
+    numbers: BTreeMap<Date, DateNumber>,
+    free: Vec<DateNumber>,
+    /// Whether the date that was last [opened](Self::open_date) is before that of some held row.
+    pub is_backdated: bool,
+    /// How many updates all rows hold.
+    pub held_updates: u64,
+    /// What was last reported, and whether something besides the watermark has changed since.
     progress: Progress,
-    /// The watermark in that, unless something else has changed since.
-    reported: Option<LogIndex>,
+    has_changed: bool,
 }
 
-/// The highest position up to which a table's rows have been aged by an expiry.
+/// Stands for a date for as long as a row holds updates of it.
 #[derive(Clone, Copy, Default)]
+pub(crate) struct DateNumber(u32);
+
+/// The highest position up to which a table's rows have been aged by an expiry.
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Cut {
     position: LogIndex,
     /// When the host first heard of it.
@@ -43,7 +50,7 @@ pub(super) struct Cut {
 
 /// What an expiry may have done to an update that the shard has now applied.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     InTime,
     /// Its row may have expired first, but in a mere hitch, or when that row would have gone anyway.
     Overtaken,
@@ -52,72 +59,84 @@ pub(super) enum Verdict {
 }
 
 impl Watermark {
-    pub fn trains(&self, table: TableId) -> bool {
-        self.tables.contains(&table)
-    }
-
-    pub fn trains_any(&self) -> bool {
-        !self.tables.is_empty()
-    }
-
-    pub fn set_trained(&mut self, table: TableId, is_trained: bool) {
-        let has_changed = if is_trained { self.tables.insert(table) } else { self.tables.remove(&table) };
-        self.reported.take_if(|_| has_changed);
-    }
-
     pub fn note_call(&mut self, call: Ticket, date: Date) {
-        self.calls.insert(call, date);
-        self.progress.calls += 1;
-        self.reported = None;
+        self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
+        (self.progress.calls, self.has_changed) = (self.progress.calls + 1, true);
     }
 
     pub fn date_of(&self, call: Ticket) -> Option<Date> {
-        self.calls.get(&call).copied()
+        self.calls.iter().find(|it| it.0 == call).map(|it| it.1)
     }
 
     /// Notes that the updates of all calls before this one are held or pushed.
     pub fn finish_calls_before(&mut self, call: Ticket) {
-        self.calls.retain(|&other, _| other >= call);
+        self.calls.retain(|it| it.0 >= call);
     }
 
-    pub fn hold(&mut self, date: Date, rows: usize) {
-        if rows > 0 {
-            *self.held.entry(date).or_default() += rows;
-        }
+    /// A number for a `date`, which is good until it is [closed](Self::close_date) and no row holds it.
+    pub fn open_date(&mut self, date: Date) -> DateNumber {
+        self.is_backdated = self.numbers.last_key_value().is_some_and(|(&latest, _)| date < latest);
+        let number = *self.numbers.entry(date).or_insert_with(|| {
+            self.free.pop().unwrap_or_else(|| {
+                self.dates.push((date, 0));
+                DateNumber(self.dates.len() as u32 - 1)
+            })
+        });
+        self.dates[number.0 as usize].0 = date;
+        self.hold(number, 1);
+        number
     }
 
-    /// Notes that a row no longer holds updates from this `date` on.
+    pub fn close_date(&mut self, number: DateNumber) {
+        self.release(number);
+    }
+
     #[inline]
-    pub fn release(&mut self, date: Date) {
-        let rows = self.held.get_mut(&date).expect("every held row is counted");
-        *rows -= 1;
+    pub fn date(&self, number: DateNumber) -> Date {
+        self.dates[number.0 as usize].0
+    }
+
+    #[inline]
+    pub fn hold(&mut self, number: DateNumber, rows: u32) {
+        self.dates[number.0 as usize].1 += rows;
+    }
+
+    /// Notes that a row no longer holds updates from that date on.
+    #[inline]
+    pub fn release(&mut self, number: DateNumber) {
+        let (date, rows) = &mut self.dates[number.0 as usize];
+        *rows = rows.checked_sub(1).expect("every held row is counted");
         if *rows == 0 {
-            self.held.remove(&date);
+            self.numbers.remove(date);
+            self.free.push(number);
         }
+    }
+
+    pub fn holds_any(&self) -> bool {
+        !self.numbers.is_empty()
     }
 
     pub fn held_rows(&self) -> usize {
-        self.held.values().sum()
+        self.dates.iter().map(|it| it.1 as usize).sum()
     }
 
     /// The next history's positions mean something else.
     pub fn end_history(&mut self) {
-        self.calls.values_mut().for_each(|date| date.position = LogIndex(0));
+        self.calls.iter_mut().for_each(|it| it.1.position = LogIndex(0));
     }
 
-    /// What a request says that is sent now.
-    pub fn progress(&mut self, stream: &Stream) -> Progress {
-        let pushed =
-            stream.pushes.pending().flat_map(|push| &push.blocks).filter_map(|block| block.date).min();
+    /// What a request says that is sent now, by a host that has `seen` this position and has `trained` these tables.
+    pub fn progress(&mut self, pushes: &Pushes, seen: LogIndex, trained: &TableSet) -> Progress {
+        let pushed = pushes.pending().filter_map(|push| push.date).min();
         planted!(Bug::WatermarkSkipsSentPushes, let pushed = None);
-        let held = self.held.keys().next().copied();
+        let held = self.numbers.keys().next().copied();
         planted!(Bug::WatermarkSkipsHeldRows, let held = None);
-        let oldest = [self.calls.values().next().copied(), held, pushed].into_iter().flatten().min();
-        let watermark = oldest.map_or(stream.seen.position, |date| date.position);
-        if self.reported.replace(watermark) != Some(watermark) && !self.tables.is_empty() {
-            self.progress.serial += 1;
-            self.progress.watermarks =
-                PerTable::new(None, self.tables.iter().map(|&id| (id, Some(watermark))));
+        let oldest = [self.calls.first().map(|it| it.1), held, pushed].into_iter().flatten().min();
+        let watermark = oldest.map_or(seen, |date| date.position);
+        let is_new = self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
+        if is_new && !trained.is_empty() {
+            (self.progress.serial, self.has_changed) = (self.progress.serial + 1, false);
+            (self.progress.watermark, self.progress.trained) = (watermark, trained.clone());
         }
         self.progress.clone()
     }

@@ -1,0 +1,81 @@
+//! Putting one shard's rows in the order in which they travel.
+//!
+//! Compact rounding depends on a row's neighbours in its block. So all sorts here are stable, and go by handles, which
+//! follow from the job's list of tables: never by slots, lanes or the ids of tables.
+
+use std::ops::Range;
+
+use embank_rows::Format;
+
+use super::tables::Tables;
+use crate::config::Handle;
+
+/// A table with so many compact rows in a message keeps a block of its own, in which they are predicted from the
+/// directions that they share.
+const OWN_BLOCK_ROWS: usize = 100;
+
+/// Rows that share a block.
+pub(crate) struct Block {
+    pub rows: Range<usize>,
+    /// Whether they are set apart from the other rows of their kind.
+    pub is_apart: bool,
+    /// Whether the block is one table's own.
+    pub is_own: bool,
+}
+
+pub(crate) fn sort_by_table<T: Copy>(rows: &mut Vec<T>, table_of: impl Fn(&T) -> Handle) {
+    if rows.is_sorted_by_key(&table_of) {
+        return;
+    }
+    let tables = rows.iter().map(|row| table_of(row).0 as usize + 1).max().unwrap_or(0);
+    if tables > 16 * rows.len() {
+        return rows.sort_by_key(table_of);
+    }
+    let mut next = vec![0u32; tables];
+    rows.iter().for_each(|row| next[table_of(row).0 as usize] += 1);
+    next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for row in rows.clone() {
+        let place = &mut next[table_of(&row).0 as usize];
+        rows[*place as usize] = row;
+        *place += 1;
+    }
+}
+
+/// Sorts `rows`, which are in order of table, into blocks. Those that `is_apart` share none with the others.
+pub(crate) fn sort_into_blocks<T: Copy>(
+    rows: &mut Vec<T>,
+    tables: &Tables,
+    table_of: impl Fn(&T) -> Handle,
+    is_apart: impl Fn(&T) -> bool,
+) -> Vec<Block> {
+    // Each kind has two buckets, and so has each table with blocks of its own.
+    let shared = 2 * tables.kinds() as usize;
+    let (mut next, mut buckets) = (vec![0; shared], Vec::with_capacity(rows.len()));
+    for of_table in rows.chunk_by(|a, b| table_of(a) == table_of(b)) {
+        let known = &tables[table_of(&of_table[0])];
+        let mut first = 2 * known.kind;
+        if of_table.len() >= OWN_BLOCK_ROWS && known.shape.format == Format::Compact {
+            first = next.len() as u32;
+            next.extend([0, 0]);
+        }
+        let apart = of_table.iter().filter(|row| is_apart(row)).count();
+        next[first as usize] += of_table.len() - apart;
+        next[first as usize + 1] += apart;
+        buckets.extend(of_table.iter().map(|row| first + u32::from(apart > 0 && is_apart(row))));
+    }
+    let (mut blocks, mut start) = (Vec::new(), 0);
+    for (bucket, next) in next.iter_mut().enumerate() {
+        let rows = start..start + std::mem::replace(next, start);
+        start = rows.end;
+        if !rows.is_empty() {
+            blocks.push(Block { rows, is_apart: bucket % 2 == 1, is_own: bucket >= shared });
+        }
+    }
+    if !buckets.is_sorted() {
+        for (row, bucket) in rows.clone().into_iter().zip(buckets) {
+            rows[next[bucket as usize]] = row;
+            next[bucket as usize] += 1;
+        }
+    }
+    blocks
+}

@@ -1,0 +1,251 @@
+//! Serving lookups: writing one shard's rows of a pack to its trainer's arena.
+//!
+//! A synchronous host does that a step early, from the answers that are parked for that step. Only the rows that they defer
+//! are *late*, and are written once the peek is answered. Nothing else of a lookup lies between two steps.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use embank_planted::planted;
+use embank_rows::ShardId;
+use embank_wire::Time;
+
+use super::answers::{Arrived, Outcome};
+use super::asking::{Occasion, Wanted};
+use super::cohorts::Cohort;
+use super::common::Common;
+use super::shard::{Clocks, Shard};
+use super::values::kernels::gather;
+use crate::arena::PackRows;
+use crate::command::{Report, Ticket};
+use crate::stream::ReadNumber;
+
+/// A lookup or a read, for all of a lane's shards. Only that lane's thread touches it.
+pub(crate) struct Fetch {
+    pub ticket: Ticket,
+    pub rows: Arc<PackRows>,
+    /// How many rows the lane has of it, and how many of its shards have yet to finish theirs.
+    count: usize,
+    unfinished: AtomicUsize,
+    as_of: AtomicU64,
+}
+
+/// One shard's share of a lookup.
+pub(crate) struct Lookup {
+    pub fetch: Arc<Fetch>,
+    cohort: Arc<Cohort>,
+    /// The number of its pack in that.
+    pack: usize,
+    pub step: u64,
+    pub horizon: Time,
+    /// The first clocks that were heard since the horizon, and when. Later ones would be a moving target.
+    bound: Option<(Clocks, Time)>,
+    awaits: ReadNumber,
+    filled: Option<Filled>,
+    /// The shard's [changes](Shard::changes) when the rows could not be written ahead of its peek.
+    lacked_at: Option<u64>,
+}
+
+/// The buffer of a lookup that will be ordered with the next step.
+pub(crate) struct Early {
+    pub step: u64,
+    pub cohort: Arc<Cohort>,
+    pub pack: usize,
+    pub rows: Arc<PackRows>,
+}
+
+/// What is known of one shard's rows that have been written.
+pub(crate) struct Filled {
+    /// They are what the shard would serve for as long as it has had so many [changes](Shard::changes).
+    changes: u64,
+    /// The numbers of those that are still to be written.
+    late: Vec<u32>,
+    /// Beyond this [pace](super::shard::News::pace), one of them may be past the read bound.
+    outdated_at: u64,
+}
+
+/// Which rows are to be written, and what they must be good for.
+#[derive(Clone, Copy)]
+struct Target<'a> {
+    cohort: &'a Cohort,
+    pack: usize,
+    rows: &'a PackRows,
+    step: u64,
+    clocks: &'a Clocks,
+}
+
+impl Fetch {
+    /// For so many `shards`, which have so many rows of it in all.
+    pub fn new(ticket: Ticket, rows: Arc<PackRows>, shards: usize, count: usize) -> Arc<Self> {
+        Arc::new(Self { ticket, rows, count, unfinished: shards.into(), as_of: u64::MAX.into() })
+    }
+
+    /// Notes that a shard's rows are written, and were within the read bound by its word from `as_of` or later.
+    pub fn finish(&self, lane: &mut Common, shard: ShardId, as_of: Time) {
+        self.rows.writer(shard).finish();
+        let as_of = Time(self.as_of.fetch_min(as_of.0, Relaxed).min(as_of.0));
+        if self.unfinished.fetch_sub(1, Relaxed) == 1 {
+            lane.reports.add(shard, Report::Rows { ticket: self.ticket, rows: self.count, as_of });
+        }
+    }
+}
+
+impl Early {
+    /// Writes all rows that are not late, unless the shard lacks some.
+    pub fn fill(&self, lane: &mut Common, shard: &Shard, is_marked: &mut bool) -> Option<Filled> {
+        let Self { step, ref cohort, pack, ref rows } = *self;
+        let target = Target { cohort, pack, rows, step, clocks: &shard.news.clocks };
+        fill(lane, shard, target, None, is_marked)
+    }
+}
+
+impl Lookup {
+    pub fn new(
+        fetch: Arc<Fetch>,
+        (cohort, pack): (Arc<Cohort>, usize),
+        step: u64,
+        horizon: Time,
+        filled: Option<Filled>,
+    ) -> Self {
+        Self { fetch, cohort, pack, step, horizon, bound: None, awaits: ReadNumber::default(), filled, lacked_at: None }
+    }
+
+    /// Has it served in a new term's first `step`.
+    pub fn move_to(&mut self, step: u64) {
+        (self.step, self.bound, self.filled) = (step, None, None);
+    }
+
+    /// Returns whether it is over. It may add to `wanted` only if that is given.
+    fn serve(&mut self, lane: &mut Common, shard: &mut Shard, wanted: Option<&mut Wanted>, marks: &mut Marks) -> bool {
+        if self.step > shard.step {
+            return false;
+        } else if wanted.is_some() && shard.joints.get(self.cohort.id).is_none() {
+            shard.join(lane, &self.cohort);
+            *marks = Marks::default();
+        }
+        let Some(joint) = shard.joints.get(self.cohort.id) else { return false };
+        let is_waiting = !shard.stream.reads.are_done_through(self.awaits.max(joint.awaits));
+        let is_peeking = shard.is_peeking() && self.step == shard.step;
+        planted!(Bug::DefaultRowOnTimeout if is_waiting, return super::planted_bugs::serve_zeroes(self, lane, shard.id));
+        self.filled.take_if(|filled| filled.changes != shard.changes || filled.outdated_at < shard.news.pace);
+        let (cohort, pack, rows, step) = (&*self.cohort, self.pack, &*self.fetch.rows, self.step);
+        if is_waiting || is_peeking {
+            // The peek's round trip hides the work on all other rows.
+            let may_fill = !is_waiting && shard.is_step_unrecorded() && self.lacked_at != Some(shard.changes);
+            if may_fill && self.filled.is_none() {
+                let target = Target { cohort, pack, rows, step, clocks: &shard.news.clocks };
+                self.filled = fill(lane, shard, target, None, &mut marks.all);
+                self.lacked_at = self.filled.is_none().then_some(shard.changes);
+            }
+            return false;
+        }
+
+        if self.bound.is_none() {
+            self.bound = shard.news.bound(shard.mode, step, self.horizon);
+        }
+        if let Some((clocks, as_of)) = &self.bound {
+            let target = Target { cohort, pack, rows, step, clocks };
+            let filled = match self.filled.take() {
+                Some(earlier) if earlier.late.is_empty() => Some(earlier),
+                Some(earlier) => {
+                    let patched = fill(lane, shard, target, Some(&earlier.late), &mut marks.peeked);
+                    patched.map(|it| Filled { outdated_at: it.outdated_at.min(earlier.outdated_at), ..it })
+                }
+                None => fill(lane, shard, target, None, &mut marks.all),
+            };
+            if let Some(filled) = filled.filter(|it| it.late.is_empty()) {
+                shard.note_gathered(cohort.id, filled.outdated_at);
+                self.fetch.finish(lane, shard.id, *as_of);
+                return true;
+            }
+            // It keeps its bound while it waits. If no trainer has asked for it yet, later news must recall it.
+            shard.note_gathered(cohort.id, if *clocks == shard.news.clocks { shard.news.pace } else { 0 });
+        }
+        if let Some(wanted) = wanted {
+            let clocks = self.bound.as_ref().map_or(&shard.news.clocks, |(clocks, _)| clocks);
+            let slots = shard.joints.get(cohort.id).expect("it was just looked at").slots_of(pack);
+            planted!(Bug::IgnoresClock, let clocks = &Clocks::default());
+            wanted.add_lacking(lane, slots, |&slot| slot, Some(clocks));
+            *marks = Marks::default();
+            if self.bound.is_none() {
+                wanted.add_news(shard);
+            }
+            self.awaits = ReadNumber(u64::MAX);
+        }
+        false
+    }
+}
+
+/// Whether the entries know their places in all parked answers, or at least in those to the peek.
+#[derive(Default)]
+struct Marks {
+    all: bool,
+    peeked: bool,
+}
+
+/// Serves every lookup that can be. The others ask for what they lack, unless a step is under way.
+pub(crate) fn serve(lane: &mut Common, shard: &mut Shard) {
+    let mut wanted = shard.stepping.is_none().then(|| Wanted::new(shard.step, shard));
+    let (mut lookups, mut marks) = (std::mem::take(&mut shard.lookups), Marks::default());
+    lookups.retain_mut(|lookup| !lookup.serve(lane, shard, wanted.as_mut(), &mut marks));
+    if let Some(wanted) = wanted {
+        wanted.ask(Occasion::Lookup, lane, shard);
+    }
+    let last = shard.stream.reads.last_number();
+    lookups.iter_mut().for_each(|lookup| lookup.awaits = lookup.awaits.min(last));
+    shard.lookups = lookups;
+}
+
+/// Writes a pack's rows, or `only` those that were late, if each has a good copy or is still late.
+///
+/// The answers that are parked for the step count as if they were in their entries. An entry finds its own by its `place`,
+/// which is set here unless it `is_marked` already.
+fn fill(lane: &mut Common, shard: &Shard, target: Target<'_>, only: Option<&[u32]>, is_marked: &mut bool) -> Option<Filled> {
+    let Target { cohort, pack, rows, step, clocks } = target;
+    let Common { tables, directory, copies, .. } = lane;
+    let is_parked = |it: &&Arrived| it.step <= step && (it.was_peek || only.is_none());
+    let parked = Vec::from_iter(shard.parked.iter().filter(is_parked));
+    for arrived in parked.iter().filter(|_| !*is_marked) {
+        for (i, row) in arrived.rows.iter().enumerate() {
+            directory.prefetch_ahead(&arrived.rows, i, |row| row.slot);
+            directory[row.slot].place = i as u32;
+        }
+    }
+    *is_marked = true;
+
+    let all = shard.joints.get(cohort.id)?.slots_of(pack);
+    let late_slots = only.map(|numbers| Vec::from_iter(numbers.iter().map(|&it| all[it as usize])));
+    let slots = late_slots.as_deref().unwrap_or(all);
+    let (mut found, mut late, mut margin) = (Vec::with_capacity(slots.len()), Vec::new(), i64::MAX);
+    for (i, &slot) in slots.iter().enumerate() {
+        directory.prefetch_ahead(slots, i, |&slot| slot);
+        let (entry, number) = (&directory[slot], only.map_or(i as u32, |numbers| numbers[i]));
+        let answer = parked.iter().rev().find_map(|arrived| {
+            Some((arrived, arrived.rows.get(entry.place as usize).filter(|row| row.slot == slot)?))
+        });
+        let (copy, version, clock) = match answer {
+            Some((arrived, row)) if row.copy.exists() && !(arrived.was_for_later && row.version < entry.version) => {
+                (row.copy, row.version, arrived.clocks.of(entry.table))
+            }
+            Some((arrived, row)) if row.outcome == Outcome::Unchanged && entry.copy.exists() => {
+                (entry.copy, entry.version, arrived.clocks.of(entry.table))
+            }
+            _ if step < entry.expires => (entry.copy, entry.version, entry.clock),
+            Some((_, row)) if row.outcome == Outcome::Deferred => {
+                late.push(number);
+                continue;
+            }
+            _ => return None,
+        };
+        let good_until = clock.saturating_add(tables[entry.table].read_bound);
+        planted!(Bug::IgnoresClock, let good_until = u64::MAX / 2);
+        if good_until < clocks.of(entry.table) {
+            return None;
+        }
+        margin = margin.min(good_until.wrapping_sub(shard.news.clocks.of(entry.table)).cast_signed());
+        found.push((number, copy, version));
+    }
+    gather(copies, &found, &mut rows.writer(shard.id));
+    Some(Filled { changes: shard.changes, late, outdated_at: shard.news.pace.saturating_add_signed(margin) })
+}
