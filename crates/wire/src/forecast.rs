@@ -6,17 +6,18 @@
 //! [`Overlap`] with the round. So a read that is asked again, even of another replica, gets the same answer.
 
 use bytes::Bytes;
-use embank_rows::{RowId, ShardSalt, TableId, mix};
+use embank_rows::{Format, RowId, ShardSalt, TableId, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Runs, RunsWriter};
+use crate::block::{Run, Shape};
 use crate::cluster::JobId;
-use crate::columns;
-use crate::read::WantedRows;
+use crate::read::{WantedRows, WantedRowsBuilder};
 
 /// A set of rows takes at least so many bits for each. At most one row in as many is then wrongly found in it, which
 /// costs only a peek.
 const BITS_FOR_A_ROW: usize = 32;
+/// That of the blocks of a list that no read asks for.
+const ANY_SHAPE: Shape = Shape { format: Format::F32, dim: 1, state_floats: 0 };
 
 /// What a host will do with one shard's rows in the two steps after a round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,19 +32,14 @@ pub struct Forecast {
 
 /// Rows of any tables, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RowList {
-    #[serde(with = "crate::zero_copy")]
-    pub(crate) ids: Bytes,
-    /// Whose the ids are.
-    #[serde(with = "crate::zero_copy")]
-    pub(crate) runs: Bytes,
-}
+pub struct RowList(pub(crate) WantedRows);
 
 /// Collects a [`RowList`]. Keep one builder for all lists, since it reuses its buffers.
 #[derive(Debug, Default)]
 pub struct RowListBuilder {
-    ids: Vec<u8>,
-    runs: RunsWriter,
+    rows: WantedRowsBuilder,
+    /// A list of just one read shares that read's memory, and its place in a frame.
+    only_read: Option<WantedRows>,
 }
 
 /// Says that a read's rows are some of the [`Forecast::reads`] that a host made in its job's last round.
@@ -72,8 +68,7 @@ pub struct Marks(pub(crate) Bytes);
 impl Forecast {
     /// The size of its lists.
     pub fn bytes(&self) -> usize {
-        let bytes = |list: &RowList| list.ids.len() + list.runs.len();
-        bytes(&self.pushes) + bytes(&self.reads)
+        self.pushes.0.bytes() + self.reads.0.bytes()
     }
 
     /// The overlap of each of a job's `forecasts` with all of them. A row is known by its table's
@@ -106,21 +101,21 @@ impl Forecast {
 impl RowList {
     /// How many rows it has.
     pub fn count(&self) -> usize {
-        self.ids.len() / size_of::<RowId>()
+        self.0.count()
     }
 
     /// Whose they are.
-    pub fn runs(&self) -> Runs<'_> {
-        Runs::new(&self.runs, &self.ids, 0)
+    pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
+        self.0.runs()
     }
 
     /// Appends one for each row, even if the runs are malformed.
     fn add_hashes(&self, salt_of: &mut impl FnMut(TableId) -> ShardSalt, hashes: &mut Vec<u64>) {
         let end = hashes.len() + self.count();
-        for run in self.runs() {
+        self.runs().for_each(|run| {
             let salt = mix(salt_of(run.table).0);
             hashes.extend(run.ids().map(|id| mix(id.0 ^ salt)));
-        }
+        });
         hashes.resize(end, 0);
     }
 }
@@ -129,26 +124,24 @@ impl RowListBuilder {
     /// Adds a row.
     #[inline]
     pub fn add(&mut self, table: TableId, id: RowId) {
-        self.runs.add(table);
-        self.ids.extend_from_slice(&id.0.to_le_bytes());
+        if !self.rows.is_in_block() {
+            self.only_read.take().inspect(|first| self.rows.copy(first));
+            self.rows.begin_block(ANY_SHAPE);
+        }
+        self.rows.add_id(table, id);
     }
 
     /// Adds all rows of a read, in their order.
     pub fn add_read(&mut self, rows: &WantedRows) {
-        for run in rows.runs() {
-            self.runs.begin(run.table, 0.0, 0);
-            self.runs.count(run.count());
-            self.ids.extend_from_slice(run.ids);
+        match self.only_read.take() {
+            None if self.rows.rows() == 0 => self.only_read = Some(rows.clone()),
+            first => first.iter().chain([rows]).for_each(|rows| self.rows.copy(rows)),
         }
     }
 
     /// The list. The builder is then empty.
     pub fn finish(&mut self) -> RowList {
-        let mut runs = Bytes::from([&self.ids[..], self.runs.column()].concat());
-        let ids = runs.split_to(self.ids.len());
-        columns::recycle(&mut self.ids);
-        self.runs.clear();
-        RowList { ids, runs }
+        RowList(self.only_read.take().unwrap_or_else(|| self.rows.finish()))
     }
 }
 

@@ -74,9 +74,18 @@ pub struct Outgoing {
 impl Outgoing {
     /// Adds a frame that holds `value`, or nothing if that is too large.
     pub fn add<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Malformed> {
+        self.add_with(|writer| writer.write(value))
+    }
+
+    /// The same for a list of these `items`.
+    pub fn add_all<T: Serialize>(&mut self, items: impl Iterator<Item = T>) -> Result<(), Malformed> {
+        self.add_with(|mut writer| items.for_each(|item| writer.write_item(&item)))
+    }
+
+    fn add_with(&mut self, write: impl FnOnce(Writer<'_>)) -> Result<(), Malformed> {
         let (start, first_view) = (self.copied.len(), self.views.len());
         self.copied.extend_from_slice(&[0; HEADER_BYTES]);
-        Writer { copied: &mut self.copied, views: Some(&mut self.views) }.write(value);
+        write(Writer { copied: &mut self.copied, views: Some(&mut self.views) });
 
         let (mut bytes, mut digest) = (0, Digest::new(CrcAlgorithm::Crc32Iscsi));
         for part in self.parts_from(start + HEADER_BYTES, first_view) {
@@ -165,10 +174,26 @@ pub fn read_message<T: DeserializeOwned>(body: &Bytes) -> Result<T, Malformed> {
 pub fn read_messages<T: DeserializeOwned>(
     body: &Bytes,
 ) -> Result<impl Iterator<Item = Result<T, Malformed>>, Malformed> {
-    let mut reader = Reader::new(body, UnknownFields::Skip)?;
-    Ok(std::iter::from_fn(move || {
-        zero_copy::lending(body, MIN_SHARED_BYTES, || reader.read_item()).transpose()
-    }))
+    let mut messages = Messages::new(body)?;
+    Ok(std::iter::from_fn(move || messages.read().transpose()))
+}
+
+/// The items of a frame's body that holds a list.
+pub(crate) struct Messages<'a> {
+    body: &'a Bytes,
+    reader: Reader<'a>,
+}
+
+impl<'a> Messages<'a> {
+    pub fn new(body: &'a Bytes) -> Result<Self, Malformed> {
+        Ok(Self { body, reader: Reader::new(body, UnknownFields::Skip)? })
+    }
+
+    /// The next item, as [`read_message`] would read it.
+    #[inline]
+    pub fn read<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Malformed> {
+        zero_copy::lending(self.body, MIN_SHARED_BYTES, || self.reader.read_item())
+    }
 }
 
 /// CRC-32C.

@@ -1,8 +1,8 @@
 //! What embank's processes say to each other, and the checks on it.
 //!
 //! A connection carries [frames](frame), each holding one serialised value. It starts with a
-//! [`Hello`] and its answer. After that a worker sends a server lists of [`Request`]s, for any of the
-//! shards and tables there, and gets lists of [`Reply`]s.
+//! [`Hello`] and its answer. After that a worker sends a server frames of [`Request`]s, for any of the
+//! shards and tables there, and gets frames of [`Reply`]s. [`HostEnd`] and [`ServerEnd`] write and read those.
 
 pub mod activity;
 mod block;
@@ -63,7 +63,7 @@ pub use read::{
 };
 pub use retention::{RemovalCause, Retention, RetentionCounts, Verdict};
 pub use round_times::RoundTimes;
-pub use segments::{HostEnd, ServerEnd};
+pub use segments::{Gatherer, HostEnd, Requests, ServerEnd};
 pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use staleness::Staleness;
 pub use table_map::{TableMap, TableSet};

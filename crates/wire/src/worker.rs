@@ -194,6 +194,9 @@ pub struct Rows {
     pub peeked: Marks,
     /// The shard had no room to keep the job's forecasts, so other rows are peeked at than in another run.
     pub has_forgotten_forecast: bool,
+    /// For a peek: some host's first part [breaks its forecast](crate::RoundTag::breaks_forecast). Rows of exactly trained
+    /// tables that were read ahead or peeked at may then lack this round's step, and must be read again after it.
+    pub is_forecast_broken: bool,
     /// Rises by at least 1 with every round of the asker's job on this shard, and never falls, whoever is the primary.
     /// Other jobs' rounds do not move it. See [`TableNews::outside_clock`].
     pub rounds: u64,
@@ -276,6 +279,12 @@ impl Reply {
 }
 
 impl Request {
+    /// A request of a caller that has heard nothing from the shard, and names no open tables.
+    pub fn new(shard: ShardId, cluster: ClusterId, history: History, body: RequestBody) -> Self {
+        let (seen, tables, heard) = Default::default();
+        Self { shard, cluster, history, body, seen, tables, heard }
+    }
+
     /// The reply that refuses this request.
     pub fn refuse(&self, refusal: Refusal) -> Reply {
         Reply::new(self.shard, ReplyBody::Refused { subject: self.body.subject(), refusal })

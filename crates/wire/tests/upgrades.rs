@@ -7,8 +7,8 @@ use bytes::Bytes;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_wire::control::Call;
 use embank_wire::{
-    Catalog, ClusterId, History, LogIndex, MAX_TABLES_NAMED, Malformed, PushedRows, Read, ReadKind, Request,
-    RequestBody, RequestId, Sequence, TableRead, WantedRowsBuilder, frame,
+    Catalog, ClusterId, History, HostEnd, LogIndex, MAX_TABLES_NAMED, Malformed, Read, ReadKind, Request,
+    RequestBody, RequestId, Requests, ServerEnd, TableSet, WantedRowsBuilder, frame,
 };
 use proptest::prelude::*;
 use serde::de::DeserializeOwned;
@@ -46,31 +46,19 @@ fn with_unknown_fields(mut body: &[u8]) -> Bytes {
 
 #[test]
 fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a_field() {
-    let mut rows = WantedRowsBuilder::new(1);
-    rows.add_id(RowId(7));
-    let read = Read {
-        id: RequestId(5),
-        writer: None,
-        after: Sequence(0),
-        confirm: true,
-        author: Default::default(),
-        progress: Default::default(),
-        kind: ReadKind::Free { steps_ahead: 0 },
-        tables: vec![TableRead { table: TableId(1), revision: 1, rows: rows.finish(Format::Int8) }],
-    };
+    let mut rows = WantedRowsBuilder::default();
+    rows.begin_block(embank_wire::Shape { format: Format::Int8, dim: 4, state_floats: 0 });
+    rows.add_id(TableId(1), RowId(7));
+    let (id, kind) = (RequestId(5), ReadKind::Free { steps_ahead: 0 });
+    let read = Read { id, confirm: true, kind, rows: rows.finish(), ..Read::default() };
     let requests = [RequestBody::Read(read), RequestBody::Open(RequestId(0))]
-        .map(|body| Request {
-            fingerprint: Default::default(),
-            seen: Default::default(),
-            shard: ShardId(3),
-            cluster: ClusterId(9),
-            history: History(0),
-            body,
-        })
-        .to_vec();
-    let newer = with_unknown_fields(&encoded(&requests));
-    assert_eq!(frame::read_message(&newer), Ok(requests.clone()));
-    assert_eq!(frame::read_messages(&newer).unwrap().collect::<Result<_, _>>(), Ok(requests));
+        .map(|body| Request::new(ShardId(3), ClusterId(9), History(0), body));
+    let mut sent = frame::Outgoing::default();
+    HostEnd::new(0).write(&requests, &mut sent).unwrap();
+    let newer = with_unknown_fields(&Vec::from_iter(sent.parts().flatten().copied())[frame::HEADER_BYTES..]);
+    let (mut end, mut frame) = (ServerEnd::default(), Requests::new(&newer).unwrap());
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| end.next(&mut frame).unwrap())), requests);
+    let newer = with_unknown_fields(&encoded(&requests.to_vec()));
     assert_eq!(frame::deserialize::<Vec<Request>>(&newer), Err(Malformed::Newer));
 
     let call = Call::ReplaceCatalog(Catalog { revision: 1, ..Catalog::default() });
@@ -96,20 +84,10 @@ fn appended_fields_of_calls_pushes_and_refusals_keep_their_bytes() {
 #[test]
 fn a_request_that_names_tables_without_end_is_refused_while_it_is_read() {
     let decoded = |tables| {
-        let tables = vec![TableRead { table: TableId(0), revision: 0, rows: Default::default() }; tables];
-        let (id, after, kind) = (RequestId(0), Sequence(0), ReadKind::Plain);
-        frame::read_message::<Read>(&encoded(&Read {
-            id,
-            writer: None,
-            after,
-            confirm: false,
-            kind,
-            tables,
-            author: Default::default(),
-            progress: Default::default(),
-        }))
+        let unheard = TableSet::from_iter((0..tables as u32).map(|it| TableId(2 * it)));
+        frame::read_message::<Read>(&encoded(&Read { unheard, ..Read::default() }))
     };
-    assert_eq!(decoded(MAX_TABLES_NAMED).unwrap().tables.len(), MAX_TABLES_NAMED);
+    assert_eq!(decoded(MAX_TABLES_NAMED).unwrap().unheard.runs().len(), MAX_TABLES_NAMED);
     assert!(decoded(MAX_TABLES_NAMED + 1).is_err());
 }
 
@@ -203,34 +181,16 @@ proptest! {
 }
 
 #[test]
-fn the_dates_that_format_5_logged_with_pushed_rows_are_skipped() {
-    let dated: [&[u8]; 3] = [
-        b"\x0b\x83\x01\x08\x03\x10\x04\x84\x01\x88\x01\x05\x0c",
-        b"\x0b\x68\x01\x70\x02\x78\x03\x90\x01\x07\x0c",
-        b"\x0b\x98\x01\x07\x0c",
-    ];
-    for bytes in dated {
-        assert_eq!(frame::deserialize(bytes), Ok(PushedRows::default()));
-        assert!(frame::deserialize::<PushedRows>(&bytes[..bytes.len() - 2]).is_err());
-    }
-}
-
-#[test]
 fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
     use embank_wire::control::{DeletionId, DeletionTicket, ServerCall};
     use embank_wire::{Fingerprint, TableInfo};
     let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     let (cluster, shard, history, fingerprint) = (ClusterId(9), ShardId(3), History(0), Fingerprint(7));
-    let body = RequestBody::Open(RequestId(5));
-    let request = Request { shard, cluster, history, body, seen: Default::default(), fingerprint };
     let ticket = DeletionTicket { id: DeletionId(4), history, position: LogIndex(0) };
     let (table, ids, abandoned) = (TableId(1), Vec::new(), Vec::new());
     let delete = ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned, fingerprint };
-    assert_eq!(
-        [hex(&encoded(&request)), hex(&encoded(&delete))],
-        ["0b080310092308052430070c", "0b1b0809100318012b08042c38071c0c"]
-    );
-    survives((request, delete));
+    assert_eq!(hex(&encoded(&delete)), "0b1b0809100318012b08042c38071c0c");
+    survives(delete);
 
     // A worker and a server each work these out, so two releases must agree on them.
     let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.5), init: Init::Zeros };

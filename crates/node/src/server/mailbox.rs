@@ -29,19 +29,15 @@ impl<T> Mailbox<T> {
     /// Adds a message, and wakes whoever waits in [`Self::filled`].
     pub fn post(&self, message: T, bytes: usize) {
         let mut contents = self.contents.lock();
-        contents.messages.push_back((message, Self::bytes_for(bytes)));
-        contents.bytes += Self::bytes_for(bytes);
+        let bytes = bytes + size_of::<(T, usize)>();
+        contents.messages.push_back((message, bytes));
+        contents.bytes += bytes;
         drop(contents);
         self.notify.notify_one();
     }
 
     pub fn bytes(&self) -> usize {
         self.contents.lock().bytes
-    }
-
-    /// What a message that is posted with `bytes` counts for.
-    pub fn bytes_for(bytes: usize) -> usize {
-        bytes + size_of::<(T, usize)>()
     }
 
     /// Returns once there is a message.

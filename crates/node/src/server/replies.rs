@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use embank_replica::ConnectionId;
-use embank_wire::{Reply, ReplyBody};
-use parking_lot::RwLock;
+use embank_wire::{Gatherer, Reply};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 
 use super::buffers::{Buffers, SMALL_BYTES};
-use super::mailbox::{FRAME_BYTES, Mailbox};
+use super::mailbox::FRAME_BYTES;
 
 /// Where replicas leave their replies, for each open connection.
 pub(super) struct ReplyQueues {
@@ -21,9 +22,11 @@ pub(super) struct ReplyQueues {
 
 /// One connection's replies.
 pub(super) struct ReplyQueue {
-    pub mailbox: Mailbox<Reply>,
+    pub gatherer: Mutex<Gatherer>,
+    /// Notified when its replies fall due.
+    notify: Notify,
     buffers: Arc<Buffers>,
-    /// The replies that are being made, are in the mailbox or are being written.
+    /// The replies that are being made, are being gathered or are being written.
     unsent_bytes: AtomicUsize,
 }
 
@@ -42,8 +45,8 @@ impl ReplyQueues {
             return None;
         }
         let id = ConnectionId(self.last_id.fetch_add(1, Relaxed));
-        let queue =
-            ReplyQueue { mailbox: Mailbox::new(), buffers: self.buffers.clone(), unsent_bytes: 0.into() };
+        let (gatherer, notify, unsent_bytes) = Default::default();
+        let queue = ReplyQueue { gatherer, notify, buffers: self.buffers.clone(), unsent_bytes };
         Some((id, open.entry(id).or_insert(Arc::new(queue)).clone()))
     }
 
@@ -79,18 +82,27 @@ impl ReplyQueues {
 
 impl ReplyQueue {
     pub fn post(&self, reply: Reply) {
-        let bytes = if let ReplyBody::Rows(rows) = &reply.body {
-            rows.row_bytes() + size_of_val(&rows.tables[..])
-        } else {
-            0
-        };
-        self.count_unsent(Mailbox::<Reply>::bytes_for(bytes));
-        self.mailbox.post(reply, bytes);
+        self.count_unsent(Gatherer::bytes_of(&reply));
+        let mut gatherer = self.gatherer.lock();
+        let was_due = gatherer.is_due();
+        gatherer.post(reply);
+        if !was_due && gatherer.is_due() {
+            drop(gatherer);
+            self.notify.notify_one();
+        }
+    }
+
+    /// Returns once there are replies to send.
+    pub async fn due(&self) {
+        while !self.gatherer.lock().is_due() {
+            self.notify.notified().await;
+        }
     }
 
     /// Whether the replies so far must be written before the connection's next request is taken.
     pub fn is_full(&self) -> bool {
-        self.mailbox.bytes() >= if self.buffers.has_room_for_replies() { FRAME_BYTES } else { SMALL_BYTES }
+        self.gatherer.lock().bytes()
+            >= if self.buffers.has_room_for_replies() { FRAME_BYTES } else { SMALL_BYTES }
     }
 
     pub fn unsent_bytes(&self) -> usize {

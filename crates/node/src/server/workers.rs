@@ -3,16 +3,21 @@
 //! No more requests are taken while replies cannot be sent. That bounds what a worker that has stopped
 //! reading can cost, and holds up nobody else.
 
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
 use embank_replica::{ConnectionId, Replica};
-use embank_wire::{IdExpander, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, frame};
+use embank_wire::{
+    Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, Requests, ServerEnd, frame,
+};
+use tokio::time::{Sleep, sleep};
 
 use super::Server;
 use super::buffers::{Frame, Pace};
+use super::mailbox::FRAME_BYTES;
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
 use crate::seats::Seat;
@@ -29,8 +34,15 @@ pub(super) async fn serve_connection(
         server.metrics.count_refused_connection(server.open_files);
         return Err(Error::Closed);
     };
-    let connection =
-        Connection { server, id, sender, replies, sending_bytes: 0, expander: None, told_revision: 0 };
+    let connection = Connection {
+        server,
+        id,
+        sender,
+        end: ServerEnd::default(),
+        replies,
+        sending_bytes: 0,
+        told_revision: 0,
+    };
     let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
     for hosted in server.all_replicas() {
@@ -43,28 +55,36 @@ struct Connection<'a> {
     server: &'a Server,
     id: ConnectionId,
     sender: Sender,
+    end: ServerEnd,
     replies: Arc<ReplyQueue>,
     /// What the replies in `sender` count for in their queue.
     sending_bytes: usize,
-    /// Made at the first compact request.
-    expander: Option<IdExpander>,
     /// Of the last routes that the worker was sent.
     told_revision: u64,
 }
 
 impl<'a> Connection<'a> {
     async fn serve(mut self, mut receiver: Receiver) -> Result<(), Error> {
-        let mut pace = Pace::default();
+        let (mut pace, mut tick) = (Pace::default(), pin!(sleep(Duration::ZERO)));
         loop {
-            let frame = self.next_frame(&mut receiver, &mut pace).await?;
+            let frame = self.next_frame(&mut receiver, &mut pace, tick.as_mut()).await?;
             self.server.metrics.workers.count_received((frame::HEADER_BYTES + frame.body.len()) as u64);
+            // Putting a timer off is cheap, and in a steady job it then never fires.
+            if !self.replies.gatherer.lock().needs_ticks() {
+                tick.as_mut().reset(tokio::time::Instant::now() + Gatherer::TICK);
+            }
             self.handle_frame(frame).await?;
             self.send_replies(None).await?;
         }
     }
 
     /// Waits for a frame, and sends replies meanwhile. Slow replies must not stop a frame that has room in the pool.
-    async fn next_frame(&mut self, receiver: &mut Receiver, pace: &mut Pace) -> Result<Frame<'a>, Error> {
+    async fn next_frame(
+        &mut self,
+        receiver: &mut Receiver,
+        pace: &mut Pace,
+        mut tick: Pin<&mut Sleep>,
+    ) -> Result<Frame<'a>, Error> {
         let (server, id) = (self.server, self.id);
         let is_slow = || {
             for hosted in server.all_replicas() {
@@ -77,7 +97,15 @@ impl<'a> Connection<'a> {
         };
         let sending = async {
             loop {
-                self.replies.mailbox.filled().await;
+                let needs_ticks = self.replies.gatherer.lock().needs_ticks();
+                tokio::select! {
+                    biased;
+                    () = self.replies.due() => {}
+                    () = &mut tick, if needs_ticks => {
+                        self.replies.gatherer.lock().handle_tick();
+                        tick.as_mut().reset(tokio::time::Instant::now() + Gatherer::TICK);
+                    }
+                }
                 self.send_replies(None).await?;
             }
         };
@@ -88,33 +116,39 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Requests are decoded one at a time, since a tiny one takes twenty times as much in memory.
     async fn handle_frame(&mut self, mut frame: Frame<'a>) -> Result<(), Error> {
         let (began, body) = (Instant::now(), frame.body.clone());
-        let mut turn_began = began;
-        for request in frame::read_messages::<Request>(&body)? {
+        let (mut turn_began, mut requests) = (began, Requests::new(&body)?);
+        while let Some(request) = self.end.next(&mut requests)? {
             if turn_began.elapsed() >= LONGEST_TURN {
                 tokio::task::yield_now().await;
                 turn_began = Instant::now();
             }
-            let mut request = request?;
-            self.expand_ids(&mut request)?;
+            if !self.end.remembers() && request.body.is_compact() {
+                self.end.remember(self.server.buffers.ring_size(self.server.workers.count()));
+            }
+            self.replies.gatherer.lock().expect(&request);
             planted!(Bug::WaitsForSlowWorker, note_request(self.id, &request));
             self.handle(request);
             if self.replies.is_full() {
                 self.send_replies(Some(&mut frame)).await?;
             }
         }
+        self.replies.gatherer.lock().end_frame();
         self.server.metrics.frame_seconds.observe(began.elapsed().as_secs_f64());
         Ok(())
     }
 
     /// If it is cancelled, the next call carries on where it stopped.
     async fn send_replies(&mut self, mut in_hand: Option<&mut Frame<'a>>) -> Result<(), Error> {
-        let Self { server, sender, replies, sending_bytes, told_revision, .. } = self;
+        let Self { server, sender, end, replies, sending_bytes, told_revision, .. } = self;
         loop {
             if *sending_bytes == 0 {
-                let Some((mut frame, bytes)) = replies.mailbox.take_frame() else { return Ok(()) };
+                let mut frame = Vec::new();
+                let bytes = replies.gatherer.lock().take_frame(FRAME_BYTES, &mut frame);
+                if frame.is_empty() {
+                    return Ok(());
+                }
                 if let Some(shard) =
                     frame.iter().find(|reply| reply.is_not_primary()).map(|reply| reply.shard)
                     && let Some(map) = server.map().filter(|map| map.revision > *told_revision)
@@ -122,26 +156,13 @@ impl<'a> Connection<'a> {
                     *told_revision = map.revision;
                     frame.push(Reply::new(shard, ReplyBody::Routes(map.routes().into())));
                 }
-                sender.queue(&frame)?;
+                end.write(frame.into_iter(), sender.outgoing())?;
                 *sending_bytes = bytes;
                 server.metrics.workers.count_sent(sender.queued_bytes());
             }
             server.buffers.flush(sender, || replies.unsent_bytes(), in_hand.as_deref_mut()).await?;
             replies.count_sent(std::mem::take(sending_bytes));
         }
-    }
-
-    /// Puts a request's ids in place of their short names, which the worker uses once it has been told that it may.
-    fn expand_ids(&mut self, request: &mut Request) -> Result<(), Error> {
-        if !request.body.is_compact() {
-            return Ok(());
-        }
-        let expander = self.expander.get_or_insert_with(|| {
-            let size = self.server.buffers.ring_size(self.server.workers.count());
-            self.replies.post(Reply::new(request.shard, ReplyBody::Remembers { ids: size.ids() as u32 }));
-            IdExpander::new(size)
-        });
-        Ok(expander.expand_request(&mut request.body)?)
     }
 
     fn handle(&self, request: Request) {

@@ -25,6 +25,12 @@ impl Writer<'_> {
         value.serialize(field).expect("messages are plain data");
     }
 
+    /// Appends one item of a body that holds a list.
+    pub fn write_item<T: Serialize>(&mut self, item: &T) {
+        item.serialize(Field { writer: self, number: 1, is_required: true })
+            .expect("messages are plain data");
+    }
+
     #[inline]
     fn tag(&mut self, number: u32, kind: u8) {
         columns::put(self.copied, u64::from(number) << 3 | u64::from(kind));

@@ -21,7 +21,7 @@ pub struct EarlierPush {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct EarlierRows {
+pub(super) struct EarlierRows {
     format: Format,
     lr: f32,
     #[serde(with = "crate::zero_copy")]

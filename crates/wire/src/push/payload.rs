@@ -74,6 +74,9 @@ pub struct RoundTag {
     /// must be able to take the step back, and sends no last part. If it leaves the round before that, and an objection
     /// was possible, it takes the step back and sends that sequence number with no rows.
     pub is_skipped: bool,
+    /// In a first part: the host pushes rows of exactly trained tables that are outside its forecast, or in its last part.
+    /// See [`crate::Rows::is_forecast_broken`].
+    pub breaks_forecast: bool,
 }
 
 /// A host's part in a round.

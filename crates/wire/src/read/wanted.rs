@@ -210,6 +210,19 @@ impl WantedRowsBuilder {
         WantedRows { ids, blocks }
     }
 
+    /// Adds the blocks of another read.
+    pub(crate) fn copy(&mut self, rows: &WantedRows) {
+        self.end_block();
+        self.ids.extend_from_slice(&rows.ids);
+        self.blocks.extend_from_slice(&rows.blocks);
+    }
+
+    /// Whether a block has rows and is not finished.
+    #[inline]
+    pub(crate) fn is_in_block(&self) -> bool {
+        self.rows_in_block > 0
+    }
+
     fn end_block(&mut self) {
         let Some(usual_flags) = self.counts.first().map(|flags| flags & !HOLDS_COPY) else { return };
         if self.counts.iter().all(|&flags| flags == usual_flags) {

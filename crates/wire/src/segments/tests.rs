@@ -1,0 +1,277 @@
+use bytes::Bytes;
+use embank_rows::{Basis, Format, RowId, ShardId, TableId, mix};
+use proptest::prelude::*;
+
+use super::*;
+use crate::frame::{HEADER_BYTES, Header, Outgoing};
+use crate::*;
+
+const SHAPE: Shape = Shape { format: Format::Compact, dim: 8, state_floats: 0 };
+
+struct Connection {
+    host: HostEnd,
+    server: ServerEnd,
+}
+
+impl Connection {
+    /// One on which the host has been offered short names.
+    fn new() -> Self {
+        let mut connection = Self { host: HostEnd::new(1 << 12), server: ServerEnd::default() };
+        connection.server.remember(RingSize::at_most(1 << 12));
+        connection.reply(vec![acknowledgement(0, 0)]);
+        connection
+    }
+
+    /// Returns the size of each frame.
+    fn ask(&mut self, requests: &[Request]) -> Vec<usize> {
+        let (mut out, mut received) = (Outgoing::default(), Vec::new());
+        let count = self.host.write(requests, &mut out).unwrap();
+        let bodies = bodies(&out);
+        for body in &bodies {
+            let mut frame = Requests::new(body).unwrap();
+            received.extend(std::iter::from_fn(|| self.server.next(&mut frame).unwrap()));
+        }
+        assert!(bodies.len() == count && received == requests);
+        bodies.iter().map(Bytes::len).collect()
+    }
+
+    fn reply(&mut self, replies: Vec<Reply>) {
+        let (mut out, mut received) = (Outgoing::default(), Vec::new());
+        self.server.write(replies.iter().cloned(), &mut out).unwrap();
+        bodies(&out).iter().for_each(|body| self.host.read(body, &mut received).unwrap());
+        assert_eq!(received, replies);
+    }
+}
+
+/// Each must be small enough for a server.
+fn bodies(out: &Outgoing) -> Vec<Bytes> {
+    let mut bytes = Bytes::from(Vec::from_iter(out.parts()).concat());
+    let body = || {
+        let header = Header::parse(bytes.first_chunk()?, MAX_REQUEST_FRAME_BYTES).unwrap();
+        Some(bytes.split_to(HEADER_BYTES + header.body_bytes).slice(HEADER_BYTES..))
+    };
+    std::iter::from_fn(body).collect()
+}
+
+fn ids(shard: u32, step: u64, count: u64) -> impl Iterator<Item = (TableId, RowId)> {
+    (0..count).map(move |i| (TableId(i as u32), RowId(mix(step << 32 | u64::from(shard) << 16 | i))))
+}
+
+fn wanted(format: Format, rows: impl Iterator<Item = (TableId, RowId)>) -> WantedRows {
+    let mut builder = WantedRowsBuilder::default();
+    builder.begin_block(Shape { format, ..SHAPE });
+    rows.for_each(|(table, id)| builder.add_id(table, id));
+    builder.finish()
+}
+
+fn request(shard: u32, tables: &TableSet, body: RequestBody) -> Request {
+    let seen =
+        Landmark { position: LogIndex(shard.into()), mark: Mark(mix(shard.into())), ..Landmark::default() };
+    let tables = OpenTables { ids: tables.clone(), revision: 9, fingerprint: Fingerprint(!0) };
+    Request {
+        seen,
+        tables,
+        heard: LogIndex(3),
+        ..Request::new(ShardId(shard), ClusterId(!0), History(1), body)
+    }
+}
+
+/// A host's last part of a `step` on one shard, with so many `rows` that it has read two steps before, and its next read.
+fn last_part_and_read(shard: u32, step: u64, rows: u64, format: Format, tables: &TableSet) -> [Request; 2] {
+    let (mut pushed, mut list) = (PushedRowsBuilder::default(), RowListBuilder::default());
+    pushed.begin_block(Shape { format, ..SHAPE }, Contents::OwnRates, 1, &Basis::default());
+    for (table, id) in ids(shard, step, rows) {
+        pushed.begin_table(table, 0.1, 0);
+        pushed.add(PushedRow { id, updates: 1, occurrences: 1 }, &[0.0; 8], 0);
+    }
+    let read = wanted(format, ids(shard, step + 2, rows));
+    list.add_read(&read);
+    let (pushes, is_compact) = (ids(shard, step + 1, rows / 8).collect(), format == Format::Compact);
+    let tag = RoundTag {
+        job: JobId(!0),
+        step: Step(step),
+        hosts: 250,
+        part: Part::Last,
+        rates: tables.iter().map(|(table, ())| (table, 0.1)).collect(),
+        forecast: Some(Forecast { pushes, reads: list.finish(), is_compact }),
+        ..RoundTag::default()
+    };
+    let (writer, sequence, author) = (WriterId(7), Sequence(2 * step), Author(!0));
+    let progress =
+        Progress { serial: step, trained: tables.clone(), watermark: LogIndex(2), calls: 1, name: None };
+    let push =
+        Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), author, is_solo: false, held: rows };
+    let claims = PerTable::all(Claim::Settled(Generation(1)));
+    let attempt = Attempt { claims, progress: progress.clone(), ..Attempt::default() };
+    let forecast = Some(InForecast { job: JobId(!0), host: 0, place: 0 });
+    let (id, kind) = (RequestId(step), ReadKind::Ahead { step: Step(step + 2), forecast });
+    let read = Read {
+        id,
+        writer: Some(writer),
+        after: sequence,
+        kind,
+        rows: read,
+        author,
+        progress,
+        ..Read::default()
+    };
+    [RequestBody::Push(push, attempt), RequestBody::Read(read)].map(|body| request(shard, tables, body))
+}
+
+fn step_on(shards: u32, step: u64, rows: u64, tables: &TableSet) -> Vec<Request> {
+    (0..shards).flat_map(|shard| last_part_and_read(shard, step, rows, Format::Compact, tables)).collect()
+}
+
+fn every_other_table(count: u32) -> TableSet {
+    (0..count).map(|it| TableId(2 * it)).collect()
+}
+
+fn acknowledgement(shard: u32, applied: u64) -> Reply {
+    Reply::new(ShardId(shard), ReplyBody::Acknowledged { writer: WriterId(7), applied: Sequence(applied) })
+}
+
+fn answer(shard: u32, step: u64) -> Reply {
+    let rows = Rows { id: RequestId(step), applied: Sequence(2 * step), ..Rows::default() };
+    Reply::new(ShardId(shard), ReplyBody::Rows(rows))
+}
+
+proptest! {
+    #[test]
+    fn requests_of_any_shards_in_any_order_arrive_as_they_were_sent(
+        frames in prop::collection::vec(prop::collection::vec((0..3u32, 0..4u64, 0..40u64, 0..7u8), 1..8), 1..6),
+    ) {
+        let mut connection = Connection::new();
+        for frame in frames {
+            let requests = frame.into_iter().flat_map(|(shard, step, rows, kind)| {
+                let (format, tables) = ([Format::Compact, Format::Int8][rows as usize % 2], every_other_table(kind.into()));
+                let [push, read] = last_part_and_read(shard, step, rows, format, &tables);
+                let plain = Read { rows: wanted(format, ids(shard, step, rows)), unheard: tables.clone(), ..Read::default() };
+                match kind {
+                    0 => vec![push],
+                    1 => vec![read],
+                    2 => vec![push, read.clone(), read],
+                    3 => vec![request(shard, &tables, RequestBody::Open(RequestId(step)))],
+                    4 => vec![request(shard, &tables, RequestBody::Close(WriterId(step)))],
+                    5 => vec![request(shard, &tables, RequestBody::Read(plain))],
+                    _ => vec![push, read],
+                }
+            });
+            connection.ask(&Vec::from_iter(requests));
+        }
+    }
+
+    #[test]
+    fn replies_arrive_as_they_were_sent(replies in prop::collection::vec((0..2u32, 0..2u64), 1..9)) {
+        let at = |position| Landmark { position: LogIndex(position), ..Landmark::default() };
+        Connection::new().reply(replies.into_iter().map(|(shard, i)| Reply { at: at(i), ..answer(shard, i) }).collect());
+    }
+}
+
+#[test]
+fn a_further_shard_in_a_frame_costs_the_same_however_many_tables_there_are() {
+    let further = |tables: &TableSet| {
+        let bytes = |shards| Connection::new().ask(&step_on(shards, 5, 0, tables))[0];
+        bytes(4) - bytes(3)
+    };
+    assert_eq!(further(&every_other_table(800)), further(&every_other_table(1)));
+    assert!(further(&every_other_table(1)) < 90, "{} bytes", further(&every_other_table(1)));
+}
+
+#[test]
+fn an_id_that_is_forecast_read_and_pushed_travels_in_full_once() {
+    let (mut connection, tables) = (Connection::new(), every_other_table(1));
+    let mut bytes = |step, rows| connection.ask(&step_on(4, step, rows, &tables))[0];
+    let ([.., full], empty) = ([1, 2, 3].map(|step| bytes(step, 48)), bytes(9, 0));
+    // Beside the id, a row of zeros has its table twice, a count, and a few bits.
+    assert!((full - empty) / (4 * 48) < 8 + 6, "{full} bytes, and {empty} without rows");
+}
+
+#[test]
+fn a_backlog_goes_in_frames_that_a_server_takes() {
+    let (few, many) = (every_other_table(500), every_other_table(1000));
+    let pair = [step_on(1, 1, 1000, &few), step_on(1, 2, 1000, &many)].concat();
+    let backlog = Vec::from_iter(pair.iter().cycle().take(3000).cloned());
+    assert!(Connection::new().ask(&backlog).len() > 1);
+}
+
+#[test]
+fn short_names_that_were_not_offered_end_the_connection() {
+    let mut out = Outgoing::default();
+    Connection::new().host.write(&step_on(1, 1, 5, &every_other_table(1)), &mut out).unwrap();
+    assert!(ServerEnd::default().next(&mut Requests::new(&bodies(&out)[0]).unwrap()).is_err());
+}
+
+/// One that has seen a frame of step 5 for three shards.
+fn gatherer() -> Gatherer {
+    let mut gatherer = Gatherer::default();
+    step_on(3, 5, 0, &every_other_table(1)).iter().for_each(|request| gatherer.expect(request));
+    gatherer.end_frame();
+    gatherer
+}
+
+/// Posts the `replies`, and returns how many go after each.
+fn sent(gatherer: &mut Gatherer, replies: impl IntoIterator<Item = Reply>) -> Vec<usize> {
+    let post = |reply| {
+        gatherer.post(reply);
+        due(gatherer)
+    };
+    replies.into_iter().map(post).collect()
+}
+
+fn due(gatherer: &mut Gatherer) -> usize {
+    let mut frame = Vec::new();
+    gatherer.take_frame(usize::MAX, &mut frame);
+    frame.len()
+}
+
+#[test]
+fn the_replies_to_one_frame_go_together_whether_or_not_acknowledgements_come_apart() {
+    let (mut gatherer, [first, second]) = (gatherer(), [9, 10].map(|applied| acknowledgement(1, applied)));
+    assert_eq!(
+        sent(&mut gatherer, [answer(2, 5), first, second, answer(0, 5), answer(1, 5)]),
+        [0, 0, 0, 0, 5]
+    );
+    assert!(!gatherer.needs_ticks());
+}
+
+#[test]
+fn answers_that_come_while_their_frame_is_handled_go_at_its_end() {
+    let mut gatherer = Gatherer::default();
+    for (shard, requests) in (0..).zip(step_on(2, 5, 0, &every_other_table(1)).chunks(2)) {
+        requests.iter().for_each(|request| gatherer.expect(request));
+        assert_eq!(sent(&mut gatherer, [answer(shard, 5)]), [0]);
+    }
+    gatherer.end_frame();
+    assert_eq!(due(&mut gatherer), 2);
+}
+
+#[test]
+fn a_refusal_goes_at_once_and_its_shard_is_not_waited_for() {
+    let subject = Subject::Read(RequestId(5));
+    let refusal = Reply::new(ShardId(1), ReplyBody::Refused { subject, refusal: Refusal::Busy });
+    assert_eq!(sent(&mut gatherer(), [answer(0, 5), refusal, answer(2, 5)]), [0, 2, 1]);
+}
+
+#[test]
+fn an_answer_that_is_no_part_of_the_step_goes_at_once() {
+    let plain = Reply::new(ShardId(0), ReplyBody::Rows(Rows { id: RequestId(77), ..Rows::default() }));
+    assert_eq!(sent(&mut gatherer(), [plain]), [1]);
+}
+
+#[test]
+fn a_shard_that_lags_holds_the_others_up_for_a_tick_and_is_given_up_in_the_end() {
+    let mut gatherer = gatherer();
+    assert_eq!(sent(&mut gatherer, [answer(0, 5), answer(1, 5)]), [0, 0]);
+    gatherer.handle_tick();
+    assert_eq!(due(&mut gatherer), 2);
+    (0..100).for_each(|_| gatherer.handle_tick());
+    assert!(!gatherer.needs_ticks());
+    assert_eq!(sent(&mut gatherer, [answer(2, 5)]), [1]);
+}
+
+#[test]
+fn a_large_answer_does_not_wait() {
+    let found = FoundRows(vec![0; 20_000].into());
+    let large = Reply::new(ShardId(0), ReplyBody::Rows(Rows { id: RequestId(5), found, ..Rows::default() }));
+    assert_eq!(sent(&mut gatherer(), [large]), [1]);
+}
