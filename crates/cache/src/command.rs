@@ -99,7 +99,9 @@ pub(crate) struct JointStep {
 }
 
 /// Whether a step may be void. All trainers of a job must agree on whether it is [`Self::None`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum Objection {
     /// Nobody may object to it.
     #[default]

@@ -12,6 +12,7 @@ mod cache;
 mod coordinator;
 mod env;
 mod fault;
+mod frames;
 mod hosts;
 mod inject;
 mod loader;

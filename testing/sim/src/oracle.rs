@@ -8,13 +8,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embank_placement::Position;
+use embank_replica::ConnectionId;
 use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version, mix};
-use embank_shard::Shard;
+use embank_shard::{Listener, Shard};
 use embank_wire::{
-    Catalog, Epoch, Found, FoundRows, History, JobId, LogIndex, Part, Push, Read, ReadKind, Refusal, Reply,
-    ReplyBody, RequestId, Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, ValuesReader,
-    WantedRowsBuilder, WriterId,
+    Catalog, Contents, Epoch, Found, History, JobId, LogIndex, OpenTables, Part, Push, PushedRows, Read,
+    ReadKind, Refusal, Reply, ReplyBody, RequestId, Rows, Sequence, Shape, Step, TableInfo, Time,
+    ValuesReader, WantedRowsBuilder, WriterId,
 };
+
+use crate::hosts::worker_number;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
@@ -23,6 +26,8 @@ pub(crate) struct Oracle {
     catalog_revision: u64,
     rows: BTreeMap<(TableId, RowId), RowUpdates>,
     writers: BTreeMap<(ShardId, WriterId), WriterPushes>,
+    /// The writer that each read names, unless copies with its id have named several.
+    readers: BTreeMap<(ConnectionId, ShardId, RequestId), Option<WriterId>>,
     rounds: BTreeMap<(ShardId, JobId, Step), RoundParts>,
     /// The epoch of each entry that any replica has called committed.
     committed: BTreeMap<(ShardId, LogIndex), Epoch>,
@@ -77,7 +82,7 @@ struct Steps {
 }
 
 /// One row in a push.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SentRow {
     pub table: TableId,
     pub id: RowId,
@@ -112,23 +117,28 @@ impl SentPush {
         may_merge: bool,
     ) {
         // Either copy may be the one that is applied, so only the rows of both are certain.
-        let is_kept = |table| !may_lack(table) || retry.tables.iter().any(|block| block.table == table);
-        self.rows.retain(|row| is_kept(row.table));
-        self.push.tables.retain(|block| is_kept(block.table));
+        let is_gone = |table| may_lack(table) && retry.rows.runs().all(|run| run.table != table);
+        self.rows.retain(|row| !is_gone(row.table));
+        if self.push.rows.runs().any(|run| is_gone(run.table)) {
+            self.push.rows = self.push.rows.without_tables(is_gone);
+        }
         if let (Some(tag), Some(retried)) = (&mut self.push.tag, &retry.tag) {
-            tag.rates.retain(|rate| !may_lack(rate.0) || retried.rates.contains(rate));
+            tag.rates =
+                tag.rates.iter().filter(|it| !may_lack(it.0) || retried.rates.contains(it.0)).collect();
         }
-        for (block, retried) in self.push.tables.iter_mut().zip(&retry.tables) {
-            if (may_merge || may_lack(block.table))
-                && block.rows.has_whole_rows()
-                && !retried.rows.has_whole_rows()
-            {
-                *block = retried.clone();
-            }
+        let whole = |rows: &PushedRows| {
+            let blocks = rows.blocks().filter(|block| block.contents == Contents::WholeRows);
+            BTreeSet::from_iter(blocks.flat_map(|block| block.runs()).map(|run| run.table))
+        };
+        let (was_whole, is_whole) = (whole(&self.push.rows), whole(&retry.rows));
+        let has_cause = may_merge || was_whole.iter().any(|&table| may_lack(table));
+        if has_cause && is_whole.len() < was_whole.len() && is_whole.is_subset(&was_whole) {
+            self.push.rows = retry.rows.clone();
         }
-        let Push { tag, tables, author, writer: _, sequence: _ } = &self.push;
-        let is_same =
-            (tables, author) == (&retry.tables, &retry.author) && (retry.tag.is_none() || retry.tag == *tag);
+        let Push { tag, rows: blocks, author, is_solo, held, writer: _, sequence: _ } = &self.push;
+        let is_same = (blocks, author, is_solo, held)
+            == (&retry.rows, &retry.author, &retry.is_solo, &retry.held)
+            && (retry.tag.is_none() || retry.tag == *tag);
         assert!(is_same && self.rows == rows, "a retry changed\nfrom {:?}\nto {retry:?}", self.push);
     }
 }
@@ -148,22 +158,28 @@ impl Steps {
 
 /// A row's version and values, if the shard has its table.
 pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Version, Vec<f32>)> {
-    let TableInfo { spec, revision, .. } = state.catalog().table(table).filter(|_| state.is_consistent())?;
-    let mut wanted = WantedRowsBuilder::new(1);
-    wanted.add_id(id);
-    let tables = vec![TableRead { table, revision: *revision, rows: wanted.finish(Format::F32) }];
-    let (writer, after, kind) = (None, Sequence(0), ReadKind::Plain);
-    let (author, progress) = (Default::default(), Default::default());
-    let answer = state
-        .read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables, author, progress }, None)
-        .ok()?;
-    let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
-    decode(rows.iter(Format::F32, spec).next()?, rows, &mut rows.reader(Format::F32, spec), spec, id)
+    let TableInfo { spec, .. } = state.catalog().table(table).filter(|_| state.is_consistent())?;
+    let mut wanted = WantedRowsBuilder::default();
+    wanted.begin_block(Shape::of(Format::F32, spec));
+    wanted.add_id(table, id);
+    let read = Read { rows: wanted.finish(), ..Read::default() };
+    let answer =
+        state.read(&read, &Listener { tables: OpenTables::default(), heard: LogIndex(0) }, None).ok()?;
+    let (_, block) = answer.found.blocks(&read.rows).next()?;
+    decode(block.iter().next()?, &mut block.reader(), spec, id)
+}
+
+/// The rows of a push, in order of table and id.
+pub(crate) fn rows_of(push: &Push) -> Vec<SentRow> {
+    let mut rows = Vec::from_iter(push.rows.blocks().flat_map(|block| block.iter()).map(|(row, at)| {
+        SentRow { table: at.table(), id: row.id, updates: row.updates.into(), steps: at.steps().into() }
+    }));
+    rows.sort();
+    rows
 }
 
 fn decode(
     found: Found,
-    among: &FoundRows,
     reader: &mut ValuesReader,
     spec: &TableSpec,
     id: RowId,
@@ -171,12 +187,12 @@ fn decode(
     let mut floats = vec![0.0; spec.dim];
     match found {
         Found::Row { version, values, .. } => {
-            reader.decode(values, id, &mut floats);
+            reader.decode(values, &spec.init, id, &mut floats);
             Some((version, floats))
         }
-        Found::Unwritten { .. } => {
+        Found::Unwritten { version, .. } => {
             spec.init.fill(id, &mut floats);
-            Some((among.first_version(), floats))
+            Some((version, floats))
         }
         Found::Deferred | Found::Unchanged { .. } => None,
     }
@@ -233,20 +249,17 @@ impl Oracle {
         self.shut_out.iter().any(|it| it.0 == worker)
     }
 
-    pub fn rows_of(&self, push: &Push) -> Vec<SentRow> {
-        Vec::from_iter(push.tables.iter().flat_map(|block| {
-            block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
-                table: block.table,
-                id: row.id,
-                updates: row.updates.into(),
-                steps: at.steps().into(),
-            })
-        }))
+    /// Notes a read as it leaves its worker.
+    pub fn ask(&mut self, via: ConnectionId, shard: ShardId, read: &Read) {
+        self.readers
+            .entry((via, shard, read.id))
+            .or_insert(read.writer)
+            .take_if(|it| Some(*it) != read.writer);
     }
 
     /// Notes a push as it leaves its worker, and returns its rows.
     pub fn send(&mut self, worker: usize, shard: ShardId, push: &Push) -> Vec<SentRow> {
-        let rows = self.rows_of(push);
+        let rows = rows_of(push);
         if let Some(tag) = push.tag.as_ref().filter(|tag| tag.part == Part::Last) {
             self.rounds.entry((shard, tag.job, tag.step)).or_default().hosts.insert(tag.host);
         }
@@ -277,7 +290,8 @@ impl Oracle {
     }
 
     /// Notes a reply as it leaves a replica with this `state`, whether or not it will arrive.
-    pub fn reply(&mut self, now: Time, worker: usize, reply: &Reply, state: Option<&Shard>) {
+    pub fn reply(&mut self, now: Time, via: ConnectionId, reply: &Reply, state: Option<&Shard>) {
+        let worker = worker_number(via);
         match reply.body {
             ReplyBody::Refused { refusal: Refusal::ShutOut { table, .. }, .. } => {
                 _ = self.shut_out.insert((worker, table))
@@ -288,10 +302,15 @@ impl Oracle {
             _ => {}
         }
         self.doubts.extend(reply.news.unvouched.map(|_| (worker, reply.shard)));
-        let (ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }) =
-            reply.body
-        else {
-            return;
+        let (writer, applied) = match reply.body {
+            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } => {
+                (writer, applied)
+            }
+            ReplyBody::Rows(Rows { id, applied, .. }) => match self.readers.get(&(via, reply.shard, id)) {
+                Some(&Some(writer)) => (writer, applied),
+                _ => return,
+            },
+            _ => return,
         };
         let Some(pushes) = self.writers.get_mut(&(reply.shard, writer)).filter(|_| !self.expects_loss) else {
             return;
@@ -350,30 +369,31 @@ impl Oracle {
 
     /// Checks a shard's answer to a `read` that was sent at `asked`.
     pub fn check_answer(&mut self, read: &Read, answer: &Rows, asked: Time) {
-        for (TableRead { table, rows: wanted, .. }, found) in read.tables.iter().zip(&answer.tables) {
-            let (TableRows::Found { rows, .. }, spec) = (found, self.specs[table]) else { continue };
-            let mut reader = rows.reader(wanted.format(), &spec);
-            for (row, found) in wanted.iter().zip(rows.iter(wanted.format(), &spec)) {
-                let is_exact = wanted.format() == Format::F32;
-                match (found, decode(found, rows, &mut reader, &spec, row.id)) {
+        let is_refused = |table| answer.changed.iter().any(|news| news.table == table && news.is_dropped);
+        let mut count = 0;
+        for (wanted, block) in answer.found.blocks(&read.rows) {
+            let (mut reader, is_exact) = (block.reader(), wanted.shape.format == Format::F32);
+            for (row, found) in wanted.iter().zip(block.iter()).inspect(|_| count += 1) {
+                let (table, id) = (row.table, row.id);
+                assert!(!is_refused(table) || found == Found::Deferred, "a dropped table has row {id}");
+                match (found, decode(found, &mut reader, &self.specs[&table], id)) {
                     (Found::Unchanged { .. }, _) => {
-                        self.check_version(*table, row.id, row.held.expect("a copy was named"), asked);
+                        self.check_version(table, id, row.held.expect("a copy was named"), asked);
                     }
                     (_, None) => {}
-                    (_, Some((version, _))) if !is_exact => {
-                        self.check_version(*table, row.id, version, asked)
-                    }
+                    (_, Some((version, _))) if !is_exact => self.check_version(table, id, version, asked),
                     // These may have a step in them that is not logged yet.
                     (_, Some((version, values)))
                         if matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Free { .. }) =>
                     {
-                        self.check_version(*table, row.id, version, asked);
-                        self.check_cells(*table, row.id, version, &values, asked);
+                        self.check_version(table, id, version, asked);
+                        self.check_cells(table, id, version, &values, asked);
                     }
-                    (_, Some((version, values))) => self.check_row(*table, row.id, version, &values, asked),
+                    (_, Some((version, values))) => self.check_row(table, id, version, &values, asked),
                 }
             }
         }
+        assert_eq!(count, read.rows.count(), "an answer has as many rows as its read");
     }
 
     /// Checks a committed row, as a shard gave it to a read that was made at `asked`.

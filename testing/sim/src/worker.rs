@@ -8,11 +8,12 @@ use embank_cache::Rank;
 use embank_placement::ClusterMap;
 use embank_replica::ConnectionId;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
+use embank_wire::{LogIndex, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
 use rand::Rng;
 
 use crate::attempt::Attempt;
 use crate::env::{Clock, Env, Event, Input, Message};
+use crate::frames;
 use crate::hosts::{CONNECTION_STRIDE, Host, host_of};
 use crate::plan::{Trace, Training};
 use crate::rules;
@@ -38,8 +39,8 @@ pub(crate) struct Worker {
     last_connection: u64,
     /// Replies on this connection and earlier ones are for a cache that is gone.
     last_dead_connection: u64,
-    /// Each read that was sent, with the true time when it was.
-    reads: BTreeMap<(ShardId, RequestId), (Time, Read)>,
+    /// Each read that was sent, with the true time when it was, and what the host had heard.
+    reads: BTreeMap<(ShardId, RequestId), (Time, Read, LogIndex)>,
     /// For each table, the updates that earlier attempts gave up on or died with.
     lost: BTreeMap<TableId, LostUpdates>,
 }
@@ -126,15 +127,8 @@ impl Worker {
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         match input {
             _ if self.is_done => return,
-            Input::Message(from, Message::Reply(via, reply)) if via.0 > self.last_dead_connection => {
-                env.trace_at(Trace::Messages, format_args!("{:?} hears {reply:?}", self.host()));
-                self.check_reply(&reply, env);
-                let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
-                let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
-                self.attempt.cache.handle_reply(*reply, env);
-                if let Some(shard) = refused {
-                    self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
-                }
+            Input::Message(from, Message::Replies(via, replies)) if via.0 > self.last_dead_connection => {
+                replies.into_iter().for_each(|reply| self.handle_reply(from, reply, env));
             }
             Input::Message(_, Message::Map(map))
                 if map.cluster == self.map.cluster && map.revision > self.map.revision =>
@@ -158,6 +152,17 @@ impl Worker {
 
     fn host(&self) -> Host {
         Host::Worker(self.attempt.worker)
+    }
+
+    fn handle_reply(&mut self, from: Host, reply: Reply, env: &mut Env) {
+        env.trace_at(Trace::Messages, format_args!("{:?} hears {reply:?}", self.host()));
+        self.check_reply(&reply, env);
+        let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
+        let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
+        self.attempt.cache.handle_reply(reply, env);
+        if let Some(shard) = refused {
+            self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
+        }
     }
 
     fn begin_attempt(&mut self, env: &mut Env) {
@@ -191,7 +196,7 @@ impl Worker {
         for turns in 0.. {
             assert!(turns < MAX_TURNS, "stuck: {:?} is busy for ever", self.host());
             let has_run = self.attempt.cache.take_turns(now, &mut requests, env);
-            requests.drain(..).for_each(|request| self.send(request, env));
+            self.send(std::mem::take(&mut requests), env);
             if !(self.give_a_trainer_its_turn(now, env) || has_run) {
                 break;
             }
@@ -270,12 +275,33 @@ impl Worker {
 
     fn hang_up(&mut self, env: &mut Env, is_ended: impl Fn(Host) -> bool) {
         for (server, connection) in self.connections.extract_if(.., |&server, _| is_ended(server)) {
+            env.connections.close(connection);
             let delay = env.up_to(LONGEST_HANGUP);
             env.schedule(delay, Event::Input(server, Input::Hangup(connection)));
         }
     }
 
-    fn send(&mut self, request: Request, env: &mut Env) {
+    /// Sends each server what the routes now have there.
+    fn send(&mut self, requests: Vec<Request>, env: &mut Env) {
+        let mut bursts = BTreeMap::<_, Vec<_>>::new();
+        for request in requests {
+            self.note_request(&request, env);
+            let Some(server) = self.route(request.shard) else { continue };
+            let via = *self.connections.entry(server).or_insert_with(|| {
+                self.last_connection += CONNECTION_STRIDE;
+                env.connections.open(ConnectionId(self.last_connection));
+                ConnectionId(self.last_connection)
+            });
+            if let RequestBody::Read(read) = &request.body {
+                env.oracle.ask(via, request.shard, read);
+            }
+            rules::send(self.attempt.id(), via, &request, env);
+            bursts.entry((via, server)).or_default().push(request);
+        }
+        bursts.into_iter().for_each(|((via, server), burst)| frames::send_requests(via, server, burst, env));
+    }
+
+    fn note_request(&mut self, request: &Request, env: &mut Env) {
         env.trace_at(Trace::Messages, format_args!("{:?} asks {request:?}", self.host()));
         match &request.body {
             RequestBody::Push(push, _) => {
@@ -283,17 +309,9 @@ impl Worker {
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
             RequestBody::Read(read) => {
-                drop(self.reads.insert((request.shard, read.id), (env.now, read.clone())))
+                drop(self.reads.insert((request.shard, read.id), (env.now, read.clone(), request.heard)))
             }
             RequestBody::Open(_) | RequestBody::Close(_) => {}
-        }
-        if let Some(server) = self.route(request.shard) {
-            let via = *self.connections.entry(server).or_insert_with(|| {
-                self.last_connection += CONNECTION_STRIDE;
-                ConnectionId(self.last_connection)
-            });
-            rules::send(self.attempt.id(), via, &request, env);
-            env.send(self.host(), server, Message::Request(via, request.into()));
         }
     }
 
@@ -323,10 +341,10 @@ impl Worker {
         let ReplyBody::Rows(rows) = &reply.body else { return rules::hear(cache, reply, None, env) };
         // Heartbeats share one id, and each answer counts.
         let key = (reply.shard, rows.id);
-        let read =
-            if rows.tables.is_empty() { self.reads.get(&key).cloned() } else { self.reads.remove(&key) };
-        rules::hear(cache, reply, read.as_ref().map(|it| &it.1), env);
-        let Some((asked, read)) = read else { return };
+        let has_rows = self.reads.get(&key).is_some_and(|it| it.1.rows.count() > 0);
+        let read = if has_rows { self.reads.remove(&key) } else { self.reads.get(&key).cloned() };
+        rules::hear(cache, reply, read.as_ref().map(|it| (&it.1, it.2)), env);
+        let Some((asked, read, _)) = read else { return };
         read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
         env.count("reads checked", 1);
         env.oracle.check_answer(&read, rows, asked);
