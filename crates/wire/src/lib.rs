@@ -6,6 +6,7 @@
 
 pub mod activity;
 mod block;
+mod catalog_change;
 mod cluster;
 mod columns;
 pub mod control;
@@ -38,6 +39,7 @@ mod worker;
 pub mod zero_copy;
 
 pub use block::{Run, Runs, Shape};
+pub use catalog_change::CatalogChange;
 pub use cluster::{
     Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
