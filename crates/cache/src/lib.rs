@@ -29,8 +29,8 @@ mod stats;
 mod stream;
 
 pub use arena::{Arena, Buffer};
-pub use call::{Call, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event, Objection};
+pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
 pub use group::Group;
 pub use partition::Partition;

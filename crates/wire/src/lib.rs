@@ -1,11 +1,12 @@
 //! What embank's processes say to each other, and the checks on it.
 //!
 //! A connection carries [frames](frame), each holding one serialised value. It starts with a
-//! [`Hello`] and its answer. After that a worker sends a server lists of [`Request`]s, for any of the
-//! shards and tables there, and gets lists of [`Reply`]s.
+//! [`Hello`] and its answer. After that a worker sends a server frames of [`Request`]s, for any of the
+//! shards and tables there, and gets frames of [`Reply`]s. [`HostEnd`] and [`ServerEnd`] write and read those.
 
 pub mod activity;
 mod block;
+mod catalog_change;
 mod cluster;
 mod columns;
 pub mod control;
@@ -38,6 +39,7 @@ mod worker;
 pub mod zero_copy;
 
 pub use block::{Run, Runs, Shape};
+pub use catalog_change::CatalogChange;
 pub use cluster::{
     Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
 };
@@ -63,7 +65,7 @@ pub use read::{
 };
 pub use retention::{RemovalCause, Retention, RetentionCounts, Verdict};
 pub use round_times::RoundTimes;
-pub use segments::{HostEnd, ServerEnd};
+pub use segments::{Gatherer, HostEnd, Requests, ServerEnd};
 pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use staleness::Staleness;
 pub use table_map::{TableMap, TableSet};

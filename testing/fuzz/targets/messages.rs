@@ -1,4 +1,4 @@
-//! Every frame on every kind of connection: it is refused, or decodes to something that encodes stably.
+//! Every frame but a worker's requests and replies: it is refused, or decodes to something that encodes stably.
 #![no_main]
 
 #[allow(dead_code)]
@@ -7,15 +7,13 @@ mod between_nodes;
 
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::frame::{self, Header, MAX_BODY_BYTES};
-use embank_wire::{Hello, Reply, Request, Welcome};
+use embank_wire::{Hello, Welcome};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const KINDS: [fn(&[u8]); 15] = [
+const KINDS: [fn(&[u8]); 13] = [
     open::<Hello>,
     open::<Welcome>,
-    open::<Vec<Request>>,
-    open::<Vec<Reply>>,
     open::<Call>,
     open::<Answer>,
     open::<ServerCall>,

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_replica::{ConnectionId, Replica};
-use embank_rows::{Format, RowId, ShardId, TableId, Version, mix};
+use embank_rows::{Basis, Format, RowId, ShardId, TableId, Version, mix};
 use embank_shard::{Deletion, LogEntry, Shard, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{
-    Attempt, Author, ClusterId, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody,
-    Request, RequestBody, RequestId, TableInfo, TablePush, Time, WriterId,
+    Attempt, ClusterId, Contents, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody,
+    Request, RequestBody, RequestId, Shape, TableInfo, Time, WriterId,
 };
 
 use crate::oracle::read_row;
@@ -84,28 +84,23 @@ impl Removals {
         }
         let body = match self.writers.get(&shard).map(|&writer| (writer, state.writer(writer))) {
             Some((writer, WriterState::Open { applied })) => {
-                let mut rows = PushedRowsBuilder::new(Format::F32, table.spec.dim, 1.0, 0);
+                let mut rows = PushedRowsBuilder::default();
+                rows.begin_block(
+                    Shape::of(Format::F32, &table.spec),
+                    Contents::Updates,
+                    1,
+                    &Basis::default(),
+                );
+                rows.begin_table(table.id, 1.0, 0);
                 let gradient = vec![1.0; table.spec.dim];
                 ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
-                let tables = vec![TablePush { table: table.id, rows: rows.finish() }];
-                let push = Push { writer, sequence: applied.next(), tag: None, tables, author: Author(0) };
+                let push = Push { writer, sequence: applied.next(), rows: rows.finish(), ..Push::default() };
                 RequestBody::Push(push, Attempt::default())
             }
             _ => RequestBody::Open(RequestId(0)),
         };
         let history = state.catalog().history;
-        replica.handle_request(
-            now,
-            CONNECTION,
-            Request {
-                fingerprint: Default::default(),
-                seen: Default::default(),
-                shard,
-                cluster: self.cluster,
-                history,
-                body,
-            },
-        );
+        replica.handle_request(now, CONNECTION, Request::new(shard, self.cluster, history, body));
         false
     }
 

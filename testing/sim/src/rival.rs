@@ -10,8 +10,8 @@ use embank_replica::{ConnectionId, Replica};
 use embank_rows::{ShardId, mix};
 use embank_shard::WriterState;
 use embank_wire::{
-    Attempt, Author, ClusterId, JobId, Part, Push, Reply, ReplyBody, Request, RequestBody, RequestId,
-    RoundTag, Sequence, Step, Time, WriterId,
+    Attempt, ClusterId, JobId, Part, Push, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag,
+    Sequence, Step, Time, WriterId,
 };
 
 pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX - 1);
@@ -51,15 +51,7 @@ impl Rival {
         };
         let (cluster, history) = (self.cluster, state.catalog().history);
         for body in bodies {
-            let request = Request {
-                fingerprint: Default::default(),
-                seen: Default::default(),
-                shard,
-                cluster,
-                history,
-                body,
-            };
-            replica.handle_request(now, CONNECTION, request);
+            replica.handle_request(now, CONNECTION, Request::new(shard, cluster, history, body));
         }
     }
 
@@ -77,11 +69,9 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         host: 0,
         hosts: 1,
         part,
-        rates: Vec::new(),
         is_exact: true,
-        steps_to_drain: 0,
-        forecast: None,
+        ..RoundTag::default()
     };
-    let push = Push { writer, sequence, tag: Some(tag), tables: Vec::new(), author: Author(0) };
+    let push = Push { writer, sequence, tag: Some(tag), ..Push::default() };
     RequestBody::Push(push, Attempt::default())
 }

@@ -5,14 +5,17 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use embank_link::{Link, Security};
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec};
+use embank_rows::{Basis, Format, Init, Optimizer, RowId, ShardId, TableSpec};
 use embank_wire::control::{Answer, Call};
 use embank_wire::{
-    Push, PushedRow, PushedRowsBuilder, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
-    Role, Routes, Sequence, TableInfo, TablePush, TableRead, WantedRowsBuilder, WriterId,
+    Contents, Hello, HostEnd, OpenTables, Push, PushedRow, PushedRowsBuilder, Read, Refusal, Reply,
+    ReplyBody, Request, RequestBody, RequestId, Role, Routes, Sequence, Shape, TableInfo, WantedRowsBuilder,
+    WriterId, frame,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 pub const MIB: u64 = 1 << 20;
@@ -112,14 +115,59 @@ pub async fn connect(address: &str) -> Link {
     embank_link::connect(address, &Security::default(), Role::Worker).await.unwrap()
 }
 
-/// Sends `requests` in one frame, and returns as many replies.
+/// Sends `requests`, in one frame if a host would. Their ids go in full.
+pub async fn send(link: &mut Link, requests: &[Request]) -> Result<(), embank_link::Error> {
+    HostEnd::new(0).write(requests, link.sender.outgoing())?;
+    link.sender.flush().await
+}
+
+/// The replies in the next frame.
+pub async fn receive(link: &mut Link) -> Result<Vec<Reply>, embank_link::Error> {
+    let mut replies = Vec::new();
+    HostEnd::new(0).read(&link.receiver.receive_body(frame::MAX_BODY_BYTES).await?, &mut replies)?;
+    Ok(replies)
+}
+
+/// Sends `requests`, and returns as many replies.
 pub async fn exchange(link: &mut Link, requests: &[Request]) -> Vec<ReplyBody> {
-    link.sender.send(requests).await.unwrap();
+    send(link, requests).await.unwrap();
     let mut replies = Vec::new();
     while replies.len() < requests.len() {
-        replies.extend(link.receiver.receive::<Vec<Reply>>().await.unwrap().into_iter().map(|it| it.body));
+        replies.extend(receive(link).await.unwrap().into_iter().map(|it| it.body));
     }
     replies
+}
+
+/// A worker's first bytes: its greeting, and one frame with each of these requests so many times, however many those are.
+pub fn hello_and(requests: &[(&Request, usize)]) -> Vec<u8> {
+    let frame_of = |requests: &[Request]| {
+        let mut out = frame::Outgoing::default();
+        assert_eq!(HostEnd::new(0).write(requests, &mut out), Ok(1));
+        Vec::from_iter(out.parts()).concat()
+    };
+    let (mut so_far, mut whole) = (Vec::new(), Vec::new());
+    let mut length = 0;
+    for &(request, times) in requests {
+        // Every copy after the first is written alike.
+        for times in [1, times - 1].into_iter().filter(|&times| times > 0) {
+            so_far.push(request.clone());
+            let longer = frame_of(&so_far);
+            whole.extend(longer[std::mem::replace(&mut length, longer.len())..].repeat(times));
+        }
+    }
+    let body = &whole[frame::HEADER_BYTES..];
+    let sums = [body.len() as u32, frame::checksum(body)].map(u32::to_le_bytes);
+    whole[4..frame::HEADER_BYTES].copy_from_slice(sums.as_flattened());
+    let mut bytes = Vec::new();
+    frame::encode(&Hello { role: Role::Worker, token: Default::default() }, &mut bytes).unwrap();
+    [bytes, whole].concat()
+}
+
+/// Connects, and sends what [`hello_and`] gives.
+pub async fn flood(address: &str, requests: &[(&Request, usize)]) -> TcpStream {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(&hello_and(requests)).await.unwrap();
+    socket
 }
 
 pub struct Table {
@@ -133,14 +181,7 @@ impl Table {
     }
 
     pub fn request(&self, body: RequestBody) -> Request {
-        Request {
-            fingerprint: Default::default(),
-            seen: Default::default(),
-            shard: ShardId(0),
-            cluster: self.routes.cluster,
-            history: self.routes.history,
-            body,
-        }
+        Request::new(ShardId(0), self.routes.cluster, self.routes.history, body)
     }
 
     /// A coordinator may describe a new table before the primary has logged it. Until then the shard is `Busy`.
@@ -148,6 +189,7 @@ impl Table {
         let (mut link, mut read) = (connect(self.primary()).await, [self.read(0, WriterId(0), 0)]);
         let RequestBody::Read(Read { writer, .. }) = &mut read[0].body else { unreachable!() };
         *writer = None;
+        read[0].tables = OpenTables::of([&self.info]);
         while !matches!(exchange(&mut link, &read).await[0], ReplyBody::Rows(_)) {
             sleep(Duration::from_millis(20)).await;
         }
@@ -175,35 +217,25 @@ impl Table {
         format: Format,
         ids: std::ops::Range<u64>,
     ) -> Request {
-        let dim = self.info.spec.dim;
-        let (mut rows, gradient) = (PushedRowsBuilder::new(format, dim, 1.0, 0), vec![1.0; dim]);
+        let (mut rows, gradient) = (PushedRowsBuilder::default(), vec![1.0; self.info.spec.dim]);
+        rows.begin_block(Shape::of(format, &self.info.spec), Contents::Updates, 0, &Basis::default());
+        rows.begin_table(self.info.id, 1.0, 0);
         for id in ids.map(RowId) {
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0);
         }
-        self.request(RequestBody::Push(
-            Push {
-                writer,
-                sequence: Sequence(sequence),
-                tag: None,
-                tables: vec![TablePush { table: self.info.id, rows: rows.finish() }],
-                author: Default::default(),
-            },
-            Default::default(),
-        ))
+        let push = Push { writer, sequence: Sequence(sequence), rows: rows.finish(), ..Push::default() };
+        self.request(RequestBody::Push(push, Default::default()))
     }
 
     /// A read of row 0, `times` over, that waits for a writer's push number `after`.
     pub fn read(&self, times: usize, writer: WriterId, after: u64) -> Request {
-        let mut rows = WantedRowsBuilder::new(times);
-        (0..times).for_each(|_| rows.add_id(RowId(0)));
+        let mut rows = WantedRowsBuilder::default();
+        rows.begin_block(Shape::of(Format::F32, &self.info.spec));
+        (0..times).for_each(|_| rows.add_id(self.info.id, RowId(0)));
         self.request(RequestBody::Read(Read {
             writer: Some(writer),
             after: Sequence(after),
-            tables: vec![TableRead {
-                table: self.info.id,
-                revision: self.info.revision,
-                rows: rows.finish(Format::F32),
-            }],
+            rows: rows.finish(),
             ..Read::default()
         }))
     }

@@ -150,14 +150,15 @@ impl Expiry {
             RequestBody::Close(_) => self.link(cache, request.shard).waits.clear(),
             RequestBody::Push(push, _) => {
                 let mut updates = BTreeMap::new();
-                for (table, _, count) in self.rows_of(push) {
+                for (table, _, count) in rows_of(push) {
                     *updates.entry(table).or_default() += count as u64;
                 }
                 let Link { pushes, unapplied, .. } = self.link(cache, request.shard);
-                pushes.entry((push.writer, push.sequence)).or_insert_with(|| {
+                let new = || {
                     let oldest = unapplied.values().flatten().map(|update| update.made).min();
                     SentPush { sent: now, oldest: oldest.unwrap_or(now), updates }
-                });
+                };
+                pushes.entry((push.writer, push.sequence)).or_insert_with(new);
             }
             RequestBody::Open(_) | RequestBody::Read(_) => {}
         }
@@ -170,8 +171,7 @@ impl Expiry {
             RequestBody::Read(Read { writer: Some(_), progress, .. }) => progress,
             _ => return,
         };
-        let trained =
-            Vec::from_iter(self.tables.keys().copied().filter(|&it| progress.watermarks.get(it).is_some()));
+        let trained = Vec::from_iter(self.tables.keys().copied().filter(|&it| progress.trained.contains(it)));
         let in_service = self.service.of(request.shard);
         let link = self.link(self.connections[&via], request.shard);
         if progress.serial >= link.serial.max(1) {
@@ -229,7 +229,7 @@ impl Expiry {
         for (cache, push) in committed.pushes() {
             let cache = cache.expect("only workers write");
             let sent = self.link(cache, committed.shard).pushes[&(push.writer, push.sequence)].sent;
-            for (table, id, updates) in self.rows_of(push) {
+            for (table, id, updates) in rows_of(push) {
                 let link = self.links.get_mut(&(cache, committed.shard)).expect("it was just used");
                 let row = self.rows.entry((table, id)).or_default();
                 row.changed = row.changed.max(sent);
@@ -284,12 +284,11 @@ impl Expiry {
         }
         link
     }
+}
 
-    fn rows_of(&self, push: &Push) -> Vec<(TableId, RowId, usize)> {
-        let blocks =
-            push.tables.iter().map(|block| (block.table, block.rows.iter(&self.tables[&block.table].spec)));
-        blocks
-            .flat_map(|(table, rows)| rows.map(move |(row, _)| (table, row.id, row.updates as usize)))
-            .collect()
-    }
+fn rows_of(push: &Push) -> impl Iterator<Item = (TableId, RowId, usize)> {
+    push.rows
+        .blocks()
+        .flat_map(|block| block.iter())
+        .map(|(row, at)| (at.table(), row.id, row.updates as usize))
 }

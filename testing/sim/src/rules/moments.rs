@@ -8,7 +8,7 @@ use embank_wire::{FenceStage, Generation, History, LogIndex, Moment, RemovalCaus
 
 use super::log::Committed;
 use crate::env::{Counters, count};
-use crate::oracle::Oracle;
+use crate::oracle::{Oracle, rows_of};
 use crate::plan::Plan;
 use crate::retention::whole_rows;
 
@@ -41,13 +41,9 @@ impl Moments {
         let mut note = |table, effect| {
             _ = self.writes.entry((shard, table)).or_default().insert(committed.index, effect)
         };
-        // A round that brings a shard only a table's rate still changes how its next rows are stepped.
-        committed
-            .pushes()
-            .flat_map(|(_, push)| push.table_ids())
-            .for_each(|table| note(table, Effect::MayMove));
-        let blocks = committed.pushes().flat_map(|(_, push)| &push.tables);
-        blocks.filter(|block| block.rows.ids().len() > 0).for_each(|block| note(block.table, Effect::Moves));
+        let runs = || committed.pushes().flat_map(|(_, push)| push.rows.runs());
+        runs().for_each(|run| note(run.table, Effect::MayMove));
+        runs().filter(|run| run.count() > 0).for_each(|run| note(run.table, Effect::Moves));
         for (table, ids, cause) in committed.entry.removals() {
             if cause == RemovalCause::Deleted {
                 note(
@@ -164,7 +160,7 @@ impl Resets {
         }
 
         let mut written = BTreeSet::new();
-        for row in committed.pushes().flat_map(|(_, push)| oracle.rows_of(push)) {
+        for row in committed.pushes().flat_map(|(_, push)| rows_of(push)) {
             if let Some(reset) = self.latest.get_mut(&(shard, row.table))
                 && index.0 <= reset.index.0 + WATCHED_ENTRIES
             {
