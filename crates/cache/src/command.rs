@@ -96,6 +96,17 @@ pub(crate) struct JointStep {
     pub claims: Vec<(Handle, Claim)>,
     /// Only a synchronous job of several hosts has any. The group settles the others' by itself.
     pub objection: Objection,
+    /// Where an objection is possible, the first lane that learns how the step ends fixes that for all.
+    pub heard_verdict: OnceLock<StepVerdict>,
+}
+
+/// Whether a step's gradients count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StepVerdict {
+    Go,
+    Objected,
+    /// The host has left its rounds before it knew, and so cannot let them count.
+    Abandoned,
 }
 
 /// Whether a step may be void. All trainers of a job must agree on whether it is [`Self::None`].
@@ -134,6 +145,15 @@ pub(crate) struct TableGradients {
 }
 
 impl JointStep {
+    /// Its verdict, once that is known.
+    pub fn verdict(&self) -> Option<StepVerdict> {
+        match self.objection {
+            Objection::None => Some(StepVerdict::Go),
+            Objection::Possible => self.heard_verdict.get().copied(),
+            Objection::Raised => Some(StepVerdict::Objected),
+        }
+    }
+
     /// Whether it has a gradient for any of a shard's rows.
     pub fn touches(&self, shard: ShardId) -> bool {
         self.parts.iter().any(|part| !part.pack.rows_of(shard).is_empty())

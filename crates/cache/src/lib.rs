@@ -2,12 +2,12 @@
 //! conversation with each shard. `docs/internals/rounds.md` follows one step through it.
 //!
 //! ```text
-//! trainers --Call--> Group --Command--> Partition --Request--> shards
-//!          <-Outcome-      <--Event---            <--Reply---
+//! trainers --Call--> Group --Command--> Lane --Request--> shards
+//!          <-Outcome-      <--Event---       <--Reply---
 //! ```
 //!
 //! The [`Group`] is where trainers meet. It counts their steps, decides when a call is accepted, and touches no row.
-//! It turns the calls into one ordered stream of [`Command`]s, which every [`Partition`] gets. A partition owns the
+//! It turns the calls into one ordered stream of [`Command`]s, which every [`Lane`] gets. A lane owns the
 //! rows of some shards, for all tables, and shares nothing with the others, so each can have a thread of its own.
 //!
 //! A cache serves one job, or one client that has declared none. Neither part does I/O or reads a clock, so the
@@ -23,8 +23,7 @@ mod command;
 mod config;
 mod date;
 mod group;
-mod partition;
-mod shard;
+mod lane;
 mod stats;
 mod stream;
 
@@ -33,6 +32,6 @@ pub use command::{Command, Event, Objection};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
 pub use group::Group;
-pub use partition::Partition;
-pub use shard::room::check_dense_step;
+pub use lane::Lane;
+pub use lane::room::check_dense_step;
 pub use stats::{Count, Counter, Stats};

@@ -33,7 +33,7 @@ pub use kept::KeptGradient;
 pub use local_steps::{HeldSteps, RowUpdate, mean_rate};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
-    copy_gradients, sum_gradients,
+    copy_gradients, sum_gradients, sum_scaled_gradients,
 };
 pub use precision::{PullPrecision, TypicalGradient};
 pub use simd::{accumulate, accumulate_within, largest_magnitude, mean_square, prefetch, prefetch_at};

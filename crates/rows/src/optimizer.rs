@@ -113,14 +113,24 @@ pub fn sum_gradients<'a>(
     earlier: Option<&[f32]>,
     gradients: impl Iterator<Item = &'a [f32]>,
 ) {
+    sum_scaled_gradients(sum, earlier, gradients.map(|gradient| (gradient, 1.0)));
+}
+
+/// The same, but each gradient comes with a factor for its floats.
+#[inline]
+pub fn sum_scaled_gradients<'a>(
+    sum: &mut [f32],
+    earlier: Option<&[f32]>,
+    gradients: impl Iterator<Item = (&'a [f32], f32)>,
+) {
     vectorised_row!(sum.len(), |dim| {
         let sum = &mut sum[..dim];
         match earlier {
             Some(earlier) => sum.copy_from_slice(&earlier[..dim]),
             None => sum.fill(-0.0),
         }
-        for gradient in gradients {
-            for (sum, &x) in sum.iter_mut().zip(&gradient[..dim]) {
+        for (gradient, scale) in gradients {
+            for (sum, x) in sum.iter_mut().zip(gradient[..dim].iter().map(|x| x * scale)) {
                 *sum += if x.abs() <= MAX_GRADIENT { x } else { 0.0 };
             }
         }

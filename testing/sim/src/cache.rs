@@ -1,12 +1,12 @@
 //! The real cache, driven as a client drives it, except that chance takes the place of the operating system's scheduler.
 //!
-//! The shards are dealt at random to some partitions. Each partition takes its mail, and has its events passed on, after
+//! The shards are dealt at random to some lanes. Each lane takes its mail, and has its events passed on, after
 //! delays of its own. Only the order within one queue is kept.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embank_cache::{Command, Event, Group, HostConfig, Partition};
+use embank_cache::{Command, Event, Group, HostConfig, Lane};
 use embank_rows::ShardId;
 use embank_wire::{Reply, Request, Time};
 use rand::Rng;
@@ -21,7 +21,7 @@ pub(crate) struct Cache {
 }
 
 struct Thread {
-    partition: Partition,
+    lane: Lane,
     inbox: VecDeque<Mail>,
     /// The true time at which it next runs, if it has work.
     runs_at: Option<Time>,
@@ -41,8 +41,8 @@ impl Cache {
         let owners = Vec::from_iter((0..config.shards).map(|_| env.rng.random_range(0..count)));
         let threads = (0..count).map(|thread| {
             let shards = (0..config.shards).filter(|&shard| owners[shard as usize] == thread);
-            let partition = Partition::new(config, shards.map(ShardId));
-            Thread { partition, inbox: VecDeque::new(), runs_at: None, events: VecDeque::new() }
+            let lane = Lane::new(config, env.cluster(), shards.map(ShardId));
+            Thread { lane, inbox: VecDeque::new(), runs_at: None, events: VecDeque::new() }
         });
         Self { group: Group::new(config.clone()), threads: threads.collect(), owners }
     }
@@ -85,7 +85,7 @@ impl Cache {
 
     /// When, on the host's clock, an idle thread has to wake.
     pub fn next_timer(&self) -> Option<Time> {
-        self.threads.iter().filter(|it| it.runs_at.is_none()).filter_map(|it| it.partition.next_timer()).min()
+        self.threads.iter().filter(|it| it.runs_at.is_none()).filter_map(|it| it.lane.next_timer()).min()
     }
 }
 
@@ -96,7 +96,7 @@ impl Thread {
     }
 
     fn take_turn(&mut self, now: Time, requests: &mut Vec<Request>, env: &mut Env) -> bool {
-        let is_timer_due = || self.partition.next_timer().is_some_and(|at| at <= now);
+        let is_timer_due = || self.lane.next_timer().is_some_and(|at| at <= now);
         if !self.runs_at.map_or_else(is_timer_due, |at| at <= env.now) {
             return false;
         }
@@ -104,29 +104,26 @@ impl Thread {
         let count = if env.chance(0.3) { self.inbox.len().min(1) } else { self.inbox.len() };
         for mail in self.inbox.drain(..count) {
             match mail {
-                Mail::Commands(commands) => self.partition.handle_commands(now, &commands),
-                Mail::Reply(reply) => self.partition.handle_reply(now, reply),
-                Mail::Link(shard, is_connected) => self.partition.handle_link(shard, is_connected),
+                Mail::Commands(commands) => self.lane.handle_commands(now, &commands),
+                Mail::Reply(reply) => self.lane.handle_reply(now, reply),
+                Mail::Link(shard, is_connected) => self.lane.handle_link(shard, is_connected),
             }
         }
-        if self.partition.advance(now) {
+        if self.lane.advance(now) {
             self.report(requests, env);
         }
-        let has_finished_step = self.partition.finish_a_step(now);
-        if has_finished_step {
+        let has_done_chore = self.lane.do_a_chore(now);
+        if has_done_chore {
             self.report(requests, env);
         }
-        self.partition.check_invariants();
-        self.runs_at = (has_finished_step || !self.inbox.is_empty()).then(|| env.after_scheduling());
+        self.lane.check_invariants();
+        self.runs_at = (has_done_chore || !self.inbox.is_empty()).then(|| env.after_scheduling());
         true
     }
 
     fn report(&mut self, requests: &mut Vec<Request>, env: &mut Env) {
-        let cluster = env.cluster();
-        self.partition.take_requests(|shard, seen, fingerprint, body, _| {
-            requests.push(Request { shard, cluster, history: seen.history, body, seen, fingerprint })
-        });
-        let events = self.partition.take_events();
+        requests.extend(self.lane.take_requests().map(|(request, _)| request));
+        let events = self.lane.take_events();
         if !events.is_empty() {
             self.events.push_back((env.after_scheduling(), events));
         }

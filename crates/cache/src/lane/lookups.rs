@@ -111,7 +111,7 @@ impl Lookup {
         Self { fetch, cohort, pack, step, horizon, bound: None, awaits: ReadNumber::default(), filled, lacked_at: None }
     }
 
-    /// Has it served in a new term's first `step`.
+    /// Has it begin anew, for this `step`.
     pub fn move_to(&mut self, step: u64) {
         (self.step, self.bound, self.filled) = (step, None, None);
     }

@@ -135,9 +135,9 @@ impl Lane {
         let mut has_begun = false;
         while bytes < SENDS_AT_BYTES {
             if let Some(place) = self.schedule.next_woken() {
+                self.shards[place].heed_verdict(&mut self.common);
                 self.leave_if_due(place);
                 let shard = &mut self.shards[place];
-                shard.heed_verdict(&mut self.common);
                 if shard.begin_step(&mut self.common) {
                     shard.poll_requests(&mut self.common);
                     has_begun = true;
@@ -162,16 +162,14 @@ impl Lane {
     /// behind more than one shard's bulk work.
     pub fn do_a_chore(&mut self, now: Time) -> bool {
         self.common.now = now;
-        while let Some(place) = self.schedule.next_with_chore() {
+        if let Some(place) = self.schedule.next_with_chore() {
+            self.shards[place].heed_verdict(&mut self.common);
+            self.leave_if_due(place);
             let shard = &mut self.shards[place];
-            shard.heed_verdict(&mut self.common);
-            match shard.chore(&self.common).filter(|_| shard.leaves_at.is_none_or(|at| at > now)) {
+            match shard.chore(&self.common) {
                 Some(Chore::Finish) => shard.finish_step(&mut self.common),
                 Some(Chore::Prepare) => shard.prepare(&mut self.common),
-                None => {
-                    self.schedule.wake(place);
-                    continue;
-                }
+                None => {}
             }
             self.leave_if_due(place);
             self.advance_shard(place);

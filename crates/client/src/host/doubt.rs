@@ -26,6 +26,7 @@ impl Doubt {
     pub fn handle_reply(&self, reply: &ReplyBody) {
         match reply {
             ReplyBody::Refused { refusal: Refusal::NotPrimary, .. } => self.not_primary.notify_one(),
+            ReplyBody::Routes(_) => {}
             _ => self.has_served.store(true, Relaxed),
         }
     }

@@ -1,21 +1,26 @@
-//! What the router's tasks tell it.
+//! What a cache's threads and tasks tell each other about servers.
 
 use std::collections::BTreeSet;
 
 use embank_rows::ShardId;
-use embank_wire::Routes;
+use embank_wire::{Reply, Routes};
 
-/// News of the coordinators, or of one connection to a server.
+/// For the router.
 pub(crate) enum Event {
     Routes(Routes),
     /// Why no coordinator is being followed, or `None` once one is.
     Coordinator(Option<String>),
-    Connected(ConnectionId),
-    /// The first reply has come.
-    Answered(ConnectionId),
-    /// The server says that it is not the primary of these shards.
-    NotPrimary(ConnectionId, BTreeSet<ShardId>),
-    Disconnected(ConnectionId, String),
+    /// The server at this address says that it is not the primary of these shards.
+    NotPrimary(String, BTreeSet<ShardId>),
+}
+
+/// From a connection, for its lane.
+pub(super) enum ConnectionNews {
+    Connected,
+    Replies(Vec<Reply>),
+    /// Requests or replies are still crossing it, or waiting to.
+    Slow,
+    Disconnected(String),
 }
 
 /// Names a connection, and so tells its news from a predecessor's. Never reused.

@@ -1,30 +1,32 @@
 //! A host's cache at work: its state machines, and the threads that drive them.
 //!
-//! Callers run the group under one lock, which is held for no row's arithmetic. Each partition has a thread that owns
-//! it. One more thread, the router, owns every socket and follows the routes.
+//! Callers run the group under one lock, which is held for no row's arithmetic. Each lane has a thread that owns it
+//! and its sockets. One more thread, the router, follows the routes.
 
 mod connection;
 mod doubt;
 mod event;
-mod partitions;
+mod lanes;
 mod queues;
 mod report;
 mod route_watch;
 mod router;
+mod servers;
 mod shared;
 mod trainer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Control, Group, HostConfig, JobSpec, Partition, Rank};
+use embank_cache::{CacheConfig, Call, Control, Group, HostConfig, JobSpec, Rank};
 use embank_rows::ShardId;
 use embank_wire::Routes;
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 
-use self::queues::{Message, Partitions};
+use self::queues::{Lanes, Message};
 use self::shared::Shared;
 pub(crate) use self::trainer::Trainer;
 use crate::control::{ControlClient, new_runtime};
@@ -36,10 +38,12 @@ const ONLY_RANK: Rank = Rank(0);
 const CLOSE_WRITERS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough for a full server to trim its log, so that a passing shortage costs no updates.
 const FULL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most threads that a cache takes unless told otherwise. The trainers need the other cores.
-const MAX_PARTITIONS: usize = 8;
+/// By default a lane has so many of the host's cores to itself and the trainers.
+const CORES_FOR_A_LANE: usize = 4;
 /// Even one trainer can have enough rows for so many. With one thread, a model of 400 tables took a third longer.
-const MIN_PARTITIONS: usize = 4;
+const LANES_FOR_A_TRAINER: usize = 4;
+/// At this many unhandled events for the router, a coordinator's news waits.
+const MAX_EVENTS: usize = 1024;
 
 /// One cache with its connections. It runs until it is stopped or dropped.
 pub(crate) struct RunningHost {
@@ -62,22 +66,16 @@ impl RunningHost {
         let config =
             HostConfig { cache, job, shards, leave_timeout, full_timeout, seed: embank_link::random() };
         let trainers = config.job.as_ref().map_or(1, |job| job.trainers);
-        let owned = deal_shards(&routes, options.cache_threads.unwrap_or_else(|| usual_partitions(trainers)));
+        let owned = deal_shards(&routes, options.cache_threads.unwrap_or_else(|| usual_lanes(trainers)));
 
-        let (senders, inboxes): (Vec<_>, Vec<_>) = owned.iter().map(|_| mpsc::channel()).unzip();
-        let (group, partitions) = (Group::new(config.clone()), Partitions::new(senders, &owned));
-        let shared = Arc::new(Shared::new(options, &config, routes.cluster, group, partitions));
+        let (senders, inboxes): (Vec<_>, Vec<_>) = owned.iter().map(|_| mpsc::unbounded_channel()).unzip();
+        let (group, (router, events)) = (Group::new(config.clone()), mpsc::channel(MAX_EVENTS));
+        let shared = Arc::new(Shared::new(options, &config, routes.cluster, group, Lanes(senders), router));
         let host = Self { shared, threads: Mutex::default() };
-        for (shards, inbox) in owned.into_iter().zip(inboxes) {
-            let partition = Partition::new(&config, shards);
-            host.spawn("embank-cache", move |shared| partitions::run(shared, partition, &inbox))?;
+        for (number, (shards, inbox)) in owned.into_iter().zip(inboxes).enumerate() {
+            host.spawn("embank-cache", lanes::run(host.shared.clone(), number, shards, inbox))?;
         }
-        let (runtime, coordinators) = (new_runtime()?, control.coordinators());
-        host.spawn("embank-router", move |shared| {
-            runtime.block_on(router::run(shared.clone(), coordinators, routes));
-            // Without waiting for a name server that may never answer.
-            runtime.shutdown_background();
-        })?;
+        host.spawn("embank-router", router::run(host.shared.clone(), control.coordinators(), routes, events))?;
         Ok(host)
     }
 
@@ -112,12 +110,15 @@ impl RunningHost {
         }
     }
 
-    fn spawn(&self, name: &str, run: impl FnOnce(&Arc<Shared>) + Send + 'static) -> Result<()> {
-        let shared = self.shared.clone();
+    /// Runs a `task` on a thread of its own.
+    fn spawn(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) -> Result<()> {
+        let (shared, runtime) = (self.shared.clone(), new_runtime()?);
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
-            if catch_unwind(AssertUnwindSafe(|| run(&shared))).is_err() {
+            if catch_unwind(AssertUnwindSafe(|| runtime.block_on(task))).is_err() {
                 shared.change(|state| state.is_broken = true);
             }
+            // Without waiting for a name server that may never answer.
+            runtime.shutdown_background();
         });
         let thread = thread.map_err(|error| Error::unavailable(format!("cannot start a thread: {error}")))?;
         self.threads.lock().push(thread);
@@ -131,23 +132,34 @@ impl Drop for RunningHost {
     }
 }
 
-/// One for each trainer, as far as there are cores to spare.
-fn usual_partitions(trainers: u32) -> usize {
+/// A quarter of the cores, but a few even on a small host, as far as the trainers can keep them busy.
+fn usual_lanes(trainers: u32) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (trainers as usize).clamp(MIN_PARTITIONS, MAX_PARTITIONS).min(cores / 2).max(1)
+    let spare = (cores / CORES_FOR_A_LANE).max(LANES_FOR_A_TRAINER.min(cores / 2));
+    spare.min(LANES_FOR_A_TRAINER * trainers as usize).max(1)
 }
 
-/// Shards that have the same primary now stay together where they can.
-fn deal_shards(routes: &Routes, partitions: usize) -> Vec<Vec<ShardId>> {
+/// Deals the shards out to so many `lanes` at most. Those that have the same primary now stay together where they can.
+fn deal_shards(routes: &Routes, lanes: usize) -> Vec<Vec<ShardId>> {
+    let primary = |shard: &ShardId| routes.primaries[shard.0 as usize];
     let mut shards = Vec::from_iter((0..routes.primaries.len() as u32).map(ShardId));
-    shards.sort_by_key(|shard| routes.primaries[shard.0 as usize]);
-    shards.chunks(shards.len().div_ceil(partitions.max(1)).max(1)).map(<[_]>::to_vec).collect()
+    shards.sort_by_key(primary);
+    let (lanes, servers) = (lanes.clamp(1, shards.len().max(1)), shards.chunk_by(|a, b| primary(a) == primary(b)).count());
+    // With few servers for each lane, an even share of the rows matters more.
+    let keeps_servers = servers >= 4 * lanes;
+    let (mut dealt, mut before) = (vec![Vec::new(); lanes], 0);
+    for together in shards.chunk_by(|a, b| keeps_servers && primary(a) == primary(b)) {
+        dealt[(2 * before + together.len()) * lanes / (2 * shards.len())].extend(together);
+        before += together.len();
+    }
+    dealt.retain(|shards| !shards.is_empty());
+    dealt
 }
 
 impl Shared {
     fn stop(&self) {
         self.change(|state| state.is_stopped = true);
-        self.partitions.tell_all(|| Message::Stop);
+        self.lanes.tell_all(|| Message::Stop);
         self.stop_router.notify_one();
     }
 }

@@ -1,4 +1,4 @@
-//! Where callers, partitions and the router meet: the group under its lock, one clock, and ways to wake each other.
+//! Where callers, lanes and the router meet: the group under its lock, one clock, and ways to wake each other.
 
 use std::fmt::Write;
 use std::sync::Arc;
@@ -10,9 +10,10 @@ use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank}
 use embank_rows::ShardId;
 use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 
-use super::queues::{Message, Partitions};
+use super::event::Event;
+use super::queues::{Lanes, Message};
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
 use crate::session::NetworkStats;
@@ -26,7 +27,8 @@ pub(super) struct Shared {
     pub config: HostConfig,
     pub cluster: ClusterId,
     pub state: Mutex<State>,
-    pub partitions: Partitions,
+    pub lanes: Lanes,
+    pub router: mpsc::Sender<Event>,
     pub traffic: Mutex<NetworkStats>,
     /// See `Activity::step_wait_us`.
     pub step_wait_us: Mutex<Histogram>,
@@ -52,14 +54,16 @@ impl Shared {
         config: &HostConfig,
         cluster: ClusterId,
         group: Group,
-        partitions: Partitions,
+        lanes: Lanes,
+        router: mpsc::Sender<Event>,
     ) -> Self {
         Self {
             options,
             config: config.clone(),
             cluster,
             state: Mutex::new(State::new(group, config.shards)),
-            partitions,
+            lanes,
+            router,
             traffic: Mutex::default(),
             step_wait_us: Mutex::default(),
             stop_router: Notify::new(),
@@ -69,6 +73,11 @@ impl Shared {
 
     pub fn now(&self) -> Time {
         Time(0) + self.origin.elapsed()
+    }
+
+    /// If its queue is full, the server that this `event` is from will say the same again.
+    pub fn tell_router(&self, event: Event) {
+        let _ = self.router.try_send(event);
     }
 
     /// Changes the state, and passes on whatever the group then has to say.
@@ -144,12 +153,12 @@ impl Shared {
         }
     }
 
-    /// Commands go out under the lock, so that every partition gets them in the same order.
+    /// Commands go out under the lock, so that every lane gets them in the same order.
     fn pass_on(&self, state: &mut State) -> bool {
         let commands = state.group.take_commands();
         if !commands.is_empty() {
             let commands = Arc::<[_]>::from(commands);
-            self.partitions.tell_all(|| Message::Commands(commands.clone()));
+            self.lanes.tell_all(|| Message::Commands(commands.clone()));
         }
         let has_news = state.group.take_news() || state.is_stopped || state.is_broken;
         if has_news {

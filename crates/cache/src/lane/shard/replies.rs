@@ -190,6 +190,7 @@ impl Shard {
         answered.iter_mut().for_each(|it| it.question.destination.purpose.void());
         // What has changed in that log cannot be told from the position either.
         self.news.forget_clocks();
+        self.lookups.iter_mut().for_each(|lookup| lookup.move_to(lookup.step));
         answered.iter_mut().for_each(|it| it.question.destination.tables_open = Handle(0));
         self.stream.reads.destinations().for_each(|it| it.tables_open = Handle(0));
         for table in lane.tables.handles() {

@@ -1,0 +1,160 @@
+//! One lane's connections: one to each server that is the primary of any of its shards.
+//!
+//! For each shard a lane sees one ordered stream at a time. A shard's connection changes when it breaks, or when the routes
+//! move on from a server that may only be silent. The lane then sends again what is unanswered, and late replies on the old
+//! connection are dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use embank_cache::Lane;
+use embank_rows::ShardId;
+use embank_wire::{Reply, ReplyBody, Request, Routes};
+
+use super::connection::Connection;
+use super::event::{ConnectionId, ConnectionNews, Event};
+use super::shared::Shared;
+use crate::options::backoff;
+
+pub(super) struct Servers {
+    shared: Arc<Shared>,
+    lane: usize,
+    shards: Vec<ShardId>,
+    routes: Arc<Routes>,
+    servers: BTreeMap<ConnectionId, Server>,
+    /// How many those are once all are dialled.
+    server_count: usize,
+    /// For each of the cluster's shards, the connection that the lane was last told of.
+    links: Vec<Option<ConnectionId>>,
+    /// The requests that are about to go out on each connection, and the size of their rows. The last was last added to.
+    frames: Vec<(ConnectionId, Vec<Request>, usize)>,
+}
+
+struct Server {
+    address: String,
+    connection: Connection,
+    /// Connections in a row that ended before any reply.
+    failures: u32,
+    /// Why it is not connected, if it is not.
+    trouble: Option<String>,
+}
+
+impl Servers {
+    /// For the `lane` with this number and these `shards`. Nothing is dialled until there are routes.
+    pub fn new(shared: &Arc<Shared>, lane: usize, shards: Vec<ShardId>) -> Self {
+        let (routes, servers, frames) = Default::default();
+        let links = vec![None; shared.config.shards as usize];
+        Self { shared: shared.clone(), lane, shards, routes, servers, server_count: 0, links, frames }
+    }
+
+    /// Hangs up on servers that the `routes` no longer name, and dials those that are new in them.
+    pub fn follow(&mut self, routes: Arc<Routes>, lane: &mut Lane) {
+        let mut wanted = BTreeSet::from_iter(self.shards.iter().filter_map(|&shard| routes.address(shard)));
+        self.server_count = wanted.len();
+        self.servers.retain(|_, server| wanted.remove(server.address.as_str()));
+        for address in wanted {
+            self.dial(address.to_owned(), 0, format!("{address}: no answer yet"));
+        }
+        self.routes = routes;
+        self.publish(lane);
+    }
+
+    pub fn handle(&mut self, id: ConnectionId, news: ConnectionNews, lane: &mut Lane) {
+        let Some(server) = self.servers.get_mut(&id) else { return };
+        match news {
+            ConnectionNews::Connected => {
+                server.trouble = None;
+                self.publish(lane);
+            }
+            ConnectionNews::Replies(replies) => {
+                server.failures = 0;
+                self.handle_replies(id, replies, lane);
+            }
+            ConnectionNews::Slow => {
+                let shards = self.shards.iter().filter(|shard| self.links[shard.0 as usize] == Some(id));
+                shards.for_each(|&shard| lane.handle_slow_link(self.shared.now(), shard));
+            }
+            ConnectionNews::Disconnected(why) => {
+                let server = self.servers.remove(&id).expect("it was just found");
+                tracing::debug!(why, "lost a server");
+                self.dial(server.address, server.failures + 1, why);
+                self.publish(lane);
+            }
+        }
+    }
+
+    /// Takes the lane's requests.
+    pub fn collect(&mut self, lane: &mut Lane) {
+        for (request, is_retry) in lane.take_requests() {
+            let Some(id) = self.links[request.shard.0 as usize] else { continue };
+            if self.frames.last().is_none_or(|frame| frame.0 != id) {
+                let earlier = self.frames.iter().position(|frame| frame.0 == id).map(|it| self.frames.remove(it));
+                self.frames.push(earlier.unwrap_or((id, Vec::new(), 0)));
+            }
+            let (_, requests, bytes) = self.frames.last_mut().expect("it was just added");
+            *bytes += request.body.row_bytes();
+            requests.push(request);
+            if is_retry {
+                self.shared.traffic.lock().retries += 1;
+            }
+        }
+    }
+
+    /// Sends them, except for the latest frame if it has under so many `bytes` of rows. Returns whether there were any.
+    pub fn send(&mut self, bytes: usize) -> bool {
+        let count = self.frames.len() - usize::from(self.frames.last().is_some_and(|frame| frame.2 < bytes));
+        for (id, requests, _) in self.frames.drain(..count) {
+            if let Some(server) = self.servers.get(&id) {
+                server.connection.send(requests);
+            }
+        }
+        count > 0
+    }
+
+    fn handle_replies(&mut self, id: ConnectionId, replies: Vec<Reply>, lane: &mut Lane) {
+        let (now, mut refused) = (self.shared.now(), BTreeSet::new());
+        for reply in replies {
+            match reply.body {
+                ReplyBody::Routes(routes) if routes.cluster == self.shared.cluster => {
+                    self.shared.tell_router(Event::Routes(*routes))
+                }
+                ReplyBody::Routes(_) => {}
+                _ if self.links.get(reply.shard.0 as usize) == Some(&Some(id)) => {
+                    refused.extend(reply.is_not_primary().then_some(reply.shard));
+                    lane.handle_reply(now, reply);
+                }
+                _ => {}
+            }
+        }
+        if !refused.is_empty() {
+            self.shared.tell_router(Event::NotPrimary(self.servers[&id].address.clone(), refused));
+        }
+    }
+
+    fn dial(&mut self, address: String, failures: u32, why: String) {
+        let config = &self.shared.config;
+        let named_ids = config.cache.named_ids() * self.shards.len() / config.shards as usize / self.server_count.max(1);
+        let connection = Connection::open(&self.shared, self.lane, &address, named_ids, backoff(failures));
+        self.servers.insert(connection.id, Server { address, connection, failures, trouble: Some(why) });
+    }
+
+    /// Tells the lane how each shard can be reached now, and callers why not.
+    fn publish(&mut self, lane: &mut Lane) {
+        let by_address: BTreeMap<_, _> = self.servers.values().map(|it| (it.address.as_str(), it)).collect();
+        let mut troubles = Vec::new();
+        for &shard in &self.shards {
+            let link = match self.routes.address(shard).map(|address| by_address[address]) {
+                None => Err("it has no primary".to_owned()),
+                Some(Server { trouble: Some(why), .. }) => Err(why.clone()),
+                Some(server) => Ok(server.connection.id),
+            };
+            let id = link.as_ref().ok().copied();
+            if std::mem::replace(&mut self.links[shard.0 as usize], id) != id {
+                lane.handle_link(shard, id.is_some());
+            }
+            troubles.push((shard, link.err()));
+        }
+        let known = &mut self.shared.state.lock().link_trouble;
+        troubles.into_iter().for_each(|(shard, why)| known[shard.0 as usize] = why);
+    }
+}
