@@ -61,6 +61,8 @@ pub enum Mode {
     Watermarks,
     /// Any kind of job, while other processes load its tables and reset their state.
     Loads,
+    /// As `repeatable`, `exact`, `restarts`, `free-running` or `table-changes`, with many tables that share blocks.
+    ManyTables,
 }
 
 impl Mode {
@@ -124,6 +126,7 @@ impl Mode {
                 plan
             }
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
+            Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
@@ -131,10 +134,15 @@ impl Mode {
         }
     }
 
+    fn model_of_many_tables(seed: u64) -> Self {
+        let models = [Self::Repeatable, Self::Repeatable, Self::Exact, Self::Restarts, Self::FreeRunning, Self::TableChanges];
+        models[seed as usize % models.len()]
+    }
+
     fn attack_and_judge(self, plan: Plan) -> Counters {
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
-        match self {
+        match if self == Self::ManyTables { Self::model_of_many_tables(plan.seed) } else { self } {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),

@@ -279,6 +279,20 @@ impl Plan {
         self
     }
 
+    /// The same plan with up to 16 tables of weights, of which several share a block, and with more shards for each server.
+    pub(crate) fn with_many_tables(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(mix(!self.seed));
+        let kinds = Vec::from_iter((0..rng.random_range(1..=3)).map(|_| draw_table(self.weights[0], rng)));
+        let draw = |seed| TableSpec { init: Init::Uniform { low: -1.0, high: 1.0, seed }, ..pick(rng, &kinds) };
+        self.weights = (0..4 + mix(self.seed) % 13).map(draw).collect();
+        self.settings.shards += rng.random_range(0..5);
+        (self.workers, self.most_ids, self.rows) = (self.workers.min(3), self.most_ids.min(5), self.rows.min(24));
+        self.script = self.script.map(|iterations| iterations.min(60));
+        // At the slowest rate, a copy of so many rows would take minutes.
+        self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(1 << 15);
+        self
+    }
+
     /// The same plan with a `ttl`, and with so many rows that the rarest are updated about once in that time.
     pub(crate) fn with_ttl(mut self) -> Self {
         let ttl = pick(&mut SmallRng::seed_from_u64(mix(self.seed)), &[1.5, 3.0, 3.0, 6.0]);
@@ -334,7 +348,8 @@ impl Plan {
     pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
         let counts = TableSpec { dim: self.workers, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
         let names = ["counts", "weights", "more weights"].map(String::from);
-        names.into_iter().zip([counts].into_iter().chain(self.weights.iter().copied()))
+        let names = names.into_iter().chain((3..).map(|number| format!("weights-{number}")));
+        names.zip([counts].into_iter().chain(self.weights.iter().copied()))
     }
 
     /// The names of a worker's tables, and the settings of its next cache. Counting needs the `f32` wire.

@@ -106,6 +106,17 @@ fn each_dependence_on_the_order_of_arrival_is_caught() {
 }
 
 #[test]
+fn a_block_that_spans_shards_is_caught() {
+    assert_caught_in(Mode::ManyTables, Bug::BlockSpansShards, &["unrepeatable:"]);
+}
+
+#[test]
+fn an_exception_that_a_shard_or_a_host_misses_is_caught() {
+    assert_caught(Bug::OmitsException, &["missed exception:"]);
+    assert_caught(Bug::IgnoresException, &["read bound:"]);
+}
+
+#[test]
 fn a_mistake_that_every_run_makes_alike_is_caught_by_plain_training() {
     assert_caught_in(Mode::Repeatable, Bug::RoundIgnoresSchedule, &["inexact:"]);
 }
