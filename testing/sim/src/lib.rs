@@ -13,6 +13,7 @@ mod coordinator;
 mod env;
 mod fault;
 mod frames;
+mod half_broken;
 mod hosts;
 mod inject;
 mod loader;

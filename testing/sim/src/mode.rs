@@ -2,6 +2,7 @@
 
 use std::panic::catch_unwind;
 
+use embank_placement::ClusterSettings;
 use embank_rows::mix;
 use embank_wire::Retention;
 use rand::SeedableRng;
@@ -10,7 +11,7 @@ use rand::rngs::SmallRng;
 use crate::env::Counters;
 use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
-use crate::{nemesis, old_map, operator, retention};
+use crate::{half_broken, nemesis, old_map, operator, retention};
 
 /// What a random run simulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -63,6 +64,8 @@ pub enum Mode {
     Loads,
     /// As `repeatable`, `exact`, `restarts`, `free-running` or `table-changes`, with many tables that share blocks.
     ManyTables,
+    /// One server's disk or link is bad throughout, and other faults strike from when it is relieved.
+    HalfBroken,
 }
 
 impl Mode {
@@ -125,6 +128,15 @@ impl Mode {
                 plan.replica.open_rounds_bytes = 0;
                 plan
             }
+            Self::HalfBroken => {
+                let mut plan = [Self::Undeclared, Self::Repeatable][mix(seed) as usize % 2].draw(seed);
+                let (servers, shards) = (plan.settings.initial_servers.max(3), plan.settings.shards.max(3));
+                plan.settings = ClusterSettings {
+                    durability: plan.settings.durability,
+                    ..ClusterSettings::new(shards, servers)
+                };
+                plan
+            }
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
             Self::Admission => {
@@ -157,6 +169,7 @@ impl Mode {
             Self::Moves => nemesis::attack_moves(&mut world),
             Self::Watermarks => nemesis::attack_watermarks(&mut world),
             Self::Loads => nemesis::attack_with_loads(&mut world),
+            Self::HalfBroken => half_broken::attack(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();
