@@ -30,7 +30,7 @@ mod stream;
 pub use arena::{Arena, Buffer};
 pub use command::{Command, Event, Objection};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
-pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
+pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
 pub use group::Group;
 pub use lane::Lane;
 pub use lane::room::check_dense_step;

@@ -171,8 +171,9 @@ pub enum ReplyBody {
     /// This request had no effect. An earlier copy of it may have.
     Refused { subject: Subject, refusal: Refusal },
     /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
-    /// for these `hosts`. It has `waited_ms` on this primary, and those that are `gone` have long had no connection.
-    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32>, waited_ms: u32, gone: Vec<u32> },
+    /// for these `hosts`. Some of those may have `gone`: their connections ended a while ago. The round has been open
+    /// on this primary for `waited_ms`.
+    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32>, gone: Vec<u32>, waited_ms: u32 },
     /// For the connection itself, with a [`Refusal::NotPrimary`]: the routes as the server knows them. No coordinator
     /// may be left to tell the worker.
     Routes(Box<Routes>),

@@ -2,6 +2,7 @@
 
 use std::panic::catch_unwind;
 
+use embank_placement::ClusterSettings;
 use embank_rows::mix;
 use embank_wire::Retention;
 use rand::SeedableRng;
@@ -10,7 +11,7 @@ use rand::rngs::SmallRng;
 use crate::env::Counters;
 use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
-use crate::{nemesis, old_map, operator, retention};
+use crate::{half_broken, nemesis, old_map, operator, retention};
 
 /// What a random run simulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -61,6 +62,10 @@ pub enum Mode {
     Watermarks,
     /// Any kind of job, while other processes load its tables and reset their state.
     Loads,
+    /// As `repeatable`, `exact`, `restarts`, `free-running` or `table-changes`, with many tables that share blocks.
+    ManyTables,
+    /// One server's disk or link is bad throughout, and other faults strike from when it is relieved.
+    HalfBroken,
 }
 
 impl Mode {
@@ -123,7 +128,17 @@ impl Mode {
                 plan.replica.open_rounds_bytes = 0;
                 plan
             }
+            Self::HalfBroken => {
+                let mut plan = [Self::Undeclared, Self::Repeatable][mix(seed) as usize % 2].draw(seed);
+                let (servers, shards) = (plan.settings.initial_servers.max(3), plan.settings.shards.max(3));
+                plan.settings = ClusterSettings {
+                    durability: plan.settings.durability,
+                    ..ClusterSettings::new(shards, servers)
+                };
+                plan
+            }
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
+            Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
@@ -131,10 +146,15 @@ impl Mode {
         }
     }
 
+    fn model_of_many_tables(seed: u64) -> Self {
+        let models = [Self::Repeatable, Self::Repeatable, Self::Exact, Self::Restarts, Self::FreeRunning, Self::TableChanges];
+        models[seed as usize % models.len()]
+    }
+
     fn attack_and_judge(self, plan: Plan) -> Counters {
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
-        match self {
+        match if self == Self::ManyTables { Self::model_of_many_tables(plan.seed) } else { self } {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
@@ -149,6 +169,7 @@ impl Mode {
             Self::Moves => nemesis::attack_moves(&mut world),
             Self::Watermarks => nemesis::attack_watermarks(&mut world),
             Self::Loads => nemesis::attack_with_loads(&mut world),
+            Self::HalfBroken => half_broken::attack(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

@@ -275,7 +275,6 @@ fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {
         rates: round.rates.cloned().unwrap_or_default(),
         is_exact: lane.config.cache.max_read_delay.is_zero(),
         steps_to_drain: round.steps_to_drain,
-        term: job.term.unwrap_or(0),
         is_skipped: round.is_skipped,
         ..RoundTag::default()
     }

@@ -13,6 +13,7 @@ mod route_watch;
 mod router;
 mod servers;
 mod shared;
+mod step_clocks;
 mod trainer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

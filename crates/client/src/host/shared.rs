@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
+use embank_wire::{Cause, ClusterId, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc};
 
 use super::event::Event;
 use super::queues::{Lanes, Message};
+use super::step_clocks::StepClocks;
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
 use crate::session::NetworkStats;
@@ -30,8 +31,7 @@ pub(super) struct Shared {
     pub lanes: Lanes,
     pub router: mpsc::Sender<Event>,
     pub traffic: Mutex<NetworkStats>,
-    /// See `Activity::step_wait_us`.
-    pub step_wait_us: Mutex<Histogram>,
+    pub step_clocks: Mutex<StepClocks>,
     pub stop_router: Notify,
     origin: Instant,
 }
@@ -65,7 +65,7 @@ impl Shared {
             lanes,
             router,
             traffic: Mutex::default(),
-            step_wait_us: Mutex::default(),
+            step_clocks: Mutex::default(),
             stop_router: Notify::new(),
             origin: Instant::now(),
         }
@@ -139,6 +139,11 @@ impl Shared {
                     true
                 }
                 Poll::Pending => {
+                    if let Err(missing) = state.group.check_hosts(self.now(), &pending) {
+                        state.group.cancel(pending);
+                        self.pass_on(&mut state);
+                        return Err(missing);
+                    }
                     next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
                     continue;
                 }
