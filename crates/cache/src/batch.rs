@@ -32,7 +32,7 @@ pub(crate) struct Section {
     pub batch: Arc<Batch>,
     /// Where its first float lies among the pack's rows.
     pub at: usize,
-    salt: u64,
+    salt: embank_rows::ShardSalt,
 }
 
 /// One of a pack's distinct rows.

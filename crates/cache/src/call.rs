@@ -7,8 +7,8 @@ use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, ch
 use embank_wire::{Claim, Error, History, TableInfo, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::arena::{BatchRows, Buffer, Values};
-use crate::batch::{Piece, SplitBatch};
+use crate::arena::{Buffer, PackRows, Values};
+use crate::batch::Pack;
 use crate::command::Ticket;
 use crate::config::{Handle, Rank, Term};
 
@@ -121,19 +121,18 @@ impl Gradients {
 /// The rows of one batch, as a lookup or a read returns them.
 #[derive(Debug)]
 pub struct FetchedRows {
-    pub(crate) rows: Arc<BatchRows>,
-    pub(crate) pieces: Vec<Piece>,
+    pub(crate) rows: Arc<PackRows>,
 }
 
 impl FetchedRows {
     /// The values of each of the batch's distinct rows.
     pub fn values(&self) -> &[f32] {
-        self.rows.values()
+        self.rows.buffer()
     }
 
     /// Where those lie in the trainer's [`crate::Arena`], unless it had no room.
     pub fn place(&self) -> Option<Range<usize>> {
-        self.rows.place()
+        self.rows.buffer().place()
     }
 
     /// Writes the version of each of the batch's distinct rows.
@@ -141,17 +140,12 @@ impl FetchedRows {
     /// # Panics
     /// If there is no room for them.
     pub fn copy_versions_to(&self, versions: &mut [Version]) {
-        for piece in &self.pieces {
-            let positions = &self.rows.batch().positions(piece.shard)[piece.offset..];
-            positions.iter().zip(&piece.versions).for_each(|(&at, &version)| versions[at as usize] = version);
-        }
+        self.rows.versions().for_each(|(row, version)| versions[row.position as usize] = version);
     }
 
     /// The shards whose rows have not all come.
     pub(crate) fn missing_shards(&self) -> impl Iterator<Item = ShardId> {
-        let come = |shard| self.pieces.iter().filter(move |it| it.shard == shard).map(|it| it.versions.len());
-        let batch = self.rows.batch();
-        batch.shards().filter(move |&shard| come(shard).sum::<usize>() < batch.positions(shard).len())
+        self.rows.pack().shards().filter(|&shard| !self.rows.is_finished(shard))
     }
 }
 
@@ -174,11 +168,11 @@ pub(crate) enum Progress {
     #[default]
     NotBegun,
     /// The gradients' batches are split, and wait for their turn to be accepted.
-    Split(Ticket, Vec<Arc<SplitBatch>>),
+    Split(Ticket, Vec<Arc<Pack>>),
     /// An overwrite waits to hear its table's generation.
     Asking(Ticket),
     /// Each batch's rows are being fetched.
-    Fetching(Vec<(Ticket, Arc<SplitBatch>)>),
+    Fetching(Vec<(Ticket, Arc<Pack>)>),
     /// Every shard has to say that it is done.
     Awaiting(Ticket),
     /// It waits for the next term to begin.

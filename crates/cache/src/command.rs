@@ -176,9 +176,7 @@ impl TableGradients {
     pub fn typical(&self) -> &Arc<TypicalGradient> {
         self.typical.get_or_init(|| {
             let (batch, values, scale) = &self.largest;
-            let mut typical = TypicalGradient::of(batch.counts(), values.get(), self.table.spec().dim);
-            typical.size *= scale;
-            typical.into()
+            TypicalGradient::of(batch.counts(), values.get(), self.table.spec().dim).scaled(*scale).into()
         })
     }
 }

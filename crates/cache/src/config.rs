@@ -272,7 +272,7 @@ pub(crate) struct Table {
     /// Whether a job of several hosts reads its rows a whole step before they are used.
     pub reads_ahead: bool,
     /// See [`TableInfo::shard_salt`].
-    pub salt: u64,
+    pub salt: embank_rows::ShardSalt,
     /// A solo host pushes a row once it holds so many steps of it.
     pub most_held_steps: u16,
     /// What one of its rows costs the cache.

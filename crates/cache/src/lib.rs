@@ -28,8 +28,8 @@ mod stats;
 mod stream;
 
 pub use arena::{Arena, Buffer};
-pub use command::{Command, Event, Objection};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
+pub use command::{Command, Event, Objection};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
 pub use group::Group;
 pub use lane::Lane;

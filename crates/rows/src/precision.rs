@@ -87,6 +87,12 @@ impl TypicalGradient {
         }
     }
 
+    /// What the gradients are like once they are multiplied by `scale`.
+    #[must_use]
+    pub fn scaled(self, scale: f32) -> Self {
+        Self { size: self.size * scale, ..self }
+    }
+
     /// The precision of an update that stands for so many optimizer `steps`, to a row of which the cache last saw
     /// this `version` and optimizer `state`. The state may be empty if it is not known.
     #[inline]

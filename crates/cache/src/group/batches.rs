@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use embank_rows::Batch;
 
-use crate::batch::{BatchId, SplitBatch};
+use crate::batch::{BatchId, Pack};
 use crate::command::{JointStep, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
 
@@ -36,7 +36,7 @@ pub(super) struct Batches {
 }
 
 struct Known {
-    batch: Arc<SplitBatch>,
+    batch: Arc<Pack>,
     /// The step that uses it.
     step: u64,
     /// The step with which the partitions are told of it, until they have been.
@@ -74,9 +74,9 @@ impl Batches {
     }
 
     /// A batch that the partitions do not hold on to.
-    pub fn split(&mut self, table: &Table, batch: &Arc<Batch>) -> Arc<SplitBatch> {
+    pub fn split(&mut self, table: &Table, batch: &Arc<Batch>) -> Arc<Pack> {
         self.last_id = self.last_id.next();
-        Arc::new(SplitBatch::new(self.last_id, table, batch.clone(), self.shards))
+        Arc::new(Pack::new(self.last_id, [(table, batch.clone())].into_iter(), self.shards))
     }
 
     /// Notes a batch that a trainer in `step` will use so many `steps_ahead`, unless there is no time or room for that.
@@ -87,7 +87,7 @@ impl Batches {
         batch: &Arc<Batch>,
         step: u64,
         steps_ahead: u32,
-    ) -> Option<Arc<SplitBatch>> {
+    ) -> Option<Arc<Pack>> {
         if self.has_job && steps_ahead == 0 {
             return None;
         }
@@ -121,11 +121,11 @@ impl Batches {
         table: &Table,
         batch: &Arc<Batch>,
         step: u64,
-    ) -> (Arc<SplitBatch>, Option<Ticket>) {
+    ) -> (Arc<Pack>, Option<Ticket>) {
         let (key, has_job) = ((table.handle, rank), self.has_job);
         let known = self.known.entry(key).or_default();
         let is_expected = |it: &Known| !it.is_looked_up && !it.is_over && (!has_job || it.step == step);
-        let found = known.iter().position(|it| is_expected(it) && it.batch.is_of(batch));
+        let found = known.iter().position(|it| is_expected(it) && it.batch.sections[0].is_of(batch));
         if !has_job {
             let skipped = found.unwrap_or(0);
             known.iter_mut().enumerate().for_each(|(i, it)| it.is_over |= it.is_looked_up || i < skipped);
@@ -147,7 +147,7 @@ impl Batches {
     }
 
     /// Lets a job's lookup that has failed be made again as if for the first time, so that a timeout changes no result.
-    pub fn undo_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
+    pub fn undo_lookup(&mut self, rank: Rank, batch: &Pack) {
         if self.has_job
             && let Some(it) = self.find(rank, batch)
         {
@@ -155,27 +155,22 @@ impl Batches {
         }
     }
 
-    pub fn end_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
+    pub fn end_lookup(&mut self, rank: Rank, batch: &Pack) {
         if let Some(it) = self.find(rank, batch) {
             it.lookups -= 1;
             // Another thread may have taken a step meanwhile, and gathered older rows than this lookup has shown.
-            let known = self.known.get_mut(&(batch.table, rank)).into_iter().flatten();
+            let known = self.known.get_mut(&(batch.sections[0].table, rank)).into_iter().flatten();
             self.discarded.extend(known.filter_map(|it| it.early.take()));
-            self.sweep((batch.table, rank));
+            self.sweep((batch.sections[0].table, rank));
         }
     }
 
     /// The batch of a trainer's gradients in `step`: the one that it has looked up, if they are for just that.
-    pub fn for_gradients(
-        &mut self,
-        rank: Rank,
-        table: &Table,
-        batch: &Arc<Batch>,
-        step: u64,
-    ) -> Arc<SplitBatch> {
+    pub fn for_gradients(&mut self, rank: Rank, table: &Table, batch: &Arc<Batch>, step: u64) -> Arc<Pack> {
         let mut known = self.known.get(&(table.handle, rank)).into_iter().flatten();
-        let found =
-            known.find(|it| it.is_looked_up && (!self.has_job || it.step == step) && it.batch.is_of(batch));
+        let found = known.find(|it| {
+            it.is_looked_up && (!self.has_job || it.step == step) && it.batch.sections[0].is_of(batch)
+        });
         found.map(|it| it.batch.clone()).unwrap_or_else(|| self.split(table, batch))
     }
 
@@ -186,12 +181,12 @@ impl Batches {
         number: u64,
         stepped: &[Handle],
         step: &mut JointStep,
-    ) -> Vec<(Rank, Arc<SplitBatch>)> {
+    ) -> Vec<(Rank, Arc<Pack>)> {
         let keys = match self.has_job {
             true => Vec::from_iter(self.known.keys().copied()),
             false => stepped.iter().map(|&table| (table, Rank(0))).collect(),
         };
-        let mut next = Vec::<(Rank, Arc<SplitBatch>)>::new();
+        let mut next = Vec::<(Rank, Arc<Pack>)>::new();
         for key in keys {
             let mut is_first = true;
             for it in self.known.get_mut(&key).into_iter().flatten() {
@@ -216,7 +211,7 @@ impl Batches {
         next
     }
 
-    pub fn note_early(&mut self, rank: Rank, batch: &SplitBatch, ticket: Ticket) {
+    pub fn note_early(&mut self, rank: Rank, batch: &Pack, ticket: Ticket) {
         self.find(rank, batch).expect("it was just listed").early = Some(ticket);
     }
 
@@ -244,7 +239,7 @@ impl Batches {
     }
 
     /// Whether a batch has not been released.
-    pub fn has(&mut self, rank: Rank, batch: &SplitBatch) -> bool {
+    pub fn has(&mut self, rank: Rank, batch: &Pack) -> bool {
         self.find(rank, batch).is_some()
     }
 
@@ -291,8 +286,8 @@ impl Batches {
         Some(bytes)
     }
 
-    fn find(&mut self, rank: Rank, batch: &SplitBatch) -> Option<&mut Known> {
-        self.known.get_mut(&(batch.table, rank))?.iter_mut().find(|it| it.batch.id == batch.id)
+    fn find(&mut self, rank: Rank, batch: &Pack) -> Option<&mut Known> {
+        self.known.get_mut(&(batch.sections[0].table, rank))?.iter_mut().find(|it| it.batch.id == batch.id)
     }
 
     fn sweep(&mut self, key: (Handle, Rank)) {

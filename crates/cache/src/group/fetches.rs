@@ -8,8 +8,8 @@ use embank_rows::ShardId;
 use embank_wire::Time;
 
 use super::Orders;
-use crate::arena::{Arena, BatchRows};
-use crate::batch::{Piece, SplitBatch};
+use crate::arena::{Arena, PackRows};
+use crate::batch::Pack;
 use crate::call::FetchedRows;
 use crate::command::{Order, Ticket};
 use crate::config::{Rank, Table};
@@ -30,17 +30,11 @@ struct Fetch {
 }
 
 impl Fetches {
-    pub fn look_up(
-        &mut self,
-        rank: Rank,
-        batch: &Arc<SplitBatch>,
-        horizon: Time,
-        out: &mut Orders,
-    ) -> Ticket {
+    pub fn look_up(&mut self, rank: Rank, batch: &Arc<Pack>, horizon: Time, out: &mut Orders) -> Ticket {
         self.begin(rank, batch, None, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
     }
 
-    pub fn read(&mut self, rank: Rank, table: &Table, batch: &Arc<SplitBatch>, out: &mut Orders) -> Ticket {
+    pub fn read(&mut self, rank: Rank, table: &Table, batch: &Arc<Pack>, out: &mut Orders) -> Ticket {
         self.begin(rank, batch, Some(table.info.revision), out, |ticket, rows| Order::Read { ticket, rows })
     }
 
@@ -50,10 +44,9 @@ impl Fetches {
     }
 
     /// Returns whether that completes the fetch.
-    pub fn add(&mut self, ticket: Ticket, piece: Piece, as_of: Time) -> bool {
+    pub fn add(&mut self, ticket: Ticket, rows: usize, as_of: Time) -> bool {
         let Some(fetch) = self.all.get_mut(&ticket) else { return false };
-        (fetch.missing, fetch.as_of) = (fetch.missing - piece.versions.len(), fetch.as_of.min(as_of));
-        fetch.rows.pieces.push(piece);
+        (fetch.missing, fetch.as_of) = (fetch.missing - rows, fetch.as_of.min(as_of));
         fetch.missing == 0
     }
 
@@ -66,7 +59,7 @@ impl Fetches {
     }
 
     /// The rows of all these fetches, once every one is complete.
-    pub fn take_all(&mut self, fetches: &[(Ticket, Arc<SplitBatch>)]) -> Poll<Vec<FetchedRows>> {
+    pub fn take_all(&mut self, fetches: &[(Ticket, Arc<Pack>)]) -> Poll<Vec<FetchedRows>> {
         if fetches.iter().any(|(ticket, _)| self.all[ticket].missing > 0) {
             return Poll::Pending;
         }
@@ -93,15 +86,15 @@ impl Fetches {
     fn begin(
         &mut self,
         rank: Rank,
-        batch: &Arc<SplitBatch>,
+        batch: &Arc<Pack>,
         revision: Option<u64>,
         out: &mut Orders,
-        order: impl FnOnce(Ticket, Weak<BatchRows>) -> Order,
+        order: impl FnOnce(Ticket, Weak<PackRows>) -> Order,
     ) -> Ticket {
-        let rows = Arc::new(BatchRows::new(batch.clone(), self.arenas.entry(rank).or_default()));
+        let rows = Arc::new(PackRows::new(batch.clone(), self.arenas.entry(rank).or_default()));
         let ticket = out.ticket();
         out.send(order(ticket, Arc::downgrade(&rows)));
-        let rows = FetchedRows { rows, pieces: Vec::new() };
+        let rows = FetchedRows { rows };
         self.all.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX), revision });
         ticket
     }

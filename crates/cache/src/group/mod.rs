@@ -8,7 +8,6 @@ mod batches;
 mod dates;
 mod fetches;
 mod generations;
-mod planted_bugs;
 mod steps;
 mod tables;
 mod terms;
@@ -32,7 +31,7 @@ use self::tables::Tables;
 use self::terms::Terms;
 use self::turns::Turns;
 use crate::arena::Arena;
-use crate::batch::SplitBatch;
+use crate::batch::Pack;
 use crate::call::{Call, Control, Gradients, Outcome, PendingCall, Progress};
 use crate::command::{Command, Event, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank};
@@ -188,13 +187,15 @@ impl Group {
                 self.turns.handle_ready(now, shard);
                 self.has_news |= self.steps.handle_ready(shard);
             }
-            Report::Rows { ticket, piece, as_of } => self.has_news |= self.fetches.add(ticket, piece, as_of),
+            Report::Rows { ticket, rows, as_of } => self.has_news |= self.fetches.add(ticket, rows, as_of),
             Report::Done(ticket) => {
                 let shards = self.unfinished.get_mut(&ticket);
                 self.has_news |= shards.is_some_and(|shards| shards.remove(&shard) && shards.is_empty());
             }
             Report::Outdated(table) => self.discard_early_rows(table),
-            Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
+            Report::Counting(table, counts) => self.tables.add_lane(table, counts),
+            Report::Counted { acknowledged, moved } => self.tables.count(acknowledged, &moved),
+            Report::Verdict { .. } => {}
             Report::Announced(table, generation) => self.generations.hear(table, generation),
             Report::Answered(ticket) => self.has_news |= self.generations.handle_answer(ticket),
             Report::Adopted { table, generation, step } => {
@@ -255,8 +256,8 @@ impl Group {
     }
 
     /// The counts of one table.
-    pub fn stats(&self, table: Handle) -> Option<&Stats> {
-        self.tables.stats().nth(table.0 as usize)
+    pub fn stats(&self, table: Handle) -> Option<Stats> {
+        self.tables.stats_of(table)
     }
 
     /// The latest generation of a table that the host has heard of. No trainer will take a lower one.
@@ -270,12 +271,12 @@ impl Group {
     }
 
     /// The counts of every table that was ever opened.
-    pub fn all_stats(&self) -> impl Iterator<Item = &Stats> {
+    pub fn all_stats(&self) -> impl Iterator<Item = Stats> {
         self.tables.stats()
     }
 
     /// The same, each with its table's id.
-    pub fn stats_by_table(&self) -> impl Iterator<Item = (embank_rows::TableId, &Stats)> {
+    pub fn stats_by_table(&self) -> impl Iterator<Item = (embank_rows::TableId, Stats)> {
         self.tables.ids().zip(self.all_stats())
     }
 
@@ -423,7 +424,7 @@ impl Group {
                 tables.iter().zip(batches).map(|(table, it)| self.batches.look_up(rank, table, &it.1, step));
             let found = Vec::from_iter(found);
             self.release_batches();
-            let begin = |(batch, early): (Arc<SplitBatch>, Option<Ticket>)| {
+            let begin = |(batch, early): (Arc<Pack>, Option<Ticket>)| {
                 (early.unwrap_or_else(|| self.fetches.look_up(rank, &batch, horizon, &mut self.out)), batch)
             };
             *progress = Progress::Fetching(found.into_iter().map(begin).collect());
@@ -497,7 +498,7 @@ impl Group {
             let (batches, ticket) =
                 (Vec::from_iter(tables.iter().zip(&*gradients).map(split)), self.out.ticket());
             if self.config.job.is_none() {
-                let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.positions(shard).is_empty());
+                let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.rows_of(shard).is_empty());
                 self.turns.begin(now, ticket, (0..self.config.shards).map(ShardId).filter(is_needed));
             }
             self.dates.begin(began, rank, ticket, gradients.iter().map(|it| it.table), &mut self.out);
@@ -573,7 +574,7 @@ impl Group {
         }
         ready!(self.await_shards(rank, progress, |ticket| {
             let (batch, generation) = accepted.expect("it is accepted just before the order is given");
-            Order::Overwrite { ticket, batch, values: rows.values.clone(), generation }
+            Order::Overwrite { ticket, pack: batch, values: rows.values.clone(), generation }
         }));
         self.tables.for_writing(rows.table)?;
         Poll::Ready(self.tables.check_flushed(rank, &[rows.table], earlier_reports))
@@ -602,7 +603,8 @@ impl Group {
         // The next step's rows are gathered before anyone asks, so that the lookup has only to copy them.
         if !self.config.cache.max_read_delay.is_zero() {
             let horizon = self.horizon(now);
-            for (rank, batch) in next.into_iter().filter(|(_, it)| self.tables.for_reading(it.table).is_ok())
+            for (rank, batch) in
+                next.into_iter().filter(|(_, it)| self.tables.for_reading(it.sections[0].table).is_ok())
             {
                 self.batches.note_early(
                     rank,

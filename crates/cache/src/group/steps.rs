@@ -8,9 +8,9 @@ use embank_rows::ShardId;
 use embank_wire::{Error, Full, Result};
 
 use crate::arena::Values;
-use crate::batch::SplitBatch;
+use crate::batch::Pack;
 use crate::call::Gradients;
-use crate::command::{JointStep, TableGradients};
+use crate::command::{JointStep, Part, TableGradients};
 use crate::config::{Handle, HostConfig, Rank, Table};
 
 /// A message names this many hosts or trainers at most.
@@ -44,7 +44,7 @@ struct Trainer {
 /// One trainer's accepted gradients for one table.
 pub(super) struct Handover {
     pub table: Arc<Table>,
-    pub batch: Arc<SplitBatch>,
+    pub batch: Arc<Pack>,
     pub values: Values,
     pub lr: f32,
 }
@@ -108,9 +108,8 @@ impl Steps {
     }
 
     /// The shards that keep a step on these batches from being accepted.
-    pub fn unready_shards(&self, batches: &[Arc<SplitBatch>]) -> impl Iterator<Item = ShardId> {
-        let is_needed =
-            |shard| self.host.is_some() || batches.iter().any(|it| !it.positions(shard).is_empty());
+    pub fn unready_shards(&self, batches: &[Arc<Pack>]) -> impl Iterator<Item = ShardId> {
+        let is_needed = |shard| self.host.is_some() || batches.iter().any(|it| !it.rows_of(shard).is_empty());
         self.unready.iter().copied().filter(move |&shard| is_needed(shard))
     }
 
@@ -163,15 +162,19 @@ impl Steps {
 
     /// Joins what has been handed over into one step, and returns it with its number.
     pub fn take(&mut self) -> (u64, JointStep) {
-        let mut tables = BTreeMap::new();
+        let (mut tables, mut parts) = (BTreeMap::<_, TableGradients>::new(), Vec::new());
         for Handover { table, batch, values, lr } in
             self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten()
         {
-            let new = || TableGradients { table, lr, parts: Vec::new(), typical: OnceLock::new() };
-            tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
+            let largest = (batch.sections[0].batch.clone(), values.clone(), 1.0);
+            if tables.get(&table.handle).is_none_or(|it| it.largest.0.distinct().len() <= batch.rows()) {
+                tables.insert(table.handle, TableGradients { table, lr, largest, typical: OnceLock::new() });
+            }
+            parts.push(Part { pack: batch, gradients: vec![values], scale: 1.0 });
         }
-        planted!(Bug::StepInArrivalOrder, super::planted_bugs::sort_by_arrival(tables.values_mut()));
-        let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
+        parts.sort_by_key(|part| part.pack.sections[0].table);
+        planted!(Bug::StepInArrivalOrder, parts.sort_by_key(|part| part.pack.id));
+        let step = JointStep { parts, tables: tables.into_values().collect(), ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
         self.unready.extend(concerned);

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_rows::{Batch, ShardId, TableId};
-use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_ENTRY_BYTES, Push, Result, TableInfo};
+use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_ENTRY_BYTES, Push, Rates, Result, TableInfo};
 
 use crate::call::Gradients;
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
-use crate::stats::{Count, Stats};
+use crate::stats::{LaneCounts, Stats};
 
 #[derive(Default)]
 pub(super) struct Tables {
@@ -25,6 +25,7 @@ pub(super) struct Tables {
     steps_to_drain: u32,
     /// How often a trainer has been told of a table's losses.
     reports: u64,
+    rows_moved: Vec<u64>,
 }
 
 struct OpenTable {
@@ -36,6 +37,7 @@ struct OpenTable {
     /// Its losses are intended.
     is_abandoned: bool,
     stats: Stats,
+    lanes: Vec<Arc<LaneCounts>>,
     /// For each trainer, the losses that it has not been told of. A push does not say whose updates it holds, so
     /// every trainer is told of all.
     untold: Vec<Option<Lost>>,
@@ -64,13 +66,15 @@ impl Tables {
         let Some(open) = self.all.get_mut(handle.0 as usize) else {
             check_room_for_rates(handle.0 as usize + 1, config)?;
             self.is_history_in_use = true;
+            self.rows_moved.resize(config.shards as usize, 0);
             self.steps_to_drain = self.steps_to_drain.max(table.longest_lease);
             self.all.push(OpenTable {
                 table: table.clone(),
                 failure: None,
                 are_bounds_changed: false,
                 is_abandoned: false,
-                stats: Stats { rows_moved: vec![0; config.shards as usize], ..Stats::default() },
+                stats: Stats::default(),
+                lanes: Vec::new(),
                 untold: vec![None; config.trainers() as usize],
                 told: vec![None; config.trainers() as usize],
             });
@@ -221,11 +225,13 @@ impl Tables {
             .map_or(Ok(()), |(_, reason)| Err(Lost { refused: 0, unknown: 0, reason: reason.clone() }.into()))
     }
 
-    pub fn count(&mut self, handle: Handle, shard: ShardId, counts: &Stats) {
-        let stats = &mut self.all[handle.0 as usize].stats;
-        stats.add(counts);
-        stats.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
-        self.pending -= counts.updates_acknowledged;
+    pub fn add_lane(&mut self, handle: Handle, counts: Arc<LaneCounts>) {
+        self.all[handle.0 as usize].lanes.push(counts);
+    }
+
+    pub fn count(&mut self, acknowledged: u64, moved: &[(ShardId, u64)]) {
+        moved.iter().for_each(|&(shard, rows)| self.rows_moved[shard.0 as usize] += rows);
+        self.pending -= acknowledged;
     }
 
     pub fn count_lookup(&mut self, handle: Handle, batch: &Batch, wait: Duration) {
@@ -248,8 +254,15 @@ impl Tables {
         self.all.iter().map(|it| it.table.info.id)
     }
 
-    pub fn stats(&self) -> impl Iterator<Item = &Stats> {
-        self.all.iter().map(|it| &it.stats)
+    pub fn stats(&self) -> impl Iterator<Item = Stats> {
+        (0..self.all.len() as u32).filter_map(|table| self.stats_of(Handle(table)))
+    }
+
+    pub fn stats_of(&self, table: Handle) -> Option<Stats> {
+        let open = self.all.get(table.0 as usize)?;
+        let mut stats = Stats { rows_moved: self.rows_moved.clone(), ..open.stats.clone() };
+        open.lanes.iter().for_each(|counts| counts.add_to(&mut stats));
+        Some(stats)
     }
 }
 
@@ -259,15 +272,14 @@ fn combine(earlier: Option<Lost>, lost: Lost) -> Lost {
     Lost { refused: earlier.refused + lost.refused, unknown: earlier.unknown + lost.unknown, ..earlier }
 }
 
-/// Both parts of every host name each table's rate, even if they have no rows.
+/// Both parts of every host name the tables' rates, even if they have no rows, and each table may have its own.
 fn check_room_for_rates(tables: usize, config: &HostConfig) -> Result<()> {
     let hosts = config.job.as_ref().map_or(1, |job| job.hosts as usize);
-    if config.mode() == Mode::Synchronous && 2 * hosts * Push::max_empty_bytes(tables) > MAX_ROUND_ENTRY_BYTES
-    {
+    let (none, one) = (Push::max_empty_bytes(&Rates::default()), Push::max_empty_bytes(&Rates::all(0.0)));
+    let most = (MAX_ROUND_ENTRY_BYTES / (2 * hosts)).saturating_sub(none) / (one - none);
+    if config.mode() == Mode::Synchronous && tables > most {
         return Err(Error::Invalid(format!(
-            "a synchronous job of {hosts} hosts has room for at most {} tables: let fields share a table, or use fewer hosts",
-            MAX_ROUND_ENTRY_BYTES.saturating_sub(2 * hosts * Push::max_empty_bytes(0))
-                / (2 * hosts * (Push::max_empty_bytes(1) - Push::max_empty_bytes(0)))
+            "a synchronous job of {hosts} hosts has room for at most {most} tables: let fields share a table, or use fewer hosts"
         )));
     }
     Ok(())

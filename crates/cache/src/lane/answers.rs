@@ -101,19 +101,26 @@ impl Purpose {
 }
 
 /// Takes what was `found` for a `question`, which holds `as_of` some time. With nothing found, it only lets go of the entries.
-pub(crate) fn take(lane: &mut Common, shard: &mut Shard, question: Question<Destination>, found: Option<(&FoundRows, Time)>) {
+pub(crate) fn take(
+    lane: &mut Common,
+    shard: &mut Shard,
+    question: Question<Destination>,
+    found: Option<(&FoundRows, Time)>,
+) {
     let Question { kind, rows: wanted, destination, .. } = question;
     match destination.purpose {
         Purpose::Copies { rows, .. } if rows.is_empty() => {}
         Purpose::Copies { step, is_for_later, rows } => {
             let (was_peek, clocks) = (matches!(kind, ReadKind::Peek { .. }), shard.news.clocks.clone());
             let (was_for_later, deferred) = (is_for_later, Vec::new());
-            let mut arrived = Arrived { step, was_for_later, was_peek, clocks, rows, deferred, has_exact_rows: false };
+            let mut arrived =
+                Arrived { step, was_for_later, was_peek, clocks, rows, deferred, has_exact_rows: false };
             if let Some((found, _)) = found {
                 arrived.decode(lane, shard, &wanted, found);
             }
             // Copies change only between steps, so that no lookup depends on when an answer came.
-            let is_early = (step > shard.step && shard.mode != Mode::Solo) || (was_peek && shard.is_step_unrecorded());
+            let is_early =
+                (step > shard.step && shard.mode != Mode::Solo) || (was_peek && shard.is_step_unrecorded());
             match found {
                 Some(_) if is_early => shard.parked.push(arrived),
                 // A row that was deferred to a step that has begun already is read by the lookup that lacks it.
@@ -129,7 +136,9 @@ pub(crate) fn take(lane: &mut Common, shard: &mut Shard, question: Question<Dest
         Purpose::Trainer { fetch, places, unanswered } => {
             // A malformed answer is as good as none, and the call times out.
             let Some((found, as_of)) = found else { return };
-            if decode_exact(lane, shard, &fetch, &places, &wanted, found) && unanswered.fetch_sub(1, Relaxed) == 1 {
+            if decode_exact(lane, shard, &fetch, &places, &wanted, found)
+                && unanswered.fetch_sub(1, Relaxed) == 1
+            {
                 fetch.finish(lane, shard.id, as_of);
             }
         }
@@ -147,7 +156,11 @@ pub(crate) fn void(lane: &mut Common, shard: &mut Shard, is_meant: impl Fn(Handl
         Purpose::Copies { rows, .. } | Purpose::Leases { rows, .. } => Some(rows),
         Purpose::Trainer { .. } | Purpose::Generations(_) => None,
     });
-    for row in awaited.chain(shard.parked.iter_mut().map(|it| &mut it.rows)).flatten().filter(|it| is_meant(it.table)) {
+    for row in awaited
+        .chain(shard.parked.iter_mut().map(|it| &mut it.rows))
+        .flatten()
+        .filter(|it| is_meant(it.table))
+    {
         lane.copies.give_back(std::mem::take(&mut row.copy));
         row.outcome = Outcome::Void;
     }
@@ -161,7 +174,8 @@ impl Arrived {
     fn decode(&mut self, lane: &mut Common, shard: &mut Shard, wanted: &WantedRows, found: &FoundRows) {
         let (Common { tables, copies, reports, .. }, mut moved) = (lane, 0);
         for (wanted, found) in found.blocks(wanted) {
-            let (shape, mut reader, mut answers) = (wanted.shape, found.reader(), wanted.iter().zip(found.iter()));
+            let (shape, mut reader, mut answers) =
+                (wanted.shape, found.reader(), wanted.iter().zip(found.iter()));
             let sent = if shape.format == Format::F32 { Outcome::Exact } else { Outcome::Rounded };
             let rows = &mut self.rows[wanted.place..][..wanted.count()];
             for of_table in rows.chunk_by_mut(|a, b| a.table == b.table) {
@@ -174,8 +188,11 @@ impl Arrived {
                 self.has_exact_rows |= known.is_exact;
                 let (spec, mut pulled, mut unwritten, mut checked) = (known.table.spec(), 0, 0, 0);
                 for (row, (asked, found)) in of_table.iter_mut().zip(&mut answers) {
-                    let (width, state_bytes) =
-                        if asked.with_state { (shape.dim + shape.state_floats, shape.state_bytes()) } else { (shape.dim, 0) };
+                    let (width, state_bytes) = if asked.with_state {
+                        (shape.dim + shape.state_floats, shape.state_bytes())
+                    } else {
+                        (shape.dim, 0)
+                    };
                     match found {
                         Found::Deferred => {
                             row.outcome = Outcome::Deferred;
@@ -193,7 +210,8 @@ impl Arrived {
                         Found::Row { version, lease, values, state } if state.len() == state_bytes => {
                             (row.outcome, row.version, row.lease) = (sent, version, lease);
                             row.copy = copies.take(width);
-                            let (floats, optimizer_state) = copies.get_mut(row.copy).0.split_at_mut(shape.dim);
+                            let (floats, optimizer_state) =
+                                copies.get_mut(row.copy).0.split_at_mut(shape.dim);
                             reader.decode(values, &spec.init, asked.id, floats);
                             shape.format.decode_state(state, optimizer_state);
                             pulled += 1;
@@ -217,9 +235,11 @@ impl Arrived {
         shard.changes += 1;
         for of_table in self.rows.chunk_by(|a, b| a.table == b.table) {
             let (table, known) = (of_table[0].table, &lane.tables[of_table[0].table]);
-            let (clock, dim, longest_lease) = (self.clocks.of(table), known.shape.dim, known.table.longest_lease);
+            let (clock, dim, longest_lease) =
+                (self.clocks.of(table), known.shape.dim, known.table.longest_lease);
             let admits_all = is_solo && shard.news.admits_all(table, lane.now);
-            let decays = shard.mode == Mode::Synchronous && longest_lease > 1 && known.table.spec().optimizer.decays();
+            let decays =
+                shard.mode == Mode::Synchronous && longest_lease > 1 && known.table.spec().optimizer.decays();
             for (i, row) in (start..).zip(of_table) {
                 lane.directory.prefetch_ahead(&self.rows, i, |row| row.slot);
                 let entry = &mut lane.directory[row.slot];
@@ -237,7 +257,8 @@ impl Arrived {
                     }
                     Outcome::Unwritten | Outcome::Exact | Outcome::Rounded => {
                         let is_watched = is_solo && row.outcome == Outcome::Rounded;
-                        let square = if is_watched { mean_square(&lane.copies.floats(row.copy)[..dim]) } else { 0.0 };
+                        let square =
+                            if is_watched { mean_square(&lane.copies.floats(row.copy)[..dim]) } else { 0.0 };
                         entry.set_least_square(LEAST_LENGTH * LEAST_LENGTH * square);
                         entry.flags -= Flags::HAS_SHRUNK;
                         lane.copies.give_back(std::mem::replace(&mut entry.copy, row.copy));
@@ -255,13 +276,15 @@ impl Arrived {
                     entry.flags.set(Flags::ROWLESS, is_rowless && admits_all);
                     shard.news.has_rowless |= is_rowless && admits_all;
                     if is_solo {
-                        (entry.expires, entry.lease_beyond_copy) = (if is_late { self.step + 1 } else { u64::MAX }, 0);
+                        (entry.expires, entry.lease_beyond_copy) =
+                            (if is_late { self.step + 1 } else { u64::MAX }, 0);
                     } else {
                         // A copy that lacks gradients which the host was holding ends when those are pushed.
                         let due_in = lease.due_in.min(longest_lease.saturating_sub(1) as u16);
                         let until_pushed = row.pushed_in.saturating_sub(self.step);
                         let lasts = if lease.is_lasting { until_pushed.min(due_in.into()) } else { 0 };
-                        (entry.expires, entry.lease_beyond_copy) = (self.step + 1 + lasts, due_in - lasts as u16);
+                        (entry.expires, entry.lease_beyond_copy) =
+                            (self.step + 1 + lasts, due_in - lasts as u16);
                         entry.max_occurrences = lease.max_occurrences;
                     }
                 }
@@ -273,11 +296,20 @@ impl Arrived {
 }
 
 /// Copies stay as they are, so that no lookup depends on when the answer came.
-fn renew_leases(lane: &mut Common, shard: &mut Shard, step: u64, rows: &[Answer], wanted: &WantedRows, found: &FoundRows) {
+fn renew_leases(
+    lane: &mut Common,
+    shard: &mut Shard,
+    step: u64,
+    rows: &[Answer],
+    wanted: &WantedRows,
+    found: &FoundRows,
+) {
     shard.changes += 1;
     for (wanted, found) in found.blocks(wanted) {
         for (row, answer) in rows[wanted.place..][..wanted.count()].iter().zip(found.iter()) {
-            let (Found::Unchanged { lease } | Found::Unwritten { lease, .. } | Found::Row { lease, .. }) = answer else {
+            let (Found::Unchanged { lease } | Found::Unwritten { lease, .. } | Found::Row { lease, .. }) =
+                answer
+            else {
                 continue;
             };
             let (known, is_unchanged) = (&lane.tables[row.table], matches!(answer, Found::Unchanged { .. }));
@@ -291,7 +323,8 @@ fn renew_leases(lane: &mut Common, shard: &mut Shard, step: u64, rows: &[Answer]
             if entry.expires > step {
                 let ends = step + 1 + u64::from(lease.due_in).min(u64::from(known.table.longest_lease) - 1);
                 entry.expires = entry.expires.min(ends);
-                (entry.lease_beyond_copy, entry.max_occurrences) = ((ends - entry.expires) as u16, lease.max_occurrences);
+                (entry.lease_beyond_copy, entry.max_occurrences) =
+                    ((ends - entry.expires) as u16, lease.max_occurrences);
             }
         }
     }
@@ -307,7 +340,8 @@ fn decode_exact(
     wanted: &WantedRows,
     found: &FoundRows,
 ) -> bool {
-    let (rows, mut writer, mut written) = (fetch.rows.pack().rows_of(shard.id), fetch.rows.writer(shard.id), 0);
+    let (rows, mut writer, mut written) =
+        (fetch.rows.pack().rows_of(shard.id), fetch.rows.writer(shard.id), 0);
     for (wanted, found) in found.blocks(wanted) {
         let mut reader = found.reader();
         for (&place, answer) in places[wanted.place..][..wanted.count()].iter().zip(found.iter()) {
@@ -330,7 +364,9 @@ fn decode_exact(
             shard.news.note_exact_read(row.table);
             if shard.mode == Mode::Solo {
                 lane.reports.recall(row.table);
-                if let Some(slot) = lane.directory.find(row.table, row.id).filter(|&it| lane.directory[it].version < version) {
+                if let Some(slot) =
+                    lane.directory.find(row.table, row.id).filter(|&it| lane.directory[it].version < version)
+                {
                     lane.directory[slot].expires = 0;
                 }
             }

@@ -116,16 +116,22 @@ impl Wanted {
         if shard.mode == Mode::Solo {
             push_held(lane, shard, self.rows.iter().map(|it| it.slot));
         }
-        let needs_pushes = kind != ReadKind::Plain || self.rows.iter().any(|it| lane.directory[it.slot].is(Flags::PUSHED));
+        let needs_pushes =
+            kind != ReadKind::Plain || self.rows.iter().any(|it| lane.directory[it.slot].is(Flags::PUSHED));
         let terms = Terms { kind, needs_pushes, confirm: lane.config.cache.max_read_delay.is_zero() };
         sort_by_table(&mut self.rows, |it| it.table);
         for of_table in self.rows.chunk_by(|a, b| a.table == b.table).filter(|_| occasion == Occasion::Peek) {
             lane.reports.counts(of_table[0].table).rows_peeked.add(of_table.len() as u64);
         }
         // Whichever trainer comes first asks for a row, and a compact row's rounding depends on its neighbours.
-        let must_round_alone = occasion == Occasion::Lookup && shard.mode == Mode::Synchronous && lane.config.trainers() > 1;
+        let must_round_alone =
+            occasion == Occasion::Lookup && shard.mode == Mode::Synchronous && lane.config.trainers() > 1;
         let (step, is_for_later) = (self.step, self.is_for_later && !is_news);
-        ask_for_copies(lane, shard, self.rows, terms, must_round_alone, |rows| Purpose::Copies { step, is_for_later, rows });
+        ask_for_copies(lane, shard, self.rows, terms, must_round_alone, |rows| Purpose::Copies {
+            step,
+            is_for_later,
+            rows,
+        });
         if is_news {
             shard.news_read = shard.stream.reads.last_number();
         }
@@ -140,7 +146,10 @@ pub(crate) fn ask_exactly(lane: &mut Common, shard: &mut Shard, fetch: &Arc<Fetc
     let table_of = |&place: &u32| rows[place as usize].table;
     let blocks = sort_into_blocks(&mut places, &lane.tables, table_of, |_| false);
     let shapes = blocks.iter().map(|block| {
-        (block.rows.len(), Shape { format: Format::F32, ..lane.tables[table_of(&places[block.rows.start])].shape })
+        (
+            block.rows.len(),
+            Shape { format: Format::F32, ..lane.tables[table_of(&places[block.rows.start])].shape },
+        )
     });
     let reads = split_into_reads(shapes);
     let terms = Terms { kind: ReadKind::Plain, needs_pushes: shard.mode != Mode::Solo, confirm: true };
@@ -153,14 +162,23 @@ pub(crate) fn ask_exactly(lane: &mut Common, shard: &mut Shard, fetch: &Arc<Fetc
                 lane.wanted.add_id(lane.tables[table_of(&place)].id, rows[place as usize].id);
             }
         }
-        let purpose = Purpose::Trainer { fetch: fetch.clone(), places: own.to_vec(), unanswered: Arc::clone(&unanswered) };
+        let purpose = Purpose::Trainer {
+            fetch: fetch.clone(),
+            places: own.to_vec(),
+            unanswered: Arc::clone(&unanswered),
+        };
         send(lane, shard, terms, purpose);
     }
 }
 
 /// Asks for the news of all tables, which has their generations. The call with this `ticket` waits for it.
 pub(crate) fn ask_for_generations(lane: &mut Common, shard: &mut Shard, ticket: Option<Ticket>) {
-    send(lane, shard, Terms { kind: ReadKind::Plain, needs_pushes: false, confirm: false }, Purpose::Generations(ticket));
+    send(
+        lane,
+        shard,
+        Terms { kind: ReadKind::Plain, needs_pushes: false, confirm: false },
+        Purpose::Generations(ticket),
+    );
 }
 
 /// Asks again for the doubtful leases of the rows that are announced for the step that the shard has come to.
@@ -181,7 +199,8 @@ pub(crate) fn ask_for_leases(lane: &mut Common, shard: &mut Shard) {
     }
     if !doubted.is_empty() {
         sort_by_table(&mut doubted, |it| it.table);
-        let terms = Terms { kind: ReadKind::Current { step: Step(step) }, needs_pushes: true, confirm: false };
+        let terms =
+            Terms { kind: ReadKind::Current { step: Step(step) }, needs_pushes: true, confirm: false };
         ask_for_copies(lane, shard, doubted, terms, false, |rows| Purpose::Leases { step, rows });
     }
 }
@@ -262,7 +281,12 @@ fn split_into_reads(blocks: impl Iterator<Item = (usize, Shape)>) -> Vec<Vec<(us
 }
 
 /// Sends the rows that have been added to the lane's builder.
-fn send(lane: &mut Common, shard: &mut Shard, Terms { kind, needs_pushes, confirm }: Terms, purpose: Purpose) {
+fn send(
+    lane: &mut Common,
+    shard: &mut Shard,
+    Terms { kind, needs_pushes, confirm }: Terms,
+    purpose: Purpose,
+) {
     let after = if needs_pushes { shard.stream.pushes.count() } else { shard.left_after };
     let destination = Destination { purpose, tables_open: Handle(lane.tables.count()) };
     shard.stream.reads.add(Question { kind, after, confirm, rows: lane.wanted.finish(), destination });

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use embank_rows::ShardId;
-use embank_wire::{Author, ClusterId, JobId, PushedRowsBuilder, Request, RowListBuilder, Time, WantedRowsBuilder};
+use embank_wire::{
+    Author, ClusterId, JobId, PushedRowsBuilder, Request, RowListBuilder, Time, WantedRowsBuilder,
+};
 
 use super::directory::{Directory, Share, Slot};
 use super::lookups::Early;

@@ -63,7 +63,9 @@ pub(crate) fn encode(
     // A block has whole rows or updates, and not both. Only a solo host's stepped copies have no gradients.
     let is_solo = shard.mode == Mode::Solo;
     let goes_whole = |row: &Row| {
-        is_solo && row.updates == 0 && shard.news.standing(row.table).alone_since(&lane.tables[row.table]).is_some()
+        is_solo
+            && row.updates == 0
+            && shard.news.standing(row.table).alone_since(&lane.tables[row.table]).is_some()
     };
     let blocks = sort_into_blocks(rows, &lane.tables, |row| row.table, goes_whole);
     let (taken, sum, rounded) = Default::default();
@@ -156,13 +158,18 @@ impl Encoder<'_> {
     ) -> usize {
         let Common { tables, directory, copies, held: buffers, pushed: builder, .. } = lane;
         let Self { summands, rows, room, push, taken, sum, rounded } = self;
-        let has_room = |builder: &PushedRowsBuilder| room.holds(builder.rows() + 1, builder.bytes() + most_for_a_row);
+        let has_room =
+            |builder: &PushedRowsBuilder| room.holds(builder.rows() + 1, builder.bytes() + most_for_a_row);
         if !has_room(builder) {
             return run.start;
         }
         let (handle, known) = (rows[run.start].table, &tables[rows[run.start].table]);
         let (spec, format, dim) = (known.table.spec(), known.shape.format, known.shape.dim);
-        builder.begin_table(known.id, known.lr, if IS_SOLO { shard.news.take_untold_steps(known) } else { 0 });
+        builder.begin_table(
+            known.id,
+            known.lr,
+            if IS_SOLO { shard.news.take_untold_steps(known) } else { 0 },
+        );
         let typical = (format == Format::Compact).then(|| summands.typical(known));
         let (noise, decays) = (mix(known.table.noise ^ mix(shard.step)), spec.optimizer.decays());
         let has_moves = IS_SOLO && spec.optimizer.sends_moves(format);
@@ -253,7 +260,11 @@ fn amend_copies(lane: &mut Common, pushed: &PushedRows, rounded: &[Rounded]) {
             let update = steps.update(lane.held.floats(held), block.shape.dim);
             match block.is_move(at) {
                 true => Optimizer::amend_move(lane.copies.get_mut(copy).0, update, &gradient),
-                false => lane.tables[table].table.spec().optimizer.amend(lane.copies.get_mut(copy).0, update, &gradient),
+                false => lane.tables[table].table.spec().optimizer.amend(
+                    lane.copies.get_mut(copy).0,
+                    update,
+                    &gradient,
+                ),
             }
         }
     }
@@ -261,7 +272,13 @@ fn amend_copies(lane: &mut Common, pushed: &PushedRows, rounded: &[Rounded]) {
 
 /// The same `push` with the copies of the `rows` in the `blocks` that are set apart. A merged update gives the same row only
 /// to rounding, so the shard's bits would depend on which steps happened to share a push.
-fn whole_rows(lane: &mut Common, shard: &Shard, push: &Outgoing, rows: &[Row], blocks: &[Block]) -> Option<WholeRows> {
+fn whole_rows(
+    lane: &mut Common,
+    shard: &Shard,
+    push: &Outgoing,
+    rows: &[Row],
+    blocks: &[Block],
+) -> Option<WholeRows> {
     let Common { tables, directory, copies, pushed: builder, .. } = lane;
     let mut alone_since = Vec::new();
     for (merged, block) in push.rows.blocks().zip(blocks) {

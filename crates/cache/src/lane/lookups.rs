@@ -108,7 +108,17 @@ impl Lookup {
         horizon: Time,
         filled: Option<Filled>,
     ) -> Self {
-        Self { fetch, cohort, pack, step, horizon, bound: None, awaits: ReadNumber::default(), filled, lacked_at: None }
+        Self {
+            fetch,
+            cohort,
+            pack,
+            step,
+            horizon,
+            bound: None,
+            awaits: ReadNumber::default(),
+            filled,
+            lacked_at: None,
+        }
     }
 
     /// Has it begin anew, for this `step`.
@@ -117,7 +127,13 @@ impl Lookup {
     }
 
     /// Returns whether it is over. It may add to `wanted` only if that is given.
-    fn serve(&mut self, lane: &mut Common, shard: &mut Shard, wanted: Option<&mut Wanted>, marks: &mut Marks) -> bool {
+    fn serve(
+        &mut self,
+        lane: &mut Common,
+        shard: &mut Shard,
+        wanted: Option<&mut Wanted>,
+        marks: &mut Marks,
+    ) -> bool {
         if self.step > shard.step {
             return false;
         } else if wanted.is_some() && shard.joints.get(self.cohort.id).is_none() {
@@ -201,7 +217,13 @@ pub(crate) fn serve(lane: &mut Common, shard: &mut Shard) {
 ///
 /// The answers that are parked for the step count as if they were in their entries. An entry finds its own by its `place`,
 /// which is set here unless it `is_marked` already.
-fn fill(lane: &mut Common, shard: &Shard, target: Target<'_>, only: Option<&[u32]>, is_marked: &mut bool) -> Option<Filled> {
+fn fill(
+    lane: &mut Common,
+    shard: &Shard,
+    target: Target<'_>,
+    only: Option<&[u32]>,
+    is_marked: &mut bool,
+) -> Option<Filled> {
     let Target { cohort, pack, rows, step, clocks } = target;
     let Common { tables, directory, copies, .. } = lane;
     let is_parked = |it: &&Arrived| it.step <= step && (it.was_peek || only.is_none());
@@ -225,7 +247,9 @@ fn fill(lane: &mut Common, shard: &Shard, target: Target<'_>, only: Option<&[u32
             Some((arrived, arrived.rows.get(entry.place as usize).filter(|row| row.slot == slot)?))
         });
         let (copy, version, clock) = match answer {
-            Some((arrived, row)) if row.copy.exists() && !(arrived.was_for_later && row.version < entry.version) => {
+            Some((arrived, row))
+                if row.copy.exists() && !(arrived.was_for_later && row.version < entry.version) =>
+            {
                 (row.copy, row.version, arrived.clocks.of(entry.table))
             }
             Some((arrived, row)) if row.outcome == Outcome::Unchanged && entry.copy.exists() => {

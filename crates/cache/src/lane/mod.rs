@@ -191,14 +191,16 @@ impl Lane {
 
     /// When to call [`Self::advance`] if nothing arrives.
     pub fn next_timer(&self) -> Option<Time> {
-        let has_orders = self.common.unfinished_shards == 0 && (self.step.is_some() || !self.orders.is_empty());
+        let has_orders =
+            self.common.unfinished_shards == 0 && (self.step.is_some() || !self.orders.is_empty());
         if has_orders { Some(Time::default()) } else { self.schedule.next_timer() }
     }
 
     /// Panics if it contradicts itself. It looks at every row, so it is for tests and simulations.
     pub fn check_invariants(&self) {
         self.shards.iter().for_each(|shard| shard.check_invariants(&self.common));
-        let (entries, loose) = (self.common.directory.entries(), self.shards.iter().map(Shard::count_loose_buffers));
+        let (entries, loose) =
+            (self.common.directory.entries(), self.shards.iter().map(Shard::count_loose_buffers));
         let (copies, held) = loose.fold((0, 0), |all, own| (all.0 + own.0, all.1 + own.1));
         let in_entries = entries.iter().filter(|entry| entry.copy.exists()).count();
         assert_eq!(self.common.copies.count(), in_entries + copies, "no copy is lost");
@@ -219,9 +221,12 @@ impl Lane {
     fn leave_if_due(&mut self, place: usize) {
         let shard = &mut self.shards[place];
         // With a regroup to come, it is the term that has yet to begin which is being left.
-        if shard.leaves_at.is_some() && !self.orders.iter().any(|order| matches!(**order, Order::Regroup { .. })) {
+        if shard.leaves_at.is_some()
+            && !self.orders.iter().any(|order| matches!(**order, Order::Regroup { .. }))
+        {
             let mut before_leaving = self.orders.iter().take_while(|order| !matches!(***order, Order::Leave));
-            let has_step_to_come = !self.has_left && before_leaving.any(|order| matches!(**order, Order::Step(_)));
+            let has_step_to_come =
+                !self.has_left && before_leaving.any(|order| matches!(**order, Order::Step(_)));
             shard.leave_if_due(&mut self.common, has_step_to_come);
         }
     }

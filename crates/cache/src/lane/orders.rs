@@ -23,11 +23,15 @@ impl Lane {
         let (now, leave_timeout) = (self.common.now, self.common.config.leave_timeout);
         // These must not queue behind a round that may never close.
         match **order {
-            Order::Leave => self.for_each_shard(|_, shard| _ = shard.leaves_at.get_or_insert(now + leave_timeout)),
+            Order::Leave => {
+                self.for_each_shard(|_, shard| _ = shard.leaves_at.get_or_insert(now + leave_timeout))
+            }
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => {
                 self.for_each_shard(|_, shard| shard.leaves_at = Some(now))
             }
-            Order::AskWhoIsMissing => return self.for_each_shard(|_, shard| shard.stream.pushes.ask_who_is_missing(true)),
+            Order::AskWhoIsMissing => {
+                return self.for_each_shard(|_, shard| shard.stream.pushes.ask_who_is_missing(true));
+            }
             // It is carried out once more in its turn, since the step of that round may still be queued.
             Order::Adopt(table, generation) => {
                 self.for_each_shard(|lane, shard| claims::follow(lane, shard, &[(table, generation)]))
@@ -60,7 +64,11 @@ impl Lane {
             let Some(order) = self.orders.front() else { return has_worked };
             let may_pass = matches!(
                 **order,
-                Order::Lookup { .. } | Order::Read { .. } | Order::Cancel(_) | Order::RowsTaken | Order::Leave
+                Order::Lookup { .. }
+                    | Order::Read { .. }
+                    | Order::Cancel(_)
+                    | Order::RowsTaken
+                    | Order::Leave
             ) || matches!(**order, Order::Adopt(..) if !self.shards.iter().any(Shard::has_queued_step));
             if self.step.is_some() && !may_pass {
                 self.stop_giving_way();
@@ -101,7 +109,9 @@ impl Lane {
             Order::Prefetch(packs) => {
                 let cohorts = Vec::from_iter(packs.iter().map(|pack| self.cohorts.of(pack).0));
                 self.for_each_shard(|lane, shard| {
-                    let own = cohorts.iter().filter(|it| it.packs.iter().any(|pack| !pack.rows_of(shard.id).is_empty()));
+                    let own = cohorts
+                        .iter()
+                        .filter(|it| it.packs.iter().any(|pack| !pack.rows_of(shard.id).is_empty()));
                     shard.prefetch(lane, shard.step, Vec::from_iter(own).into_iter());
                 });
             }
@@ -233,15 +243,19 @@ impl Lane {
             known.steps = known.steps.wrapping_add(is_solo.into());
         }
         let known = joint.tables.iter().filter(|it| !self.common.tables[it.table.handle].is_forgotten);
-        let rates = if is_solo { Default::default() } else { known.map(|it| (it.table.info.id, it.lr)).collect() };
+        let rates =
+            if is_solo { Default::default() } else { known.map(|it| (it.table.info.id, it.lr)).collect() };
 
         let mut ended = self.release(&joint.finished);
         let stepped = || joint.parts.iter().map(|part| &part.pack);
-        let own = ended.iter().position(|it| it.packs.iter().map(|pack| pack.id).eq(stepped().map(|pack| pack.id)));
-        let cohort = own.map_or_else(|| self.cohorts.passing(stepped().cloned().collect()), |it| ended.remove(it));
+        let own =
+            ended.iter().position(|it| it.packs.iter().map(|pack| pack.id).eq(stepped().map(|pack| pack.id)));
+        let cohort =
+            own.map_or_else(|| self.cohorts.passing(stepped().cloned().collect()), |it| ended.remove(it));
         let (replaced, finished): (Vec<_>, Vec<_>) =
             ended.iter().partition(|it| it.packs.iter().all(|pack| stepped().any(|it| it.id == pack.id)));
-        let (replaced, finished) = (replaced.iter().map(|it| it.id).collect(), finished.iter().map(|it| it.id).collect());
+        let (replaced, finished) =
+            (replaced.iter().map(|it| it.id).collect(), finished.iter().map(|it| it.id).collect());
         let mut announced = Vec::new();
         for of_step in joint.announced.chunk_by(|a, b| a.0 == b.0) {
             let cohorts = self.cohorts.of_all(of_step.iter().map(|it| &it.1));
@@ -256,7 +270,8 @@ impl Lane {
         }
 
         let (joint, is_after_leaving) = (joint.clone(), self.has_left);
-        let step = Arc::new(Step { joint, number, cohort, replaced, finished, announced, rates, is_after_leaving });
+        let step =
+            Arc::new(Step { joint, number, cohort, replaced, finished, announced, rates, is_after_leaving });
         (self.common.are_trainers_waiting, self.common.awaits_verdict) = (!step.joint.next.is_empty(), false);
         self.has_told_verdict = step.joint.verdict().is_some();
         self.for_each_shard(|lane, shard| shard.queue_step(lane, &step));

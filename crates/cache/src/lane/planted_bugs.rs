@@ -11,7 +11,8 @@ use super::shard::Shard;
 
 /// Gives a lookup that has waited for half a second rows of zeroes. Returns whether it did.
 pub(super) fn serve_zeroes(lookup: &Lookup, lane: &mut Common, shard: ShardId) -> bool {
-    let is_overdue = lane.now - lookup.horizon > lane.config.cache.max_read_delay + Duration::from_millis(500);
+    let is_overdue =
+        lane.now - lookup.horizon > lane.config.cache.max_read_delay + Duration::from_millis(500);
     if is_overdue {
         let mut writer = lookup.fetch.rows.writer(shard);
         for i in 0..lookup.fetch.rows.pack().rows_of(shard).len() {

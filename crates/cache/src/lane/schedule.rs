@@ -88,7 +88,9 @@ impl Schedule {
             Some(Chore::Prepare) => self.to_prepare.add(place),
             None => {}
         }
-        if let Some(at) = shards[place].wakes_at.filter(|&at| self.filed[place].is_none_or(|filed| at < filed)) {
+        if let Some(at) =
+            shards[place].wakes_at.filter(|&at| self.filed[place].is_none_or(|filed| at < filed))
+        {
             self.file(place, at);
         }
         self.correct_top(shards);
@@ -106,7 +108,8 @@ impl Schedule {
         self.timers.push(Reverse((at, place as u32)));
         // A timer that has moved forward leaves its later place behind.
         if self.timers.len() > 4 * self.filed.len() {
-            self.timers = (0..).zip(&self.filed).filter_map(|(place, at)| Some(Reverse(((*at)?, place)))).collect();
+            self.timers =
+                (0..).zip(&self.filed).filter_map(|(place, at)| Some(Reverse(((*at)?, place)))).collect();
         }
     }
 

@@ -168,7 +168,8 @@ impl Tables {
             return TableSet::default();
         }
         self.opened_since.take_if(|(earlier, _)| *earlier != first);
-        let ids = || self.all[first as usize..].iter().filter(|it| !it.is_forgotten).map(|it| it.id).collect();
+        let ids =
+            || self.all[first as usize..].iter().filter(|it| !it.is_forgotten).map(|it| it.id).collect();
         self.opened_since.get_or_insert_with(|| (first, ids())).1.clone()
     }
 }

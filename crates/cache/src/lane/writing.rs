@@ -34,10 +34,16 @@ pub(crate) struct Round<'a> {
 }
 
 /// Makes the first part of a round. Urgent rows that do not fit go with the last.
-pub(crate) fn first_part(lane: &mut Common, shard: &mut Shard, round: Round<'_>, plan: &mut Plan) -> (Outgoing, Taken) {
+pub(crate) fn first_part(
+    lane: &mut Common,
+    shard: &mut Shard,
+    round: Round<'_>,
+    plan: &mut Plan,
+) -> (Outgoing, Taken) {
     let room = share_of_round(lane, shard, round).half();
     let (mut part, taken) = encode(lane, shard, round.summands, &mut plan.first, room);
-    let breaks_forecast = plan.breaks_forecast || plan.first.iter().any(|row| lane.tables[row.table].is_exact);
+    let breaks_forecast =
+        plan.breaks_forecast || plan.first.iter().any(|row| lane.tables[row.table].is_exact);
     part.tag = Some(RoundTag { breaks_forecast, ..tag(lane, shard, round, Part::First) });
     if !plan.first.is_empty() {
         plan.first.append(&mut plan.last);
@@ -123,7 +129,8 @@ pub(crate) fn drop_copies(lane: &mut Common, shard: &mut Shard, tables: &[Handle
     let_go_of(lane, shard, &slots);
     answers::void(lane, shard, is_meant);
     // A row that is read now may lack an overwrite that is on its way.
-    let is_overwriting = shard.stream.pushes.pending().any(|push| push.receipt.runs.iter().any(|it| it.date.is_none()));
+    let is_overwriting =
+        shard.stream.pushes.pending().any(|push| push.receipt.runs.iter().any(|it| it.date.is_none()));
     for &table in tables {
         if !is_overwriting {
             shard.news.solitude(table).drop_copies();
@@ -133,7 +140,13 @@ pub(crate) fn drop_copies(lane: &mut Common, shard: &mut Shard, tables: &[Handle
 }
 
 /// Sends what a table holds, and then the new `values` of a pack's rows, exactly whatever the table's wire is.
-pub(crate) fn overwrite(lane: &mut Common, shard: &mut Shard, pack: &Pack, values: &[f32], generation: Generation) {
+pub(crate) fn overwrite(
+    lane: &mut Common,
+    shard: &mut Shard,
+    pack: &Pack,
+    values: &[f32],
+    generation: Generation,
+) {
     let handle = pack.sections[0].table;
     if lane.tables[handle].is_forgotten {
         return;
@@ -239,7 +252,8 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
 pub(crate) fn has_room(lane: &Common, shard: &Shard) -> bool {
     let pending = || shard.stream.pushes.pending();
     let most_bytes = MAX_UNACKNOWLEDGED_BYTES / lane.config.shards as usize;
-    let is_backlog_small = pending().len() <= 1 || pending().map(|push| push.bytes).sum::<usize>() <= most_bytes;
+    let is_backlog_small =
+        pending().len() <= 1 || pending().map(|push| push.bytes).sum::<usize>() <= most_bytes;
     is_backlog_small && pending().all(|push| shard.step <= push.last_step)
 }
 
@@ -257,7 +271,14 @@ fn let_go_of(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
     }
 }
 
-fn push_part(lane: &mut Common, shard: &mut Shard, round: Round<'_>, rows: &mut Vec<Row>, part: Part, room: Room) {
+fn push_part(
+    lane: &mut Common,
+    shard: &mut Shard,
+    round: Round<'_>,
+    rows: &mut Vec<Row>,
+    part: Part,
+    room: Room,
+) {
     let (mut push, taken) = encode(lane, shard, round.summands, rows, room);
     taken.release(lane, shard);
     push.tag = Some(tag(lane, shard, round, part));

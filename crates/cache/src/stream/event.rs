@@ -12,7 +12,11 @@ pub(crate) enum StreamEvent {
     /// A synchronous round has closed.
     RoundClosed,
     /// The open round waits for these `hosts`, of which some may have `gone`.
-    Waiting { hosts: Vec<u32>, gone: Vec<u32>, waited_ms: u32 },
+    Waiting {
+        hosts: Vec<u32>,
+        gone: Vec<u32>,
+        waited_ms: u32,
+    },
     /// The open round is sent again under these generations, on which the job's hosts agree.
     Agreed(Vec<(TableId, Claim)>),
     /// Another host has objected to the step whose first part is pending.

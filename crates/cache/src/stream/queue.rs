@@ -27,8 +27,6 @@ pub(crate) struct Outgoing {
     pub last_step: u64,
     /// The memory that it holds on to.
     pub bytes: usize,
-    /// See [`embank_wire::Push::held`].
-    pub held: u64,
 }
 
 /// What the cache has to know of some pushed rows once their fate is.

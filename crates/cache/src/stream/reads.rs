@@ -168,17 +168,13 @@ impl<D> Reads<D> {
         });
         let Question { kind, confirm, ref rows, .. } = pending.question;
         self.backoff.sent(now, pending.answer_bytes);
-        let read = Read { id, writer: writer.writer, after, confirm, kind, rows: rows.clone(), ..Read::default() };
+        let read =
+            Read { id, writer: writer.writer, after, confirm, kind, rows: rows.clone(), ..Read::default() };
         Some((RequestBody::Read(read), std::mem::replace(&mut pending.was_sent, true)))
     }
 
     /// Takes an answer, unless it is unwanted or out of date.
-    pub(super) fn handle_rows(
-        &mut self,
-        now: Time,
-        rows: Rows,
-        pushes: &mut Pushes,
-    ) -> Option<Answered<D>> {
+    pub(super) fn handle_rows(&mut self, now: Time, rows: Rows, pushes: &mut Pushes) -> Option<Answered<D>> {
         let Some(i) = self.position_of(rows.id) else {
             // It may be the only acknowledgement that the shard sends.
             let present = pushes.writer.incarnation();

@@ -44,8 +44,10 @@ impl Connection {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(NEXT.fetch_add(1, Relaxed));
         let (outbox, requests) = mpsc::unbounded_channel();
-        let (end, reply_due, doubt) = (Mutex::new(HostEnd::new(named_ids)), Mutex::default(), Doubt::default());
-        let (task, address) = (Task { id, shared: shared.clone(), lane, end, reply_due, doubt }, address.to_owned());
+        let (end, reply_due, doubt) =
+            (Mutex::new(HostEnd::new(named_ids)), Mutex::default(), Doubt::default());
+        let (task, address) =
+            (Task { id, shared: shared.clone(), lane, end, reply_due, doubt }, address.to_owned());
         let task = tokio::spawn(async move {
             sleep(pause).await;
             let Err(error) = task.run(&address, requests).await;
@@ -82,8 +84,7 @@ impl Task {
         address: &str,
         requests: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
-        let link =
-            embank_link::connect(address, &self.shared.options.security, Role::Worker).await?;
+        let link = embank_link::connect(address, &self.shared.options.security, Role::Worker).await?;
         self.report(ConnectionNews::Connected);
         // Both at once: a server that cannot write to us may stop reading.
         tokio::select! {

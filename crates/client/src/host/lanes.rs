@@ -21,7 +21,12 @@ const FRAME_BYTES: usize = 16 << 10;
 const TURN: Duration = Duration::from_micros(200);
 
 /// Runs the lane with this `number`, which has these `shards`, until it is told to stop.
-pub(super) async fn run(shared: Arc<Shared>, number: usize, shards: Vec<ShardId>, mut inbox: UnboundedReceiver<Message>) {
+pub(super) async fn run(
+    shared: Arc<Shared>,
+    number: usize,
+    shards: Vec<ShardId>,
+    mut inbox: UnboundedReceiver<Message>,
+) {
     let mut lane = Lane::new(&shared.config, shared.cluster, shards.iter().copied());
     let mut servers = Servers::new(&shared, number, shards);
     let (mut timer, mut timer_at) = (std::pin::pin!(sleep(Duration::ZERO)), None);

@@ -76,7 +76,10 @@ impl RunningHost {
         for (number, (shards, inbox)) in owned.into_iter().zip(inboxes).enumerate() {
             host.spawn("embank-cache", lanes::run(host.shared.clone(), number, shards, inbox))?;
         }
-        host.spawn("embank-router", router::run(host.shared.clone(), control.coordinators(), routes, events))?;
+        host.spawn(
+            "embank-router",
+            router::run(host.shared.clone(), control.coordinators(), routes, events),
+        )?;
         Ok(host)
     }
 
@@ -145,7 +148,8 @@ fn deal_shards(routes: &Routes, lanes: usize) -> Vec<Vec<ShardId>> {
     let primary = |shard: &ShardId| routes.primaries[shard.0 as usize];
     let mut shards = Vec::from_iter((0..routes.primaries.len() as u32).map(ShardId));
     shards.sort_by_key(primary);
-    let (lanes, servers) = (lanes.clamp(1, shards.len().max(1)), shards.chunk_by(|a, b| primary(a) == primary(b)).count());
+    let (lanes, servers) =
+        (lanes.clamp(1, shards.len().max(1)), shards.chunk_by(|a, b| primary(a) == primary(b)).count());
     // With few servers for each lane, an even share of the rows matters more.
     let keeps_servers = servers >= 4 * lanes;
     let (mut dealt, mut before) = (vec![Vec::new(); lanes], 0);

@@ -11,7 +11,12 @@ use super::route_watch::watch;
 use super::shared::Shared;
 
 /// Runs until the cache is stopped.
-pub(super) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: Routes, mut inbox: mpsc::Receiver<Event>) {
+pub(super) async fn run(
+    shared: Arc<Shared>,
+    coordinators: Vec<String>,
+    routes: Routes,
+    mut inbox: mpsc::Receiver<Event>,
+) {
     tokio::spawn(watch(shared.clone(), coordinators, shared.router.clone()));
     let mut routes = publish(&shared, routes);
     loop {

@@ -88,7 +88,8 @@ impl Servers {
         for (request, is_retry) in lane.take_requests() {
             let Some(id) = self.links[request.shard.0 as usize] else { continue };
             if self.frames.last().is_none_or(|frame| frame.0 != id) {
-                let earlier = self.frames.iter().position(|frame| frame.0 == id).map(|it| self.frames.remove(it));
+                let earlier =
+                    self.frames.iter().position(|frame| frame.0 == id).map(|it| self.frames.remove(it));
                 self.frames.push(earlier.unwrap_or((id, Vec::new(), 0)));
             }
             let (_, requests, bytes) = self.frames.last_mut().expect("it was just added");
@@ -133,7 +134,8 @@ impl Servers {
 
     fn dial(&mut self, address: String, failures: u32, why: String) {
         let config = &self.shared.config;
-        let named_ids = config.cache.named_ids() * self.shards.len() / config.shards as usize / self.server_count.max(1);
+        let named_ids =
+            config.cache.named_ids() * self.shards.len() / config.shards as usize / self.server_count.max(1);
         let connection = Connection::open(&self.shared, self.lane, &address, named_ids, backoff(failures));
         self.servers.insert(connection.id, Server { address, connection, failures, trouble: Some(why) });
     }

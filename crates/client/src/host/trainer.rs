@@ -54,8 +54,7 @@ impl Trainer {
         let (shared, trainers) = (&self.host.shared, self.trainers());
         let heard = table.map(|table| shared.state.lock().group.heard_generation(table)).unwrap_or_default();
         let claim = table.map(|table| shared.state.lock().group.claim(self.rank, table)).unwrap_or_default();
-        let table =
-            table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
+        let table = table.and_then(|table| shared.state.lock().group.stats(table)).unwrap_or_default();
         let agent = (trainers > 1).then(|| {
             let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
             AgentStats { pid: std::process::id(), trainers, cpu_us: cpu.as_micros() as u64 }

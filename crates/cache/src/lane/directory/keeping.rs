@@ -106,9 +106,8 @@ impl Directory {
                 let set = self.sighting(share, later).0;
                 prefetch(share.sightings.sets.get(set..=set).unwrap_or_default());
             }
-            let is_on_trial = || {
-                share.budget.kept_bytes + self.cost(self[slot].table) <= share.budget.limit / TRIAL_SHARE
-            };
+            let is_on_trial =
+                || share.budget.kept_bytes + self.cost(self[slot].table) <= share.budget.limit / TRIAL_SHARE;
             if self[slot].is_kept() {
                 self[slot].uses = MAX_USES.min(self[slot].uses + 1);
             } else if is_on_trial() || self.was_seen(share, slot) {

@@ -89,14 +89,21 @@ impl ExpectedPushes {
 
     /// Pins and lists once each of the `rows` that may go in the first part of this `step`. A row that is still being read
     /// may turn out to. Returns whether that includes all rows of exact tables.
-    fn add_urgent<T>(&mut self, lane: &mut Common, rows: &[T], slot_of: impl Fn(&T) -> Slot, step: u64) -> bool {
+    fn add_urgent<T>(
+        &mut self,
+        lane: &mut Common,
+        rows: &[T],
+        slot_of: impl Fn(&T) -> Slot,
+        step: u64,
+    ) -> bool {
         let mut has_all = true;
         for (i, slot) in rows.iter().map(&slot_of).enumerate() {
             lane.directory.prefetch_ahead(rows, i, &slot_of);
             let entry = &lane.directory[slot];
             let known = &lane.tables[entry.table];
             let is_due = || entry.due() <= step || lane.held_until(slot) <= step;
-            let may_be_first = known.is_exact || entry.is(Flags::ASKED) || (entry.is(Flags::URGENT) && is_due());
+            let may_be_first =
+                known.is_exact || entry.is(Flags::ASKED) || (entry.is(Flags::URGENT) && is_due());
             if !known.is_read_ahead {
                 has_all = false;
             } else if may_be_first && !self.has(lane, slot) {

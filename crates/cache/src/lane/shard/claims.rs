@@ -39,14 +39,17 @@ pub(super) fn begin_step(lane: &mut Common, shard: &mut Shard, step: &JointStep)
     let new = || step.claims.iter().copied().filter(|&(table, _)| !lane.tables[table].is_forgotten);
     let dirty = shard.dirty_tables(lane, &Vec::from_iter(new().map(|it| it.0)));
     let is_dirty = |table: Handle| dirty.binary_search(&table).is_ok();
-    let is_same = |&(table, claim): &(Handle, Claim)| shard.claims.0.get(lane.tables[table].id).generation() == claim.generation();
+    let is_same = |&(table, claim): &(Handle, Claim)| {
+        shard.claims.0.get(lane.tables[table].id).generation() == claim.generation()
+    };
     let overtaken = Vec::from_iter(new().filter(|it| is_dirty(it.0) && !is_same(it)).map(|it| it.0));
     // What is still held is of the same generation, and must not move to a higher one with a new proposal.
     let taken = new().filter(|it| !is_dirty(it.0) || !is_same(it));
     let taken = Vec::from_iter(taken.map(|(table, claim)| (lane.tables[table].id, claim)));
     if !overtaken.is_empty() {
         overtaken.iter().for_each(|&table| shard.count_unrepeatable(lane, table));
-        let slots = lane.directory.select(&shard.share, |entry| overtaken.binary_search(&entry.table).is_ok());
+        let slots =
+            lane.directory.select(&shard.share, |entry| overtaken.binary_search(&entry.table).is_ok());
         push_held(lane, shard, slots);
     }
     shard.claims.set(&lane.tables, taken.into_iter());
@@ -56,10 +59,12 @@ pub(super) fn begin_step(lane: &mut Common, shard: &mut Shard, step: &JointStep)
 /// Takes up what the hosts of the open round have `agreed` on.
 pub(super) fn adopt(lane: &mut Common, shard: &mut Shard, agreed: Vec<(TableId, Claim)>) {
     let known = agreed.into_iter().filter_map(|(id, claim)| Some((lane.tables.find(id)?, id, claim)));
-    let merged = Vec::from_iter(known.map(|(table, id, claim)| (table, id, shard.claims.0.get(id).merge(claim))));
+    let merged =
+        Vec::from_iter(known.map(|(table, id, claim)| (table, id, shard.claims.0.get(id).merge(claim))));
     for &(table, _, claim) in &merged {
         if let Some(generation) = claim.generation() {
-            lane.reports.add(shard.id, Report::Adopted { table, generation, step: shard.step.saturating_sub(1) });
+            lane.reports
+                .add(shard.id, Report::Adopted { table, generation, step: shard.step.saturating_sub(1) });
         }
     }
     replace(lane, shard, merged.into_iter().map(|(_, id, claim)| (id, claim)));

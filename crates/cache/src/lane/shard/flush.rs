@@ -50,7 +50,8 @@ impl Flushes {
     }
 
     pub(super) fn take_done(&mut self, pushes: &Pushes) -> impl Iterator<Item = Ticket> {
-        let is_done = |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
+        let is_done =
+            |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
         self.awaited.extract_if(.., move |flush| is_done(flush.1)).map(|flush| flush.0)
     }
 
@@ -65,11 +66,14 @@ impl Shard {
         let (mut slots, mut wave_rows) = (Vec::new(), LEAST_WAVE_ROWS);
         if self.mode != Mode::Solo {
             // A host that leaves takes no step in which dropping its copies could matter.
-            let changed = if self.leaves_at.is_some() { self.dirty_tables(lane, tables) } else { tables.to_vec() };
+            let changed =
+                if self.leaves_at.is_some() { self.dirty_tables(lane, tables) } else { tables.to_vec() };
             changed.into_iter().for_each(|table| self.count_unrepeatable(lane, table));
             drop_copies(lane, self, tables);
         } else if self.watermark.holds_any() {
-            slots = lane.directory.select(&self.share, |it| it.held.exists() && tables.binary_search(&it.table).is_ok());
+            slots = lane
+                .directory
+                .select(&self.share, |it| it.held.exists() && tables.binary_search(&it.table).is_ok());
             sort_by_table(&mut slots, |&slot| lane.directory[slot].table);
             let row_bytes = slots.iter().map(|&slot| lane.directory.cost(lane.directory[slot].table)).max();
             let most_rows = lane.config.cache.bytes / u64::from(lane.config.shards) / row_bytes.unwrap_or(1);
@@ -91,7 +95,8 @@ impl Shard {
         }
         push_held(lane, self, flush.slots);
         let is_awaited = |push: &Outgoing| {
-            push.tag.is_some() || push.receipt.runs.iter().any(|run| flush.tables.binary_search(&run.handle).is_ok())
+            push.tag.is_some()
+                || push.receipt.runs.iter().any(|run| flush.tables.binary_search(&run.handle).is_ok())
         };
         let awaited = self.stream.pushes.pending().rposition(is_awaited).map_or(0, |last| last as u64 + 1);
         self.flushes.add(flush.ticket, Some(self.stream.pushes.settled() + awaited));

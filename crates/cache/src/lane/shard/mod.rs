@@ -161,7 +161,8 @@ impl Shard {
         }
         self.report_progress(lane);
         self.poll_requests(lane);
-        let timers = [self.flush_deadline(), self.news_deadline(), self.leaves_at, self.gives_way_until(lane)];
+        let timers =
+            [self.flush_deadline(), self.news_deadline(), self.leaves_at, self.gives_way_until(lane)];
         self.wakes_at = timers.into_iter().flatten().chain(self.stream.deadline()).min();
         planted!(Bug::DefaultRowOnTimeout, super::planted_bugs::wake_soon(self, lane.now));
     }
@@ -179,7 +180,8 @@ impl Shard {
                     Some(&mut attempt.progress)
                 }
                 RequestBody::Read(read) => {
-                    (read.author, read.unheard) = (author, lane.tables.opened_since(self.news.tables_heard.0));
+                    (read.author, read.unheard) =
+                        (author, lane.tables.opened_since(self.news.tables_heard.0));
                     Some(&mut read.progress)
                 }
                 RequestBody::Open(_) | RequestBody::Close(_) => None,
@@ -189,8 +191,12 @@ impl Shard {
                 *progress = self.watermark.progress(&self.stream.pushes, seen.position, &summary.trained);
                 progress.name = for_expiry.map(|_| lane.signature.name.clone());
             }
-            let (shard, cluster, tables, heard) = (self.id, lane.cluster, summary.open.clone(), self.news.position);
-            lane.requests.push((Request { shard, cluster, history: seen.history, body, seen, tables, heard }, is_retry));
+            let (shard, cluster, tables, heard) =
+                (self.id, lane.cluster, summary.open.clone(), self.news.position);
+            lane.requests.push((
+                Request { shard, cluster, history: seen.history, body, seen, tables, heard },
+                is_retry,
+            ));
         }
     }
 
@@ -200,7 +206,8 @@ impl Shard {
         if self.mode == Mode::Solo {
             let mut used = Vec::new();
             if self.step < self.shared_until {
-                let is_alone = |&slot: &Slot| self.step >= self.news.standing(lane.directory[slot].table).shared_until;
+                let is_alone =
+                    |&slot: &Slot| self.step >= self.news.standing(lane.directory[slot].table).shared_until;
                 used.extend(joint.slots.iter().copied().filter(is_alone));
             }
             let used = if self.step < self.shared_until { &used } else { &joint.slots };
@@ -218,24 +225,34 @@ impl Shard {
     }
 
     /// Reads what these `cohorts` will lack in the `step` that uses them.
-    pub fn prefetch<'a>(&mut self, lane: &mut Common, step: u64, cohorts: impl Iterator<Item = &'a Arc<Cohort>> + Clone) {
+    pub fn prefetch<'a>(
+        &mut self,
+        lane: &mut Common,
+        step: u64,
+        cohorts: impl Iterator<Item = &'a Arc<Cohort>> + Clone,
+    ) {
         for cohort in cohorts.clone().filter(|it| self.joints.get(it.id).is_none()).collect::<Vec<_>>() {
             self.join(lane, cohort);
         }
         let (mut wanted, mut has_rows) = (Wanted::new(step, self), false);
         for cohort in cohorts.clone() {
             let joint = self.joints.get_mut(cohort.id).expect("it was just joined");
-            joint.has_unread_rows = wanted.add_lacking(lane, &joint.rows, |row| row.slot, Some(&self.news.clocks));
+            joint.has_unread_rows =
+                wanted.add_lacking(lane, &joint.rows, |row| row.slot, Some(&self.news.clocks));
             (joint.step, has_rows) = (Some(step), has_rows || !joint.rows.is_empty());
         }
         // News that will be too old by the time of the lookup is renewed now.
         let half_delay = lane.config.cache.max_read_delay / 2;
-        if has_rows && !half_delay.is_zero() && self.news.as_of.is_none_or(|as_of| as_of + half_delay < lane.now) {
+        if has_rows
+            && !half_delay.is_zero()
+            && self.news.as_of.is_none_or(|as_of| as_of + half_delay < lane.now)
+        {
             wanted.add_news(self);
         }
         wanted.ask(Occasion::Announcement, lane, self);
         for cohort in cohorts {
-            self.joints.get_mut(cohort.id).expect("it was just joined").awaits = self.stream.reads.last_number();
+            self.joints.get_mut(cohort.id).expect("it was just joined").awaits =
+                self.stream.reads.last_number();
         }
     }
 
@@ -300,7 +317,9 @@ impl Shard {
     }
 
     /// The copies and held gradients that are in no entry.
-    pub fn loose_buffers(&mut self) -> (impl Iterator<Item = &mut Buffer>, impl Iterator<Item = &mut Buffer>) {
+    pub fn loose_buffers(
+        &mut self,
+    ) -> (impl Iterator<Item = &mut Buffer>, impl Iterator<Item = &mut Buffer>) {
         let copies = self.parked.iter_mut().flat_map(|it| &mut it.rows).map(|row| &mut row.copy);
         (copies, self.stepping.iter_mut().flat_map(Stepping::taken_buffers))
     }
@@ -310,8 +329,12 @@ impl Shard {
         let answers = asked.chain(self.parked.iter().flat_map(|it| &it.rows)).map(|row| row.slot);
         let pushed = self.stream.pushes.pending().flat_map(|it| &it.receipt.entries).map(|it| it.slot);
         let joined = self.joints.iter().flat_map(|it| &it.rows).map(|row| row.slot);
-        let planned = self.stepping.iter().flat_map(Stepping::pinned).chain(self.expected.rows.iter().map(|it| it.0));
-        lane.directory.check_invariants(&self.share, answers.chain(pushed).chain(joined).chain(planned).chain(self.calendar.all()));
+        let planned =
+            self.stepping.iter().flat_map(Stepping::pinned).chain(self.expected.rows.iter().map(|it| it.0));
+        lane.directory.check_invariants(
+            &self.share,
+            answers.chain(pushed).chain(joined).chain(planned).chain(self.calendar.all()),
+        );
         let dirty = lane.directory.select(&self.share, |entry| entry.held.exists());
         let taken = self.stepping.as_ref().map_or(0, Stepping::taken_rows);
         assert_eq!(self.watermark.held_rows(), dirty.len() + taken, "the watermark covers every dirty row");
@@ -333,7 +356,11 @@ impl Shard {
         self.stepping.is_some() || self.stream.pushes.pending().any(|push| push.tag.is_some())
     }
 
-    fn cancel_reads(&mut self, lane: &mut Common, is_unwanted: impl Fn(&Common, &Question<Destination>) -> bool) {
+    fn cancel_reads(
+        &mut self,
+        lane: &mut Common,
+        is_unwanted: impl Fn(&Common, &Question<Destination>) -> bool,
+    ) {
         for question in self.stream.reads.cancel(|question| is_unwanted(lane, question)) {
             answers::take(lane, self, question, None);
         }
@@ -346,7 +373,12 @@ impl Shard {
         }
         for joint in self.joints.iter_mut().filter(|it| it.outdated_at < self.news.pace) {
             joint.outdated_at = u64::MAX;
-            joint.cohort.packs.iter().flat_map(|pack| &pack.sections).for_each(|it| lane.reports.recall(it.table));
+            joint
+                .cohort
+                .packs
+                .iter()
+                .flat_map(|pack| &pack.sections)
+                .for_each(|it| lane.reports.recall(it.table));
         }
         self.outdated_at = self.joints.iter().map(|it| it.outdated_at).min().unwrap_or(u64::MAX);
     }

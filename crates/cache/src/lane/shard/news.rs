@@ -121,7 +121,11 @@ impl Standing {
     #[inline]
     pub fn most_held_steps(&self, known: &Known, version: Version) -> u64 {
         let most = u64::from(known.table.most_held_steps);
-        if self.limits.as_ref().is_some_and(|it| it.retention.max_rows.is_some()) { most.min(version.age()) } else { most }
+        if self.limits.as_ref().is_some_and(|it| it.retention.max_rows.is_some()) {
+            most.min(version.age())
+        } else {
+            most
+        }
     }
 
     /// If the host pushes its copies in place of merged updates: the position up to which they have all outside writes.
@@ -257,7 +261,9 @@ impl News {
 
     /// Takes the cut and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
     pub fn hear_of_expiry(&mut self, news: &embank_wire::News, tables: &Tables, now: Time) {
-        if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0) || (&news.cuts, &news.ttls_ms) == (&self.expiry.0, &self.expiry.1) {
+        if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0)
+            || (&news.cuts, &news.ttls_ms) == (&self.expiry.0, &self.expiry.1)
+        {
             return;
         }
         (self.has_cuts, self.expiry) = (true, (news.cuts.clone(), news.ttls_ms.clone()));
@@ -265,7 +271,10 @@ impl News {
             let (id, standing) = (tables[table].id, &mut self.standings[table.0 as usize]);
             let (ttl, old) = (Duration::from_millis(news.ttls_ms.get(id)), standing.limits());
             let (cut, seconds) = (old.cut.renewed(news.cuts.get(id), ttl, now), Some(ttl.as_secs_f64()));
-            if !ttl.is_zero() && standing.set_limits(Limits { cut, ttl: seconds, ..old }) && seconds != old.ttl {
+            if !ttl.is_zero()
+                && standing.set_limits(Limits { cut, ttl: seconds, ..old })
+                && seconds != old.ttl
+            {
                 self.limits = None;
             }
         }
@@ -283,7 +292,11 @@ impl News {
     /// hosts would wait while one read them again. So for those steps the earlier news will do, while it is recent enough.
     pub fn bound(&self, mode: Mode, step: u64, horizon: Time) -> Option<(Clocks, Time)> {
         let (mut clocks, mut as_of) = (self.clocks.clone(), self.as_of.filter(|&as_of| as_of >= horizon)?);
-        for removal in self.removals.iter().filter(|it| mode != Mode::Solo && step <= it.heard_in + 1 && it.as_of >= horizon) {
+        for removal in self
+            .removals
+            .iter()
+            .filter(|it| mode != Mode::Solo && step <= it.heard_in + 1 && it.as_of >= horizon)
+        {
             clocks.set(removal.table, removal.clock);
             as_of = as_of.min(removal.as_of);
         }
@@ -292,7 +305,8 @@ impl News {
 
     /// Whether a `min_count` may be in force for a table, by the latest answer.
     pub fn has_admission(&self, table: Handle) -> bool {
-        self.may_lack_min_count || self.standing(table).limits.as_ref().is_some_and(|it| it.retention.has_admission())
+        self.may_lack_min_count
+            || self.standing(table).limits.as_ref().is_some_and(|it| it.retention.has_admission())
     }
 
     /// Whether an update that has been accepted by `now` comes before the return of any change that sets a `min_count`.
@@ -330,7 +344,8 @@ impl News {
     fn hear_of_table(&mut self, table: Handle, news: &TableNews, mode: Mode) -> (u64, bool, Consequences) {
         let standing = &mut self.standings[table.0 as usize];
         let (was_heard, old) = (standing.first_clock.is_some(), standing.limits());
-        let risen = news.outside_clock.saturating_sub(*standing.first_clock.get_or_insert(news.outside_clock));
+        let risen =
+            news.outside_clock.saturating_sub(*standing.first_clock.get_or_insert(news.outside_clock));
         let rise = (self.clocks.rounds + risen).saturating_sub(self.clocks.of(table));
         planted!(Bug::IgnoresException, let rise = 0);
         if rise > 0 {
@@ -354,6 +369,10 @@ impl News {
             Mode::Solo => was_heard && new.retention.max_rows.is_some() && old.retention.max_rows.is_none(),
             Mode::Synchronous | Mode::FreeRunning => is_eviction_due,
         };
-        (rise, has_lost_rows, Consequences { holds_too_much, is_unrepeatable: has_lost_rows || is_eviction_due })
+        (
+            rise,
+            has_lost_rows,
+            Consequences { holds_too_much, is_unrepeatable: has_lost_rows || is_eviction_due },
+        )
     }
 }

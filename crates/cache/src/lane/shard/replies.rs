@@ -74,7 +74,8 @@ impl Shard {
                 }
                 StreamEvent::Waiting { hosts, gone, waited_ms } => {
                     self.has_reported_wait = true;
-                    let (step, waited) = (self.step.saturating_sub(1), Duration::from_millis(waited_ms.into()));
+                    let (step, waited) =
+                        (self.step.saturating_sub(1), Duration::from_millis(waited_ms.into()));
                     Report::Waiting(Some(Wait { step, hosts, gone, waited }))
                 }
                 StreamEvent::NotAlone(id) => {
@@ -93,9 +94,14 @@ impl Shard {
         }
     }
 
-    fn handle_answer(&mut self, lane: &mut Common, Answered { question, mut answer, as_of }: Answered<Destination>) {
+    fn handle_answer(
+        &mut self,
+        lane: &mut Common,
+        Answered { question, mut answer, as_of }: Answered<Destination>,
+    ) {
         self.hear_of_tables(lane, &answer);
-        let (heard, state, mut unrepeatable) = ((as_of, question.destination.tables_open), (self.mode, self.step), Vec::new());
+        let (heard, state, mut unrepeatable) =
+            ((as_of, question.destination.tables_open), (self.mode, self.step), Vec::new());
         self.news.hear(&answer, heard, state, &lane.tables, |table, consequences| {
             self.overfull.extend(consequences.holds_too_much.then_some(table));
             unrepeatable.extend(consequences.is_unrepeatable.then_some(table));
@@ -121,7 +127,8 @@ impl Shard {
         }
         if answer.is_forecast_broken || answer.has_forgotten_forecast {
             // Some host may push such a row unforeseen, or in its last part. It is read again after the round.
-            let is_exact = Vec::from_iter((0..lane.tables.count()).map(|table| lane.tables[Handle(table)].is_exact));
+            let is_exact =
+                Vec::from_iter((0..lane.tables.count()).map(|table| lane.tables[Handle(table)].is_exact));
             answers::void(lane, self, |table| is_exact[table.0 as usize]);
         }
         for news in &answer.changed {

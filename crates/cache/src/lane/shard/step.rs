@@ -93,7 +93,8 @@ impl Step {
     /// Fixes the verdict unless some lane has, and returns the one that holds.
     fn decide(&self, lane: &mut Common, verdict: StepVerdict) -> StepVerdict {
         if self.verdict().is_none() && self.joint.heard_verdict.set(verdict).is_ok() {
-            lane.reports.add_for_lane(Report::Verdict { step: self.number, is_void: verdict != StepVerdict::Go });
+            lane.reports
+                .add_for_lane(Report::Verdict { step: self.number, is_void: verdict != StepVerdict::Go });
         }
         self.verdict().expect("it was just fixed")
     }
@@ -119,7 +120,8 @@ impl Stepping {
 
 /// The round of a step with gradients for this `joint`, made at this `date`.
 fn round<'a>(step: &'a Step, joint: &'a Joint, date: Date, is_skipped: bool) -> Round<'a> {
-    let summands = if is_skipped { Summands::default() } else { Summands::new(&step.joint, &joint.sources, date) };
+    let summands =
+        if is_skipped { Summands::default() } else { Summands::new(&step.joint, &joint.sources, date) };
     let rates = (!is_skipped).then_some(&step.rates);
     Round { summands, rates, steps_to_drain: step.joint.steps_to_drain, is_skipped }
 }
@@ -204,7 +206,8 @@ impl Shard {
             // A host that has left its rounds can hear no verdict.
             step.decide(lane, StepVerdict::Abandoned);
             // A push has the date of its oldest update, which must not be taken for that of this step's.
-            let may_expire = self.watermark.holds_any() && self.news.trained_limits(&lane.tables).heartbeat.is_some();
+            let may_expire =
+                self.watermark.holds_any() && self.news.trained_limits(&lane.tables).heartbeat.is_some();
             if may_expire && self.flush_timer.is_overdue(lane.now) {
                 self.push_old_gradients(lane);
             }
@@ -214,7 +217,8 @@ impl Shard {
             self.flush_timer.skip_to(lane.now);
         }
         claims::begin_step(lane, self, &step.joint);
-        let date = self.watermark.date_of(step.joint.calls.start).expect("a call is dated until its step is over");
+        let date =
+            self.watermark.date_of(step.joint.calls.start).expect("a call is dated until its step is over");
         planted!(Bug::DatesStepWhenTaken, let date = Date { position: self.stream.seen.position, time: lane.now });
         let joint = self.joints.take(step.cohort.id).unwrap_or_else(|| {
             self.changes += 1;
@@ -223,7 +227,8 @@ impl Shard {
         step.replaced.iter().for_each(|&cohort| self.release(lane, cohort));
         let (plan, taken, lost, due) = Default::default();
         let is_skipped = step.verdict().is_some_and(|verdict| verdict != StepVerdict::Go);
-        let mut stepping = Stepping { step, joint, plan, date, is_skipped, taken, lost, due, began: lane.now };
+        let mut stepping =
+            Stepping { step, joint, plan, date, is_skipped, taken, lost, due, began: lane.now };
         match self.mode {
             Mode::Solo => self.begin_solo_step(lane, &mut stepping),
             Mode::FreeRunning => self.begin_free_step(lane, &mut stepping),
@@ -251,7 +256,11 @@ impl Shard {
 
     /// Takes a `verdict` on the step that is under way, and returns whether it is the one that holds.
     pub(super) fn hear_verdict(&mut self, lane: &mut Common, verdict: StepVerdict) -> bool {
-        let step = self.stepping.as_ref().map(|it| &it.step).or(self.queued.as_ref().filter(|_| verdict == StepVerdict::Abandoned));
+        let step = self
+            .stepping
+            .as_ref()
+            .map(|it| &it.step)
+            .or(self.queued.as_ref().filter(|_| verdict == StepVerdict::Abandoned));
         step.is_some_and(|step| {
             let is_void = |it| it != StepVerdict::Go;
             is_void(step.decide(lane, verdict)) == is_void(verdict)
@@ -261,7 +270,10 @@ impl Shard {
     /// Takes the step back if it has turned out to be void, and takes it again without gradients.
     pub fn heed_verdict(&mut self, lane: &mut Common) {
         let verdict = self.stepping.as_ref().filter(|it| !it.is_skipped).and_then(|it| it.step.verdict());
-        let Some(mut stepping) = self.stepping.take_if(|_| verdict.is_some_and(|it| it != StepVerdict::Go)) else { return };
+        let Some(mut stepping) = self.stepping.take_if(|_| verdict.is_some_and(|it| it != StepVerdict::Go))
+        else {
+            return;
+        };
         stepping.taken.take().expect("a step is recorded only after its verdict").put_back(lane, self);
         (stepping.is_skipped, stepping.lost) = (true, Vec::new());
         self.cancel_reads(lane, |_, question| matches!(question.kind, ReadKind::Peek { .. }));
@@ -298,7 +310,9 @@ impl Shard {
                 sort_by_table(&mut plan.last, |row| row.table);
                 writing::push_plainly(lane, self, round.summands, plan.last);
             }
-            Mode::FreeRunning => hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step),
+            Mode::FreeRunning => {
+                hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step)
+            }
             Mode::Synchronous => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
                 writing::push_last_part(lane, self, round, plan.last);
@@ -326,7 +340,8 @@ impl Shard {
 
     /// Nothing is ever more than one round ahead, so a read that is asked again finds the same rows.
     fn is_round_over(&self) -> bool {
-        self.stream.pushes.pending().len() == 0 && self.stream.reads.pending().all(|it| it.kind == ReadKind::Plain)
+        self.stream.pushes.pending().len() == 0
+            && self.stream.reads.pending().all(|it| it.kind == ReadKind::Plain)
     }
 
     /// Plans a synchronous `step` with gradients for a `joint`, or with none.
@@ -364,7 +379,13 @@ impl Shard {
         stepping.plan = solo::plan_hot_rows(lane, &self.news, rows, self.step);
         self.step += 1;
         let summands = round(&stepping.step, &stepping.joint, stepping.date, stepping.is_skipped).summands;
-        hold::<true>(lane, &mut self.watermark, &std::mem::take(&mut stepping.plan.held), summands, self.step);
+        hold::<true>(
+            lane,
+            &mut self.watermark,
+            &std::mem::take(&mut stepping.plan.held),
+            summands,
+            self.step,
+        );
     }
 
     /// Its one part goes before the peek, which would otherwise lack this host's own gradients.

@@ -133,7 +133,8 @@ impl Watermark {
         planted!(Bug::WatermarkSkipsHeldRows, let held = None);
         let oldest = [self.calls.first().map(|it| it.1), held, pushed].into_iter().flatten().min();
         let watermark = oldest.map_or(seen, |date| date.position);
-        let is_new = self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
+        let is_new =
+            self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
         if is_new && !trained.is_empty() {
             (self.progress.serial, self.has_changed) = (self.progress.serial + 1, false);
             (self.progress.watermark, self.progress.trained) = (watermark, trained.clone());

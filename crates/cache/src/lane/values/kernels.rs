@@ -9,12 +9,12 @@ use super::{Buffer, Buffers, Held};
 use crate::ahead::{AHEAD, ahead};
 use crate::arena::RowWriter;
 use crate::command::JointStep;
+use crate::date::Date;
 use crate::lane::common::Common;
 use crate::lane::directory::{Directory, Flags};
 use crate::lane::joint::{Row, Source};
 use crate::lane::shard::Watermark;
 use crate::lane::tables::{Known, Tables};
-use crate::date::Date;
 
 /// A step's gradients for one shard's rows, if there are any.
 #[derive(Clone, Copy, Default)]
