@@ -24,9 +24,10 @@ impl Changes {
         self.0.get(group_of(slot)).copied().unwrap_or_default()
     }
 
+    /// For prefetching.
     #[inline(always)]
-    pub fn prefetch(&self, slot: u32) {
-        prefetch_at(self.0.as_ptr().wrapping_add(group_of(slot)).cast(), 1);
+    pub fn address(&self, slot: u32) -> *const u8 {
+        self.0.as_ptr().wrapping_add(group_of(slot)).cast()
     }
 
     pub fn bytes(&self) -> u64 {

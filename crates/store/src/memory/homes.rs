@@ -2,8 +2,6 @@
 //!
 //! This takes two bytes a row and lies apart from the rows, so that finding the rows to save reads no others.
 
-use embank_rows::prefetch_at;
-
 const CHUNK_SLOTS: usize = 1 << 16;
 
 const UNSAVED: u16 = 1 << 15;
@@ -122,12 +120,11 @@ impl Homes {
         self.chunks[slot as usize / CHUNK_SLOTS][slot as usize % CHUNK_SLOTS]
     }
 
+    /// For prefetching. The slot need not exist.
     #[inline(always)]
-    pub fn prefetch(&self, slot: u32) {
-        prefetch_at(
-            std::ptr::from_ref(&self.chunks[slot as usize / CHUNK_SLOTS][slot as usize % CHUNK_SLOTS]).cast(),
-            1,
-        );
+    pub fn address(&self, slot: u32) -> *const u8 {
+        let chunk = self.chunks.get(slot as usize / CHUNK_SLOTS).map_or(&[][..], Vec::as_slice);
+        chunk.as_ptr().wrapping_add(slot as usize % CHUNK_SLOTS).cast()
     }
 
     /// The row's copy on disk stays where it is, since a replay starts from it.

@@ -4,13 +4,13 @@
 //! one cache line. A full partition splits by itself, in microseconds and without reading any row, so
 //! the index grows with no pause and no second copy. Ids live only in the rows: the caller tells a true
 //! match from a false one, on a cache line that it is about to read anyway.
+//!
+//! A small table has one partition, which starts as a single bucket and doubles until it has the full size.
 
 use std::hint::select_unpredictable;
 
-use embank_rows::prefetch_at;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::BURST;
 use super::slab::Slab;
 
 /// Stands for a tag that is not in the index.
@@ -19,8 +19,8 @@ pub(super) const NO_SLOT: u32 = u32::MAX;
 const LANES: usize = 8;
 const BUCKETS: usize = 256;
 
-/// Seven eighths full. A split halves that, so an id costs 13 bytes on average.
-const SPLIT_AT: u16 = (BUCKETS * LANES * 7 / 8) as u16;
+/// A partition grows or splits at seven eighths full. That halves its load, so an id costs 13 bytes on average.
+const MAX_LANES_USED: usize = LANES - 1;
 
 /// Part of an id's hash. Never zero, which marks a free lane.
 #[derive(Clone, Copy)]
@@ -35,23 +35,34 @@ impl Tag {
         Self((((2 * even + ((even * even) >> 32)) / 3) as u32).max(1))
     }
 
+    /// Its bucket, in a partition of so many `buckets`.
     #[inline(always)]
-    fn home(self) -> usize {
-        self.0 as usize % BUCKETS
+    fn home(self, buckets: usize) -> usize {
+        self.0 as usize & (buckets - 1)
     }
 }
 
 /// Lanes fill from the first, and a full bucket spills into the next.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
+#[repr(C, align(64))]
 struct Bucket {
     tags: [u32; LANES],
     slots: [u32; LANES],
 }
 
-type Partition = [Bucket; BUCKETS];
+const EMPTY: Bucket = Bucket { tags: [0; LANES], slots: [0; LANES] };
 
+/// A power of two of buckets, of which at least one is not full.
+type Partition = [Bucket];
+
+/// Where the search for a tag begins.
 #[derive(Clone, Copy)]
+pub(super) struct Place<'a> {
+    partition: &'a Partition,
+    tag: Tag,
+}
+
+#[derive(Clone, Copy, Default)]
 struct Occupancy {
     entries: u16,
     /// How many top bits all of the partition's tags share.
@@ -59,64 +70,40 @@ struct Occupancy {
 }
 
 pub(crate) struct Index {
-    /// The partition for each value of a tag's top `depth` bits.
+    /// The partition for each value of a tag's top `depth` bits. It is empty until the first split.
     directory: Vec<u32>,
     depth: u8,
+    /// The one partition until then.
+    only: (Box<Partition>, Occupancy),
     partitions: Slab,
     occupancy: Vec<Occupancy>,
 }
 
 impl Index {
     pub fn new() -> Self {
-        let mut partitions = Slab::new(size_of::<Partition>());
-        let first = partitions.push();
         Self {
-            directory: vec![first],
+            directory: Vec::new(),
             depth: 0,
-            partitions,
-            occupancy: vec![Occupancy { entries: 0, depth: 0 }],
+            only: (Box::new([EMPTY]), Occupancy::default()),
+            partitions: Slab::new(BUCKETS * size_of::<Bucket>()),
+            occupancy: Vec::new(),
         }
     }
 
-    /// Appends the first slot that is filed under each of `tags`, or [`NO_SLOT`].
-    ///
-    /// A burst's buckets are asked for before the previous burst's are read, so there is no wait in between.
     #[inline(always)]
-    pub fn guess_all(&self, tags: &[Tag], slots: &mut Vec<u32>) {
-        let mut bursts = tags.chunks(BURST);
-        let mut next = [self.partition(0); BURST];
-        self.prefetch(bursts.next().unwrap_or_default(), &mut next);
-        for tags in tags.chunks(BURST) {
-            let partitions = next;
-            self.prefetch(bursts.next().unwrap_or_default(), &mut next);
-            slots.extend(tags.iter().zip(partitions).map(|(&tag, partition)| guess(partition, tag)));
-        }
-    }
-
-    /// Starts loading the bucket that `tag` would be filed in.
-    #[inline(always)]
-    pub fn prefetch_bucket(&self, tag: Tag) {
-        prefetch_at(std::ptr::from_ref(&self.partition(self.partition_of(tag))[tag.home()]).cast(), 1);
-    }
-
-    #[inline(always)]
-    fn prefetch<'a>(&'a self, tags: &[Tag], partitions: &mut [&'a Partition; BURST]) {
-        for (partition, &tag) in partitions.iter_mut().zip(tags) {
-            *partition = self.partition(self.partition_of(tag));
-        }
-        // With the next bucket, into which many spill.
-        for spill in 0..2 {
-            for (partition, tag) in partitions.iter().zip(tags) {
-                prefetch_at(std::ptr::from_ref(&partition[(tag.home() + spill) % BUCKETS]).cast(), 1);
-            }
-        }
+    pub(super) fn place(&self, tag: Tag) -> Place<'_> {
+        let partition = match self.directory.get(self.prefix(tag)) {
+            Some(&number) => Partition::ref_from_bytes(self.partitions.get(number)).expect("it is aligned"),
+            None => &self.only.0,
+        };
+        Place { partition, tag }
     }
 
     /// The first slot filed under `tag` that `is_match` accepts.
     #[inline(always)]
     pub fn find(&self, tag: Tag, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        let partition = self.partition(self.partition_of(tag));
-        let mut at = tag.home();
+        let partition = self.place(tag).partition;
+        let mut at = tag.home(partition.len());
         loop {
             let bucket = &partition[at];
             let mut lanes = bucket.lanes_holding(tag.0);
@@ -130,26 +117,30 @@ impl Index {
             if !bucket.is_full() {
                 return None;
             }
-            at = (at + 1) % BUCKETS;
+            at = after(at, partition);
         }
     }
 
     /// Files `slot` under `tag`, beside any others that have this tag.
     #[inline(always)]
     pub fn insert(&mut self, tag: Tag, slot: u32) {
-        while self.occupancy[self.partition_of(tag) as usize].entries >= SPLIT_AT {
-            self.split(tag);
+        loop {
+            let (partition, occupancy) = self.partition_mut(tag);
+            if usize::from(occupancy.entries) < partition.len() * MAX_LANES_USED {
+                occupancy.entries += 1;
+                return file_under(partition, tag, slot);
+            }
+            self.make_room(tag);
         }
-        self.file_under(tag, slot);
     }
 
     /// Takes `slot` out from under `tag`, and moves back any entries that had spilled past its bucket.
     pub fn remove(&mut self, tag: Tag, slot: u32) {
-        let number = self.partition_of(tag);
-        self.occupancy[number as usize].entries -= 1;
-        let partition = self.partition_mut(number);
-        let (mut gap, lane) = (tag.home()..tag.home() + BUCKETS)
-            .map(|at| at % BUCKETS)
+        let (partition, occupancy) = self.partition_mut(tag);
+        occupancy.entries -= 1;
+        let buckets = partition.len();
+        let (mut gap, lane) = (tag.home(buckets)..tag.home(buckets) + buckets)
+            .map(|at| at & (buckets - 1))
             .find_map(|at| {
                 Some((at, partition[at].first_lane(|entry| (entry.0 == tag.0) & (entry.1 == slot))?))
             })
@@ -157,10 +148,11 @@ impl Index {
         let (mut at, mut may_have_spilled) = (gap, partition[gap].is_full());
         partition[gap].take(lane);
         while may_have_spilled {
-            at = (at + 1) % BUCKETS;
+            at = after(at, partition);
             may_have_spilled = partition[at].is_full();
-            let distance_from = |bucket: usize| (at + BUCKETS - bucket) % BUCKETS;
-            let passed_gap = |(tag, _)| (tag != 0) & (distance_from(Tag(tag).home()) >= distance_from(gap));
+            let distance_from = |bucket: usize| (at + buckets - bucket) & (buckets - 1);
+            let passed_gap =
+                |(tag, _)| (tag != 0) & (distance_from(Tag(tag).home(buckets)) >= distance_from(gap));
             if let Some(lane) = partition[at].first_lane(passed_gap) {
                 (partition[gap].tags[LANES - 1], partition[gap].slots[LANES - 1]) = partition[at].take(lane);
                 gap = at;
@@ -169,27 +161,30 @@ impl Index {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.partitions.bytes() + (size_of_val(&self.directory[..]) + size_of_val(&self.occupancy[..])) as u64
+        let lists = size_of_val(&self.directory[..]) + size_of_val(&self.occupancy[..]);
+        self.partitions.bytes() + (size_of_val(&self.only.0[..]) + lists) as u64
     }
 
-    #[inline(always)]
-    fn file_under(&mut self, tag: Tag, slot: u32) {
-        let number = self.partition_of(tag);
-        self.occupancy[number as usize].entries += 1;
-        let partition = self.partition_mut(number);
-        let mut at = tag.home();
-        while partition[at].is_full() {
-            at = (at + 1) % BUCKETS;
+    /// Doubles or splits the partition that `tag` falls in.
+    #[cold]
+    fn make_room(&mut self, tag: Tag) {
+        if self.directory.is_empty() {
+            let only = std::mem::take(&mut self.only.0);
+            if only.len() < BUCKETS {
+                self.only.0 = vec![EMPTY; 2 * only.len()].into();
+                let entries = only.iter().flat_map(Bucket::entries);
+                return entries.for_each(|(tag, slot)| file_under(&mut self.only.0, Tag(tag), slot));
+            }
+            let first = self.partitions.push();
+            self.partitions.get_mut(first).copy_from_slice(only.as_bytes());
+            (self.directory, self.occupancy) = (vec![first], vec![self.only.1]);
         }
-        let bucket = &mut partition[at];
-        let lane = bucket.lanes_holding(0).trailing_zeros() as usize % LANES;
-        (bucket.tags[lane], bucket.slots[lane]) = (tag.0, slot);
+        self.split(tag);
     }
 
     /// Shares the entries of the partition that `tag` falls in between it and a new one.
-    #[cold]
     fn split(&mut self, tag: Tag) {
-        let old = self.partition_of(tag);
+        let old = self.directory[self.prefix(tag)];
         let depth = self.occupancy[old as usize].depth + 1;
         assert!(u32::from(depth) + BUCKETS.ilog2() <= u32::BITS, "too many ids share one hash");
         if depth > self.depth {
@@ -204,12 +199,12 @@ impl Index {
         let start = self.prefix(tag) / (2 * half) * (2 * half);
         self.directory[start + half..start + 2 * half].fill(new);
 
-        let buckets = *self.partition(old);
+        let buckets = <[Bucket; BUCKETS]>::read_from_bytes(self.partitions.get(old)).expect("it is one slot");
         self.partitions.get_mut(old).fill(0);
-        for bucket in &buckets {
-            for (tag, slot) in bucket.entries() {
-                self.file_under(Tag(tag), slot);
-            }
+        for (tag, slot) in buckets.iter().flat_map(Bucket::entries) {
+            let (partition, occupancy) = self.partition_mut(Tag(tag));
+            occupancy.entries += 1;
+            file_under(partition, Tag(tag), slot);
         }
     }
 
@@ -219,37 +214,57 @@ impl Index {
     }
 
     #[inline(always)]
-    fn partition_of(&self, tag: Tag) -> u32 {
-        self.directory[self.prefix(tag)]
-    }
-
-    #[inline(always)]
-    fn partition(&self, number: u32) -> &Partition {
-        Partition::ref_from_bytes(self.partitions.get(number)).expect("a slot is one partition")
-    }
-
-    #[inline(always)]
-    fn partition_mut(&mut self, number: u32) -> &mut Partition {
-        Partition::mut_from_bytes(self.partitions.get_mut(number)).expect("a slot is one partition")
+    fn partition_mut(&mut self, tag: Tag) -> (&mut Partition, &mut Occupancy) {
+        match self.directory.get(self.prefix(tag)) {
+            Some(&number) => (
+                Partition::mut_from_bytes(self.partitions.get_mut(number)).expect("it is aligned"),
+                &mut self.occupancy[number as usize],
+            ),
+            None => (&mut self.only.0, &mut self.only.1),
+        }
     }
 }
 
-/// Whether the tag is there cannot be predicted, so only a spill takes a branch.
-#[inline(always)]
-fn guess(partition: &Partition, tag: Tag) -> u32 {
-    let mut at = tag.home();
-    loop {
-        let bucket = &partition[at];
-        let lanes = bucket.lanes_holding(tag.0);
-        if lanes | u32::from(!bucket.is_full()) != 0 {
-            return select_unpredictable(
-                lanes != 0,
-                bucket.slots[lanes.trailing_zeros() as usize % LANES],
-                NO_SLOT,
-            );
-        }
-        at = (at + 1) % BUCKETS;
+impl Place<'_> {
+    /// For prefetching: the tag's own bucket, or one that is so many further on.
+    #[inline(always)]
+    pub fn address(self, further: usize) -> *const u8 {
+        let at = (self.tag.0 as usize + further) & (self.partition.len() - 1);
+        self.partition.as_ptr().wrapping_add(at).cast()
     }
+
+    /// The first slot that is filed under the tag, or [`NO_SLOT`].
+    ///
+    /// Whether there is one cannot be predicted, so only a spill takes a branch.
+    #[inline(always)]
+    pub fn guess(self) -> u32 {
+        let mut at = self.tag.home(self.partition.len());
+        loop {
+            let bucket = &self.partition[at];
+            let lanes = bucket.lanes_holding(self.tag.0);
+            if lanes | u32::from(!bucket.is_full()) != 0 {
+                let slot = bucket.slots[lanes.trailing_zeros() as usize % LANES];
+                return select_unpredictable(lanes != 0, slot, NO_SLOT);
+            }
+            at = after(at, self.partition);
+        }
+    }
+}
+
+#[inline(always)]
+fn after(bucket: usize, partition: &Partition) -> usize {
+    (bucket + 1) & (partition.len() - 1)
+}
+
+#[inline(always)]
+fn file_under(partition: &mut Partition, tag: Tag, slot: u32) {
+    let mut at = tag.home(partition.len());
+    while partition[at].is_full() {
+        at = after(at, partition);
+    }
+    let bucket = &mut partition[at];
+    let lane = bucket.lanes_holding(0).trailing_zeros() as usize % LANES;
+    (bucket.tags[lane], bucket.slots[lane]) = (tag.0, slot);
 }
 
 impl Bucket {

@@ -1,8 +1,8 @@
 //! One table's rows in memory.
 //!
 //! A table is far larger than any cache and is touched at random, so the cost of a row is the cost of
-//! waiting for memory. All access therefore goes a batch at a time: [`RowStore::probe`] guesses every slot
-//! while it prefetches the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
+//! waiting for memory. All access therefore goes a batch at a time: [`SlotGuesses`] guess every slot
+//! while they prefetch the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
 //!
 //! Most of the wait is for the page table, and not for the row. A prefetch that misses the TLB holds up all
 //! that follows it, so with one for each row the misses come one by one. Hence pages are asked for in *bursts*:
@@ -14,6 +14,7 @@ mod freeing;
 mod homes;
 mod index;
 mod pages;
+mod probe;
 mod shrinking;
 mod slab;
 
@@ -28,7 +29,8 @@ pub use self::cursor::RowCursor;
 pub use self::freeing::drop_in_background;
 pub use self::homes::{ExtentId, Selection};
 use self::homes::{Home, Homes};
-use self::index::{Index, NO_SLOT, Tag};
+use self::index::{Index, Tag};
+pub use self::probe::SlotGuesses;
 use self::shrinking::FreeSlots;
 pub use self::shrinking::SpareSlots;
 use self::slab::Slab;
@@ -86,31 +88,8 @@ pub struct RowMut<'a> {
     pub floats: &'a mut [f32],
 }
 
-/// The likely slots of a batch of ids.
-pub struct SlotGuesses {
-    tags: Vec<Tag>,
-    slots: Vec<u32>,
-    /// Where those rows lie. The first row stands in for one that is missing, so that prefetching takes no branch.
-    addresses: Vec<*const u8>,
-}
-
-impl SlotGuesses {
-    /// The likely slot of the batch's id at `i`.
-    #[inline(always)]
-    fn guess(&self, i: usize) -> Option<Slot> {
-        Some(Slot(self.slots[i])).filter(|slot| slot.0 != NO_SLOT)
-    }
-}
-
-/// The burst that begins at `i`, which is empty unless one does.
-#[inline(always)]
-fn burst_at<T>(items: &[T], i: usize) -> &[T] {
-    let rest = items.get(i..).filter(|_| i.is_multiple_of(BURST)).unwrap_or_default();
-    &rest[..rest.len().min(BURST)]
-}
-
 /// Rows of one width, by id. Every id is allowed. A new row takes the slot of one that was removed, if
-/// there is any, and rows move only in [`Self::shrink`].
+/// there is any, and rows change their slots only in [`Self::shrink`].
 pub struct RowStore {
     rows: Slab,
     index: Index,
@@ -205,7 +184,7 @@ impl RowStore {
             burst.extend(selected.by_ref().take(BURST));
             addresses.clear();
             addresses.extend(burst.iter().map(|slot| self.rows.address(slot.0)));
-            prefetch_pages(&addresses);
+            addresses.iter().for_each(|&row| prefetch_at(row, 1));
             for (i, &slot) in burst.iter().enumerate() {
                 self.prefetch_row(&addresses, i + ROWS_AHEAD);
                 if !visit(slot, self.row(slot)) {
@@ -223,35 +202,17 @@ impl RowStore {
         slots.map(|slot| self.row(Slot(slot)))
     }
 
-    /// Starts looking up `ids`. Follow with [`Self::find`] or [`Self::find_or_insert`] for each, in order,
-    /// and remove no row meanwhile.
+    /// Starts looking up `ids`.
     pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> SlotGuesses {
-        let tags: Vec<Tag> = ids.map(|id| self.tag(id)).collect();
-        let mut slots = Vec::with_capacity(tags.len());
-        self.index.guess_all(&tags, &mut slots);
-        let addresses = match self.rows.len() {
-            0 => Vec::new(),
-            _ => slots.iter().map(|&slot| self.rows.address(or_first(slot))).collect(),
-        };
-        prefetch_pages(burst_at(&addresses, 0));
-        (0..ROWS_AHEAD).for_each(|i| self.prefetch_row(&addresses, i));
-        SlotGuesses { tags, slots, addresses }
-    }
-
-    /// If a burst begins at `i` in the probed batch, starts loading what a change to its rows needs besides them.
-    #[inline(always)]
-    pub fn prefetch_for_change(&self, probe: &SlotGuesses, i: usize) {
-        if i.is_multiple_of(BURST) && self.rows.len() > 0 {
-            self.prefetch_burst_for_change(burst_at(&probe.tags, i), burst_at(&probe.slots, i));
-        }
+        let mut probe = SlotGuesses::default();
+        probe.for_reading(ids.map(|id| (self, id)));
+        probe
     }
 
     /// The slot that `id`, which was at `i` in the probed batch, had at the time of the probe.
     #[inline(always)]
     pub fn find(&self, probe: &SlotGuesses, i: usize, id: RowId) -> Option<Slot> {
-        prefetch_pages(burst_at(&probe.addresses, i + BURST));
-        self.prefetch_row(&probe.addresses, i + ROWS_AHEAD);
-        let guess = probe.guess(i)?;
+        let guess = probe.take(i)?;
         if self.holds(guess, id) { Some(guess) } else { self.search(id) }
     }
 
@@ -330,13 +291,6 @@ impl RowStore {
         self.rows.get(slot.0)
     }
 
-    fn prefetch_burst_for_change(&self, tags: &[Tag], slots: &[u32]) {
-        slots.iter().for_each(|&slot| self.homes.prefetch(or_first(slot)));
-        slots.iter().for_each(|&slot| self.changes.prefetch(or_first(slot)));
-        let new = slots.iter().zip(0..).map(|(&slot, i)| (i, slot == NO_SLOT));
-        for_each_wanted(new, |i| self.index.prefetch_bucket(tags[i as usize]));
-    }
-
     #[inline(always)]
     fn prefetch_row(&self, rows: &[*const u8], i: usize) {
         if let Some(&row) = rows.get(i) {
@@ -353,28 +307,6 @@ impl RowStore {
     fn tag(&self, id: RowId) -> Tag {
         Tag::from_hash(mix(id.0 ^ self.hash_key))
     }
-}
-
-/// Asks for one line of each row. The fewer instructions lie between two prefetches, the more of them overlap.
-#[inline(always)]
-fn prefetch_pages(rows: &[*const u8]) {
-    rows.iter().for_each(|&row| prefetch_at(row, 1));
-}
-
-/// Visits the numbers that are wanted, of up to a burst. They are gathered first, with no branch to mispredict.
-#[inline(always)]
-fn for_each_wanted(numbers: impl Iterator<Item = (u32, bool)>, visit: impl FnMut(u32)) {
-    let (mut wanted, mut count) = ([0; BURST], 0);
-    for (number, is_wanted) in numbers {
-        wanted[count % BURST] = number;
-        count += usize::from(is_wanted);
-    }
-    wanted[..count].iter().copied().for_each(visit);
-}
-
-#[inline(always)]
-fn or_first(slot: u32) -> u32 {
-    std::hint::select_unpredictable(slot == NO_SLOT, 0, slot)
 }
 
 #[cfg(test)]
@@ -399,7 +331,7 @@ mod tests {
         let mut wrong_guesses = 0;
         for (i, &id) in asked.iter().enumerate() {
             assert_eq!(store.find(&probe, i, id), slots.get(i).copied());
-            wrong_guesses += usize::from(probe.guess(i) != slots.get(i).copied());
+            wrong_guesses += usize::from(probe.take(i) != slots.get(i).copied());
         }
         assert!(wrong_guesses > 0);
     }
@@ -420,6 +352,29 @@ mod tests {
         }
         assert_eq!((store.count(), store.iter().count()), (20_000, 20_000));
         assert!(store.bytes() <= early_bytes * 11 / 10);
+    }
+
+    #[test]
+    fn a_table_takes_memory_in_proportion_to_its_rows_from_the_first_and_keeps_them_as_it_grows() {
+        let mut store = RowStore::new(17, 7);
+        assert!(store.bytes() <= 64);
+        for id in 0..5000 {
+            let slot = insert_all(&mut store, &[RowId(id)])[0];
+            store.row_mut(slot).floats.fill(id as f32);
+            assert!(store.bytes() <= 200 * (id + 2), "{} bytes for row {id}", store.bytes());
+        }
+        assert!((0..5000).all(|id| store.row(store.search(RowId(id)).unwrap()).floats == [id as f32; 17]));
+    }
+
+    #[test]
+    fn one_batch_finds_the_rows_of_many_tables() {
+        let mut stores = [0, 1, 300].map(|floats| RowStore::new(floats, 7));
+        insert_all(&mut stores[1], &Vec::from_iter((0..100).map(RowId)));
+        insert_all(&mut stores[2], &Vec::from_iter((50..3000).map(RowId)));
+        let (keys, mut probe) =
+            ((0..600).map(|i| (&stores[i % 3], RowId(i as u64 / 3))), SlotGuesses::default());
+        probe.for_changing(keys.clone());
+        assert!(keys.enumerate().all(|(i, (store, id))| store.find(&probe, i, id) == store.search(id)));
     }
 
     #[test]
