@@ -1,12 +1,12 @@
 //! Whatever workers and operators ask of a shard: what passes its checks applies, poisons no row, and scans.
 #![no_main]
 
-use embank_fuzz::{Row, catalog, push, round, settings, values};
+use embank_fuzz::{Row, catalog, push, round, rows_of, settings, values};
 use embank_rows::{Format, Precision, RowId, RowUpdate, TableId};
-use embank_shard::{Admission, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
+use embank_shard::{Admission, Listener, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
 use embank_wire::{
-    Forecast, InForecast, JobId, LogIndex, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind,
-    RequestId, RoundTag, Sequence, TableRead, TableRows, WantedRowsBuilder,
+    Contents, Forecast, InForecast, JobId, LogIndex, OpenTables, Part, Push, PushedRow, Read, ReadKind,
+    RoundTag, Shape, WantedRowsBuilder,
 };
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
@@ -18,7 +18,7 @@ enum Step {
     Stage(RoundTag, Row, f32),
     Load([[u8; 20]; 2]),
     Write(LogEntry),
-    Read(Read),
+    Read(Read, OpenTables, LogIndex),
     /// With a cut that is so many entries behind.
     Sweep(u8),
     /// A round of last parts with these forecasts, and a read ahead that this host makes at this place.
@@ -38,18 +38,13 @@ fn write(shard: &mut Shard, entry: &LogEntry) {
 
 fn read_ahead(shard: &Shard, forecast: InForecast) {
     let mut rows = WantedRowsBuilder::default();
-    (0..16).for_each(|id| rows.add_id(RowId(id)));
-    let read = Read {
-        id: RequestId(0),
-        writer: None,
-        after: Sequence(0),
-        confirm: false,
-        author: Default::default(),
-        progress: Default::default(),
-        kind: ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) },
-        tables: vec![TableRead { table: TableId(0), revision: 0, rows: rows.finish(Format::F32) }],
-    };
-    assert!(shard.read(&read, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read));
+    rows.begin_block(Shape::of(Format::F32, &shard.catalog().tables[0].spec));
+    (0..16).for_each(|id| rows.add_id(TableId(0), RowId(id)));
+    let kind = ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) };
+    let (read, listener) = (Read { kind, rows: rows.finish(), ..Read::default() }, Listener::default());
+    assert!(
+        shard.read(&read, &listener, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read, &listener)
+    );
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -83,10 +78,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         host: host.into(),
                         hosts,
                         part: Part::Last,
-                        rates: Vec::new(),
-                        is_exact: false,
-                        steps_to_drain: 0,
                         forecast: Some(forecast),
+                        ..RoundTag::default()
                     };
                     Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
                 });
@@ -94,11 +87,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 write(&mut shard, &entry);
                 read_ahead(&shard, InForecast { job, host: host.into(), place: place.into() });
             }
-            Step::WholeRow(row @ (_, id, updates, occurrences), value, state) => {
+            Step::WholeRow(row @ (table, id, updates, occurrences), value, state) => {
                 let mut whole = push(&shard, 0, row, 0.0, 0.1);
-                let Some(table) = shard.catalog().table(whole.tables[0].table) else { continue };
-                let (value, state) = ([value], vec![state; table.spec.state_floats()]);
-                let mut rows = PushedRowsBuilder::new(Format::F32, 1, 0.1, 1);
+                let state = vec![state; catalog().tables[usize::from(table % 4)].spec.state_floats()];
+                let (value, mut rows) = ([value], rows_of(table, Contents::WholeRows, 0.1));
                 let update = RowUpdate { state: &state, ..RowUpdate::plain(&value, 0.1) };
                 rows.add_update(
                     PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences },
@@ -106,7 +98,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                     Precision::FINEST,
                     0,
                 );
-                whole.tables[0].rows = rows.finish().into_whole_rows();
+                whole.rows = rows.finish();
                 write(&mut shard, &LogEntry::Push(whole));
             }
             Step::Load(row) => {
@@ -125,13 +117,11 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                     }
                 }
             }
-            Step::Read(read) => {
-                let answers =
-                    shard.read(&read, preview.as_mut()).into_iter().flat_map(|answer| answer.tables);
-                for (wanted, answer) in read.tables.iter().zip(answers) {
-                    let TableRows::Found { rows, .. } = answer else { continue };
-                    let spec = shard.catalog().table(wanted.table).expect("it was read").spec;
-                    assert_eq!(rows.iter(wanted.rows.format(), &spec).count(), wanted.rows.ids().len());
+            Step::Read(read, tables, heard) => {
+                if let Ok(answer) = shard.read(&read, &Listener { tables, heard }, preview.as_mut()) {
+                    for (wanted, found) in answer.found.blocks(&read.rows) {
+                        assert_eq!(found.iter().count(), wanted.iter().count());
+                    }
                 }
             }
         }

@@ -5,20 +5,22 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Control, Gradients, Handle, Outcome, PendingCall, Rank};
 use embank_fuzz::{Host, catalog, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
-use embank_shard::{LogEntry, Round, Shard};
-use embank_wire::{Claim, History, Landmark, Marks, News, Reply, ReplyBody, RequestBody, TableRows};
+use embank_shard::{Listener, LogEntry, Round, Shard};
+use embank_wire::{
+    Claim, FoundRows, History, Landmark, Marks, News, Reply, ReplyBody, Request, RequestBody, TableNews,
+};
 
 /// Raw bytes almost never get a host far, so a real shard answers in between.
 #[derive(serde::Deserialize)]
 enum Input {
     Honest,
-    /// The honest answer to a read, but with these tables.
-    Rows(Vec<TableRows>),
-    /// The same, with only this clock.
-    Clock(u64),
+    /// The honest answer to a read, but with these rows.
+    Rows(FoundRows),
+    /// The same, with this count of rounds and these exceptions.
+    Clocks(u64, Vec<TableNews>),
     Raw(ReplyBody),
     Wait(u8),
     Reconnect,
@@ -39,23 +41,25 @@ fn call(kind: u8, step: u64) -> Call {
         1 => Call::Lookup(batches(step)),
         2 => Call::Step(vec![Gradients::new(Handle(0), batch(step), vec![1.0; 2], 0.1).unwrap()]),
         3 => Call::Read(batches(step)),
-        4 => Call::Flush(None),
-        5 => Call::Settle,
-        6 => Call::Evict(vec![Handle(0)]),
-        7 => Call::Leave,
-        _ => Call::Claim(vec![(Handle(0), Claim::None)]),
+        4 => Control::Flush(None).into(),
+        5 => Control::Settle.into(),
+        6 => Control::Evict(vec![Handle(0)]).into(),
+        7 => Control::Leave.into(),
+        _ => Control::Claim(vec![(Handle(0), Claim::None)]).into(),
     }
 }
 
 /// Each part is a round of its own, so a forecast overlaps only with itself.
-fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
-    let subject = request.subject();
-    let entry = match request {
-        RequestBody::Read(read) => return shard.read(&read, None).ok().map(ReplyBody::Rows),
+fn answer(shard: &mut Shard, Request { body, tables, heard, .. }: Request) -> Option<ReplyBody> {
+    let subject = body.subject();
+    let entry = match body {
+        RequestBody::Read(read) => {
+            return shard.read(&read, &Listener { tables, heard }, None).ok().map(ReplyBody::Rows);
+        }
         RequestBody::Open(_) => LogEntry::Open,
         RequestBody::Close(writer) => LogEntry::Close { writer },
         RequestBody::Push(push, _) => match push.tag.as_ref().map(|tag| tag.step) {
-            Some(step) => LogEntry::Round(Round::new(Some(step), 1, vec![push])),
+            Some(step) => LogEntry::Round(Round::new(Some(step), 1, vec![push], shard.catalog())),
             None => LogEntry::Push(push),
         },
     };
@@ -67,8 +71,10 @@ fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((&[kind, table], data)) = data.split_first_chunk() else { return };
     let (mut host, mut shard) = (Host::new(kind, 1, 1), embank_fuzz::shard());
-    let open =
-        Call::Open { table: catalog().tables.swap_remove(usize::from(table % 4)), history: History(0) };
+    let open = Call::from(Control::Open {
+        table: catalog().tables.swap_remove(usize::from(table % 4)),
+        history: History(0),
+    });
     let (mut pending, mut next, mut step) = (PendingCall::new(host.now, Rank(0), open), 0, 0);
     for input in values(data) {
         if let Poll::Ready(outcome) = host.poll(&mut pending) {
@@ -83,14 +89,14 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             (pending, next) = (PendingCall::new(host.now, Rank(0), call(next, step)), (next + 1) % 3);
         }
         let mut honest =
-            || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0).1))?;
+            || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0)))?;
         let (mut reply, mut at, mut news) = (None, Landmark::default(), News::default());
         match input {
             Input::Honest => reply = honest(),
-            Input::Rows(tables) => {
+            Input::Rows(found) => {
                 reply = honest();
                 if let Some(ReplyBody::Rows(rows)) = &mut reply {
-                    rows.tables = tables;
+                    rows.found = found;
                 }
             }
             Input::Peeked(marks) => {
@@ -99,12 +105,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                     rows.peeked = marks;
                 }
             }
-            Input::Clock(wrong) => {
+            Input::Clocks(rounds, changed) => {
                 reply = honest();
-                if let Some(ReplyBody::Rows(rows)) = &mut reply
-                    && let [TableRows::Found { clock, .. }] = &mut rows.tables[..]
-                {
-                    *clock = wrong;
+                if let Some(ReplyBody::Rows(rows)) = &mut reply {
+                    (rows.rounds, rows.changed) = (rounds, changed);
                 }
             }
             Input::News(landmark, told) => (reply, at, news) = (honest(), landmark, told),

@@ -52,16 +52,24 @@ bugs! {
     AcknowledgedButDropped = "acknowledged-but-dropped",
     /// A shard takes a push that names a generation below the enforced one.
     AdmitsOldGeneration = "admits-old-generation",
+    /// A round goes on with first parts that were made before their hosts heard of an objection.
+    AppliesObjectedPart = "applies-objected-part",
+    /// A coordinator finds a server slow though only one partner waits for it.
+    BlamesOnOnePartnersWord = "blames-on-one-partners-word",
     /// A shard tells a job of the job's own write as if it were someone else's.
     BlamesOwnWrite = "blames-own-write",
     /// A shard does not remember its deletions, so a late copy of one removes the rows again.
     BlindDeletion = "blind-deletion",
+    /// A lane rounds a shard's rows as if they shared a block with those of its other shards.
+    BlockSpansShards = "block-spans-shards",
     /// A checkpoint of changes names no removed rows, so a restore brings them back and does not notice.
     CheckpointKeepsRemovedRows = "checkpoint-keeps-removed-rows",
     /// A checkpoint leaves some rows out, and a restore does not notice.
     CheckpointMissesRows = "checkpoint-misses-rows",
     /// A coordinator chooses a new backup without regard to whether it could be dialled.
     ChoosesUndialledServer = "chooses-undialled-server",
+    /// A drained server goes on leading, so its shards are copied from it.
+    CopiesFromDrainedServer = "copies-from-drained-server",
     /// Removing rows does not raise the table's clock, so caches go on serving them.
     CopyOutlivesRow = "copy-outlives-row",
     /// A coordinator places a blank map's shards without an operator's call.
@@ -90,6 +98,8 @@ bugs! {
     IdleHostIsSilent = "idle-host-is-silent",
     /// A cache serves a copy however far its table's clock has risen since it was read.
     IgnoresClock = "ignores-clock",
+    /// A cache does not take the clock of a table that an answer lists as an exception.
+    IgnoresException = "ignores-exception",
     /// A coordinator has rows copied to a server without asking whether they fit.
     IgnoresFreeSpace = "ignores-free-space",
     /// Updates in flight do not count towards the write bound.
@@ -98,6 +108,8 @@ bugs! {
     JointStepDropsGradient = "joint-step-drops-gradient",
     /// A host accepts a trainer's part in a joint step without asking for room.
     JointStepIgnoresBound = "joint-step-ignores-bound",
+    /// A coordinator finds a server slow without comparing it with its peers.
+    JudgesServerAlone = "judges-server-alone",
     /// A host keeps its copies when their shard cannot vouch for its position.
     KeepsUnvouchedCopies = "keeps-unvouched-copies",
     /// All rows' leases of one length end in the same step.
@@ -122,6 +134,8 @@ bugs! {
     NoWaitForLearner = "no-wait-for-learner",
     /// A server lets its replicas log a table that is not in its saved map.
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
+    /// An answer does not list some table that has changed since the position that its host names.
+    OmitsException = "omits-exception",
     /// A primary counts the time for which its shard was out of service towards the ages of its rows.
     OutageAgesRows = "outage-ages-rows",
     /// A host does not count an update that expiry has overtaken.
@@ -136,6 +150,8 @@ bugs! {
     PushNamesLatestGeneration = "push-names-latest-generation",
     /// A reader of deltas goes on serving the rows that they remove.
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
+    /// A coordinator relieves every server that it finds slow, however many there are.
+    RelievesAnyNumber = "relieves-any-number",
     /// A row that was removed reads as being at version 0 again.
     RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.
@@ -162,6 +178,8 @@ bugs! {
     TakesRowsOverForeignWrite = "takes-rows-over-foreign-write",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
+    /// A slow server's back-off does not grow.
+    TrustsSlowServerAgain = "trusts-slow-server-again",
     /// A coordinator changes the map that it loaded before it has heard from the servers.
     TrustsStoredMap = "trusts-stored-map",
     /// A cache serves an older version of a row than it has served before.

@@ -12,6 +12,8 @@ mod cache;
 mod coordinator;
 mod env;
 mod fault;
+mod frames;
+mod half_broken;
 mod hosts;
 mod inject;
 mod loader;

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_replica::{ConnectionId, Replica};
-use embank_rows::{Format, RowId, ShardId, TableId};
+use embank_rows::{Basis, Format, RowId, ShardId, TableId};
 use embank_shard::{LogEntry, Shard};
 use embank_wire::{
-    Attempt, Author, Claim, Fence, FenceStage, Generation, History, PerTable, Push, PushedRow,
-    PushedRowsBuilder, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Sequence, TablePush, Time,
+    Attempt, Claim, Contents, Fence, FenceStage, Generation, History, PerTable, Push, PushedRow,
+    PushedRowsBuilder, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Sequence, Shape, Time,
     WriterId,
 };
 use rand::Rng;
@@ -130,15 +130,7 @@ pub(crate) fn take_turn(now: Time, shard: ShardId, replica: &mut Replica, env: &
             Task::Open => RequestBody::Open(RequestId(0)),
             Task::Write(writer) => load.write(writer, shard, env.plan.settings.shards, state),
         };
-        let request = Request {
-            shard,
-            cluster,
-            history,
-            body,
-            seen: Default::default(),
-            fingerprint: Default::default(),
-        };
-        replica.handle_request(now, ConnectionId(load.ticket), request);
+        replica.handle_request(now, ConnectionId(load.ticket), Request::new(shard, cluster, history, body));
     }
 }
 
@@ -180,15 +172,15 @@ pub(crate) fn handle_outcome(ticket: u64, outcome: Result<(), Refusal>, env: &mu
 impl Load {
     /// A push of one row of each table.
     fn write(&self, writer: WriterId, shard: ShardId, shards: u32, state: &Shard) -> RequestBody {
-        let tables = self.tables.iter().filter_map(|&id| state.catalog().table(id)).map(|table| {
+        let mut rows = PushedRowsBuilder::default();
+        for table in self.tables.iter().filter_map(|&id| state.catalog().table(id)) {
             let mut ids = (self.generation.0 << ROW_BITS..).map(RowId);
             let id = ids.find(|id| id.shard(table.shard_salt(), shards) == shard).expect("the ids never end");
-            let mut rows = PushedRowsBuilder::new(Format::F32, table.spec.dim, 1.0, 0);
+            rows.begin_block(Shape::of(Format::F32, &table.spec), Contents::Values, 1, &Basis::default());
+            rows.begin_table(table.id, 1.0, 0);
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &vec![1.0; table.spec.dim], 0);
-            TablePush { table: table.id, rows: rows.finish().into_overwrite() }
-        });
-        let push =
-            Push { writer, sequence: Sequence(1), tag: None, tables: tables.collect(), author: Author(0) };
+        }
+        let push = Push { writer, sequence: Sequence(1), rows: rows.finish(), ..Push::default() };
         let claims = PerTable::all(Claim::Settled(self.generation));
         RequestBody::Push(push, Attempt { claims, ..Attempt::default() })
     }

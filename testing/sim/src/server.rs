@@ -15,7 +15,8 @@ use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Stop;
-use crate::hosts::{Host, host_number, host_of, worker_number, worker_of};
+use crate::frames::Gatherers;
+use crate::hosts::{Host, host_number, host_of, worker_of};
 use crate::oracle::Oracle;
 use crate::rules::Epochs;
 use crate::{loader, removals, rival, rules};
@@ -63,6 +64,7 @@ pub(crate) struct Process {
     map: Option<Arc<ClusterMap>>,
     leave_by: Option<Time>,
     ended_connections: BTreeSet<ConnectionId>,
+    gatherers: Gatherers,
 }
 
 pub(crate) struct Hosted {
@@ -121,6 +123,7 @@ impl Server {
             map: None,
             leave_by: None,
             ended_connections: BTreeSet::new(),
+            gatherers: Gatherers::default(),
         };
         for (shard, fs) in std::mem::take(&mut self.folders) {
             process.open(shard, fs, env);
@@ -247,7 +250,7 @@ impl Server {
             Input::Hangup(connection) => {
                 process.ended_connections.insert(connection);
                 for hosted in process.replicas.values_mut() {
-                    hosted.replica.handle_disconnect(connection);
+                    hosted.replica.handle_disconnect(now, connection);
                     hosted.is_ready = true;
                 }
             }
@@ -305,24 +308,15 @@ impl Process {
 
     fn receive(&mut self, now: Time, from: Host, message: Message, env: &mut Env) {
         match (from, message) {
-            (_, Message::Request(via, request)) => {
+            (_, Message::Requests(via, requests)) => {
                 let host = host_of(self.member.server);
                 // The request was delayed, so the end of its connection is noticed after it.
                 if self.ended_connections.contains(&via) {
                     let delay = env.up_to(env.plan.latency);
                     env.schedule(delay, Event::Input(host, Input::Hangup(via)));
                 }
-                match self.mark_ready(request.shard) {
-                    Some(replica) => {
-                        if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| replica.is_serving()) {
-                            expiry.receive(replica.report().tip.index, via, &request);
-                        }
-                        replica.handle_request(now, via, *request)
-                    }
-                    None => {
-                        send_reply(host, via, request.refuse(Refusal::NotPrimary), self.map.as_ref(), env)
-                    }
-                }
+                self.gatherers.note_frame(now, via, &requests);
+                requests.into_iter().for_each(|request| self.handle_request(now, via, request, env));
             }
             (_, Message::Peer { from, to, message }) if to == self.member.server => {
                 if let Some(replica) = self.mark_ready(message.shard) {
@@ -336,6 +330,27 @@ impl Process {
             }
             _ => {}
         }
+    }
+
+    fn handle_request(&mut self, now: Time, via: ConnectionId, request: Request, env: &mut Env) {
+        let Some(hosted) = self.replicas.get_mut(&request.shard) else {
+            let reply = request.refuse(Refusal::NotPrimary);
+            return self.post(via, reply, env);
+        };
+        if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| hosted.replica.is_serving()) {
+            expiry.receive(hosted.replica.report().tip.index, via, &request);
+        }
+        hosted.replica.handle_request(now, via, request);
+        // Otherwise it says when it wants to run.
+        hosted.is_ready |= hosted.replica.has_output();
+    }
+
+    /// A worker that is sent elsewhere is told the routes too.
+    fn post(&mut self, via: ConnectionId, reply: Reply, env: &mut Env) {
+        if let Some(map) = self.map.as_ref().filter(|_| reply.is_not_primary()) {
+            env.send(host_of(self.member.server), worker_of(via), Message::Map(map.clone()));
+        }
+        self.gatherers.post(via, reply);
     }
 
     fn handle_map(
@@ -396,6 +411,7 @@ impl Process {
             }
             return env.wake(host, STARTING_INTERVAL);
         }
+        let mut replies = Vec::new();
         self.replicas.retain(|&shard, hosted| {
             if self.is_hung || !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;
@@ -421,8 +437,10 @@ impl Process {
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);
             }
-            hosted.act(outputs, self.member.server, shard, self.map.as_ref(), disk_delay, env)
+            hosted.act(outputs, self.member.server, shard, &mut replies, disk_delay, env)
         });
+        replies.into_iter().for_each(|(via, reply)| self.post(via, reply, env));
+        self.gatherers.send(host, now, env);
         let replicas: Vec<ReplicaReport> = self.replicas.values().map(|hosted| hosted.report).collect();
         self.reporter.set_free_space(free);
         if let Some(report) = self.reporter.poll_report(now, replicas) {
@@ -444,16 +462,9 @@ impl Process {
             }
         }
         let wakes = self.replicas.values().filter(|_| !self.is_hung).map(|hosted| hosted.replica.next_wake());
+        let wakes = wakes.chain(self.gatherers.next_tick);
         env.wake(host, self.clock.until(wakes.fold(self.reporter.next_wake(), Time::min), env));
     }
-}
-
-/// A worker that is sent elsewhere is told the routes too.
-fn send_reply(from: Host, via: ConnectionId, reply: Reply, map: Option<&Arc<ClusterMap>>, env: &mut Env) {
-    if let Some(map) = map.filter(|_| reply.is_not_primary()) {
-        env.send(from, worker_of(via), Message::Map(map.clone()));
-    }
-    env.send(from, worker_of(via), Message::Reply(via, reply.into()));
 }
 
 fn check_machines(map: &ClusterMap, shard: ShardId) {
@@ -479,7 +490,7 @@ impl Hosted {
         outputs: Vec<Output>,
         me: ServerId,
         shard: ShardId,
-        map: Option<&Arc<ClusterMap>>,
+        replies: &mut Vec<(ConnectionId, Reply)>,
         disk_delay: Duration,
         env: &mut Env,
     ) -> bool {
@@ -496,9 +507,11 @@ impl Hosted {
                     loader::handle_reply(via, reply, env)
                 }
                 Output::Reply(via, reply) => {
-                    self.replica.shard().inspect(|state| env.rules.vouching.check_reply(via, &reply, state));
-                    env.oracle.reply(env.now, worker_number(via), &reply, self.replica.shard());
-                    send_reply(host, via, reply, map, env);
+                    if let Some(state) = self.replica.shard() {
+                        rules::check_reply(via, &reply, state, env);
+                    }
+                    env.oracle.reply(env.now, via, &reply, self.replica.shard());
+                    replies.push((via, reply));
                 }
                 Output::Peer(to, message) => {
                     env.send(host, host_of(to), Message::Peer { from: me, to, message })

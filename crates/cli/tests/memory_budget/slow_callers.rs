@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use embank_rows::Format;
-use embank_wire::{Hello, Reply, ReplyBody, Request, RequestBody, Role, frame};
+use embank_wire::{HostEnd, ReplyBody, RequestBody, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, connect, exchange};
+use crate::cluster::{Cluster, exchange, flood, hello_and};
 use crate::{A_WHILE, BUDGET_MIB, MOST_WIDE_ROWS, wide_table};
 
 /// More than the pool has room for, with frames of the largest size.
@@ -20,13 +20,6 @@ const CALLERS: usize = 5;
 const PAUSE: Duration = Duration::from_millis(50);
 /// The slow callers below need several times as long.
 const PATIENCE: Duration = Duration::from_secs(30);
-
-fn hello_and(request: Request) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(&Hello { role: Role::Worker, token: Default::default() }, &mut bytes).unwrap();
-    frame::encode(&vec![request], &mut bytes).unwrap();
-    bytes
-}
 
 #[tokio::test]
 async fn frames_that_arrive_slowly_hold_up_no_other_and_arrive_in_the_end() {
@@ -37,7 +30,7 @@ async fn frames_that_arrive_slowly_hold_up_no_other_and_arrive_in_the_end() {
     for _ in 0..CALLERS {
         writers.push(table.open_writer(&mut link).await);
     }
-    for bytes in Vec::from_iter(writers.iter().map(|&it| hello_and(largest(it, 1)))) {
+    for bytes in Vec::from_iter(writers.iter().map(|&it| hello_and(&[(&largest(it, 1), 1)]))) {
         let (address, is_slow) = (table.primary().to_owned(), is_slow.clone());
         let send = async move || {
             let mut socket = TcpStream::connect(&address).await?;
@@ -77,7 +70,7 @@ async fn replies_that_are_taken_slowly_hold_up_no_other() {
     let mut callers = JoinSet::new();
     for taken in taken.clone() {
         let mut socket = TcpStream::connect(table.primary()).await.unwrap();
-        socket.write_all(&hello_and(table.read(MOST_WIDE_ROWS, writer, 0))).await.unwrap();
+        socket.write_all(&hello_and(&[(&table.read(MOST_WIDE_ROWS, writer, 0), 1)])).await.unwrap();
         callers.spawn(async move {
             // Quickly enough for the server to see it move, through the kernel's buffers.
             let mut piece = vec![0; 100_000];
@@ -93,7 +86,7 @@ async fn replies_that_are_taken_slowly_hold_up_no_other() {
     }
     // A reply's first bytes are proof enough, and take no time to receive.
     let mut quick = TcpStream::connect(table.primary()).await.unwrap();
-    quick.write_all(&hello_and(table.read(MOST_WIDE_ROWS, writer, 0))).await.unwrap();
+    quick.write_all(&hello_and(&[(&table.read(MOST_WIDE_ROWS, writer, 0), 1)])).await.unwrap();
     timeout(4 * PATIENCE, quick.read_exact(&mut [0; 10_000])).await.expect("it is answered").unwrap();
     assert!(taken().all(|bytes| bytes < 10 << 20), "it waited for a slow reply to end");
 }
@@ -106,13 +99,20 @@ async fn a_write_is_committed_while_a_frame_of_many_requests_is_handled() {
     // A slow disk may lose this race now and then. A server that keeps its thread loses it every time.
     for _ in 0..20 {
         let close = table.request(RequestBody::Close(table.open_writer(&mut link).await));
-        let (mut frame, read) = (vec![&close; 400_000], table.read(1, writer, 0));
-        frame.push(&read);
-        let mut flood = connect(table.primary()).await;
-        flood.sender.send(&frame).await.unwrap();
-        if matches!(flood.receiver.receive::<Vec<Reply>>().await.unwrap()[0].body, ReplyBody::Closed { .. }) {
+        let mut socket = flood(table.primary(), &[(&close, 400_000), (&table.read(1, writer, 0), 1)]).await;
+        let (_welcome, mut replies) = (next_body(&mut socket).await, Vec::new());
+        HostEnd::new(0).read(&next_body(&mut socket).await, &mut replies).unwrap();
+        if matches!(replies[0].body, ReplyBody::Closed { .. }) {
             return;
         }
     }
     panic!("the frame's last request was always answered first");
+}
+
+async fn next_body(socket: &mut TcpStream) -> bytes::Bytes {
+    let mut header = [0; frame::HEADER_BYTES];
+    socket.read_exact(&mut header).await.unwrap();
+    let mut body = vec![0; frame::Header::parse(&header, usize::MAX).unwrap().body_bytes];
+    socket.read_exact(&mut body).await.unwrap();
+    body.into()
 }

@@ -76,7 +76,12 @@ pub(crate) fn join(
 ) -> Result<Arc<dyn Session>> {
     let options = caches.control.options();
     let hello = Hello {
-        identity: Identity { cluster: caches.routes().cluster, job: job.name.clone(), host: job.host },
+        identity: Identity {
+            cluster: caches.routes().cluster,
+            job: job.name.clone(),
+            term: job.term().number,
+            host: job.host,
+        },
         declaration: Declaration { job: job.clone(), cache: caches.config, tables: tables.to_vec() },
         rank,
         address: caches.control.coordinators().join(","),
@@ -257,7 +262,9 @@ impl AgentSession {
             Operation::Step
             | Operation::Overwrite
             | Operation::Control(Control::Flush(_))
-            | Operation::Control(Control::Settle) => self.state.lock().untold.take().map_or(Ok(()), Err),
+            | Operation::Control(Control::Settle | Control::Regroup(_)) => {
+                self.state.lock().untold.take().map_or(Ok(()), Err)
+            }
             _ => Ok(()),
         }
     }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use embank_placement::{ClusterMap, Member, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
+use embank_placement::{
+    ClusterMap, Culprit, Member, Placement, RowsHeld, ServerEntry, ServerState, Standing,
+};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 use embank_wire::status::{ExpiryLag, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
-use prometheus_client::metrics::MetricType::Gauge;
+use prometheus_client::metrics::MetricType::{Counter, Gauge};
 
 use super::{Coordinator, map_store};
 use crate::metrics::{MetricsPage, Observable};
@@ -45,7 +47,7 @@ impl Coordinator {
                 self.refusals.recent(),
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
-                self.disk_warnings(),
+                self.slow_warnings(),
                 self.hang_warnings(&map),
                 self.dial_warnings(&map),
                 missed.collect(),
@@ -84,27 +86,36 @@ impl Coordinator {
         })
     }
 
-    fn disk_warnings(&self) -> Vec<String> {
-        let (mut warnings, mut common) = (Vec::new(), Vec::new());
-        for (server, verdict) in self.placement.lock().slow_disks() {
-            match verdict {
-                SlowDisk::Common => common.push(server.to_string()),
-                SlowDisk::Relieved => warnings.push(format!(
-                    "Server {server} has a slow disk, and training waits for its syncs. Its shards move to other \
-                     servers if those have room. Check the disk: see embank_sync_seconds."
-                )),
-                SlowDisk::Avoided(left) => warnings.push(format!(
-                    "Server {server} had a slow disk, so it is spared new shards for another {} s. Unless the disk \
-                     has been repaired, drain the server.",
+    fn slow_warnings(&self) -> Vec<String> {
+        let (mut warnings, mut disks) = (Vec::new(), Vec::new());
+        for (server, standing) in self.placement.lock().slow_servers() {
+            let fault = |culprit| match culprit {
+                Culprit::Disk => format!("Server {server} has a slow disk: see embank_sync_seconds."),
+                Culprit::Other => format!(
+                    "Server {server} is much slower than its peers: check its link, its CPU and its swap."
+                ),
+            };
+            match standing {
+                Standing::Relieved(culprit, left) => warnings.push(format!(
+                    "{} Other servers take its shards if they have room, and it is tried again in {} s.",
+                    fault(culprit),
                     left.as_secs()
+                )),
+                Standing::OnTrial => warnings.push(format!(
+                    "Server {server} was slow, and is on trial. Unless it has been repaired, drain it."
+                )),
+                Standing::Kept(Culprit::Disk) => disks.push(server.to_string()),
+                Standing::Kept(culprit) => warnings.push(format!(
+                    "{} It keeps its shards, since too few sound servers would be left: repair it, or add one and drain it.",
+                    fault(culprit)
                 )),
             }
         }
-        if !common.is_empty() {
+        if !disks.is_empty() {
             warnings.push(format!(
                 "Training waits for the slow disk of server {}, and too few servers are faster for shards to be \
                  moved: add servers or use faster disks. See embank_sync_seconds.",
-                common.join(", ")
+                disks.join(", ")
             ));
         }
         warnings
@@ -151,6 +162,10 @@ impl Coordinator {
                 || !self.placement.lock().has_only_spare_copies(id)
         };
         let contact = entry.contact.clone();
+        let (held_up, standing) = {
+            let placement = self.placement.lock();
+            (placement.held_up_by(id), placement.standing(id))
+        };
         let (usage, round_times) =
             self.registrations.lock().get(&id).map(|it| (it.usage, it.round_times.clone())).unzip();
         ServerStatus {
@@ -172,6 +187,8 @@ impl Coordinator {
             usage: usage.filter(|usage| entry.state != ServerState::Dead && usage.memory_budget_bytes > 0),
             round_times: round_times.flatten(),
             reachable: self.dialled(id, entry).map(|outcome| outcome.is_ok()),
+            held_up_us: held_up.as_micros() as u64,
+            slow: standing.is_some(),
         }
     }
 
@@ -260,7 +277,12 @@ impl Observable for Coordinator {
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
         describe_expiry(&status, page)?;
-        self.workers.describe(page)
+        let held_up = status.servers.iter().map(|it| (it.id, it.held_up_us as f64 / 1e6));
+        let help = "How long logs have waited for a server beyond their usual waits.";
+        page.family(Counter, ("embank_server_held_up_seconds", help), "server", held_up)?;
+        let slow = status.servers.iter().filter(|it| it.slow).count();
+        page.gauge("embank_slow_servers", "Servers that were found much slower than their peers.", slow)?;
+        self.workers.describe(&self.map(), page)
     }
 
     fn readiness(&self) -> Result<(), String> {

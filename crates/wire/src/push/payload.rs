@@ -31,8 +31,8 @@ pub struct Push {
     /// Whether that author is this host alone, whose copies have these updates in them already. They then do not raise
     /// the [`crate::TableNews::outside_clock`] that it is told, unless they are an overwrite.
     pub is_solo: bool,
-    /// How many updates of this shard's rows the host had accepted, and held back from this push and all earlier ones.
-    /// If its writer expires after this push, those count as abandoned.
+    /// How many more updates its host held for this shard when it made the push. They count as abandoned if the
+    /// writer is closed before another push.
     pub held: u64,
 }
 
@@ -42,7 +42,7 @@ pub type Rates = TableMap<f32>;
 /// Which round a push is part of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RoundTag {
-    /// Whose round it is.
+    /// Whose round it is. Each term of a job has its own, so that a round never mixes two.
     pub job: JobId,
     /// The step that the host has taken.
     pub step: Step,
@@ -61,8 +61,6 @@ pub struct RoundTag {
     pub steps_to_drain: u32,
     /// In a last part: what the host will do next, if it knows. Unless all hosts do, every urgent row is peeked at.
     pub forecast: Option<Forecast>,
-    /// The stretch of the job in which it has these members, or 0. A round takes parts of one term only.
-    pub term: u64,
     /// In both parts of a synchronous round: some host has *objected* to the step, so this one takes it without gradients.
     /// It names no rates, and pushes only older sums that are due.
     ///

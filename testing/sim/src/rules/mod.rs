@@ -1,9 +1,10 @@
-//! The checks on expiry, loads, outside writes and vouching.
+//! The checks on expiry, loads, clocks, outside writes and vouching.
 //!
 //! They are written from the promises, and go by what really happened: the true time of each call, who sent each push,
 //! and the order of the committed log. None takes a date, a generation or an author on the wire for true.
 
 mod authors;
+mod clocks;
 mod expiry;
 mod generations;
 mod log;
@@ -16,9 +17,10 @@ use embank_cache::Stats;
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::Shard;
-use embank_wire::{Read, Reply, Request, RequestBody, TableInfo, WriterId};
+use embank_wire::{LogIndex, Read, Reply, Request, RequestBody, TableInfo, WriterId};
 
 use self::authors::Authors;
+use self::clocks::Clocks;
 pub(crate) use self::expiry::Expiry;
 pub(crate) use self::generations::Generations;
 use self::log::CommittedLogs;
@@ -38,7 +40,8 @@ pub(crate) struct Rules {
     handed_over: BTreeMap<CacheId, u32>,
     authors: Authors,
     moments: Moments,
-    pub vouching: Vouching,
+    vouching: Vouching,
+    clocks: Clocks,
     /// These three need a run that keeps to their assumptions.
     pub expiry: Option<Expiry>,
     pub generations: Option<Generations>,
@@ -92,19 +95,30 @@ pub(crate) fn send(cache: CacheId, via: ConnectionId, request: &Request, env: &m
         env.rules.senders.insert((request.shard, push.writer), cache);
     }
     env.rules.vouching.send(cache, via, request);
+    env.rules.clocks.send(via, request);
     if let Some(expiry) = &mut env.rules.expiry {
         expiry.send(env.now, cache, via, request);
     }
 }
 
-/// Checks a reply as it reaches its cache. The first answer to a read comes with that.
-pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<&Read>, env: &mut Env) {
+/// Checks a reply as it leaves a replica with this `state`.
+pub(crate) fn check_reply(via: ConnectionId, reply: &Reply, state: &Shard, env: &mut Env) {
+    env.rules.vouching.check_reply(via, reply, state);
+    if !env.oracle.expects_loss {
+        env.rules.clocks.check_reply(via, reply, state, &mut env.counters);
+    }
+}
+
+/// Checks a reply as it reaches its cache. The first answer to a read comes with that, and with what
+/// the host had [heard](Request::heard).
+pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<(&Read, LogIndex)>, env: &mut Env) {
     if env.oracle.expects_loss {
         return;
     }
     let Env { rules, counters, now, plan, .. } = env;
-    rules.vouching.hear(cache, reply, read, counters);
     rules.authors.hear(cache, reply, read, plan, counters);
+    let read = read.map(|(read, _)| read);
+    rules.vouching.hear(cache, reply, read, counters);
     if let Some(expiry) = &mut rules.expiry {
         expiry.hear(*now, cache, reply, read);
     }
@@ -137,7 +151,7 @@ pub(crate) fn check_replica(shard: ShardId, state: &Shard, epochs: &Epochs, env:
             expiry.apply(*now, &entry, counters);
         }
         if let Some(generations) = &mut rules.generations {
-            generations.apply(*now, &entry, oracle, plan, counters);
+            generations.apply(*now, &entry, plan, counters);
         }
         if let Some(resets) = &mut rules.resets {
             resets.apply(&entry, oracle, plan, counters);
