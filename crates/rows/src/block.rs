@@ -138,6 +138,18 @@ enum Reader<'a> {
 }
 
 impl BlockReader<'_> {
+    /// As [`Self::decode`], but it writes to `scratch` only if it does not have the floats anyway.
+    #[inline]
+    pub fn row<'a>(&'a mut self, number: usize, scratch: &'a mut [f32]) -> &'a [f32] {
+        match self {
+            Self(Reader::Compact(decoder)) => decoder.row(number),
+            other => {
+                other.decode(number, scratch);
+                scratch
+            }
+        }
+    }
+
     /// Writes the `floats` of the row with this `number`, which must be below [`Block::rows`].
     #[inline]
     pub fn decode(&mut self, number: usize, floats: &mut [f32]) {

@@ -15,18 +15,22 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod apply;
+mod catalog;
 mod config;
 mod persist;
 mod planted_bugs;
+mod read;
 mod retention;
 mod shard;
 mod table;
 mod tables;
 mod writers;
 
+pub use apply::earlier::EarlierRound;
 pub use apply::entry::LogEntry;
 pub use apply::overlaps::JobOverlaps;
 pub use apply::preview::Preview;
+pub use apply::rates::RoundRates;
 pub use apply::round::Round;
 pub use apply::sizes::Growth;
 pub use config::{SaveConfig, ShardConfig};
@@ -36,6 +40,7 @@ pub use persist::loader::Loader;
 pub use persist::saver::{SaveStep, Saver};
 pub use persist::scan::Scan;
 pub use persist::snapshot::{Snapshot, SnapshotError};
+pub use read::news::Listener;
 pub use retention::admission::Admission;
 pub use retention::cuts::LoggedCut;
 pub use retention::deletion::Deletion;

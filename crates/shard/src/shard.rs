@@ -1,26 +1,25 @@
-//! The state machine: what an entry does, and what a read returns.
+//! The state machine: what an entry does.
 
 use std::time::Duration;
 
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, InForecast, Lineage, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
-    RemovalCause, ReplyBody, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows, WriterId,
-    frame,
+    Catalog, History, Lineage, LogIndex, Push, Refusal, RemovalCause, ReplyBody, Subject, WriterId, frame,
 };
 
-use crate::apply::checks::invalid;
-use crate::apply::entry::{LogEntry, blocks_by_table};
+use crate::apply::entry::LogEntry;
+use crate::apply::histories::Histories;
 use crate::apply::overlaps::Overlaps;
-use crate::apply::preview::Preview;
 use crate::apply::sums::Sums;
+use crate::catalog::Overview;
 use crate::config::ShardConfig;
 use crate::persist::block::RowBlock;
 use crate::persist::copy_on_write::Snapshots;
-use crate::retention::admission::CANDIDATES;
+use crate::read::clocks::JobRounds;
+use crate::read::news::Newest;
 use crate::retention::ages::{Ages, Timeline};
-use crate::table::{ApplyContext, ShardTable};
+use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
 use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
@@ -39,16 +38,19 @@ pub struct Shard {
     pub(crate) catalog: Catalog,
     /// The catalog's tables, and the candidates of those that have ever had a `min_count`.
     pub(crate) tables: Tables,
-    /// See [`Self::expiring_tables`].
-    pub(crate) expiring: Vec<TableId>,
+    pub(crate) histories: Histories,
+    pub(crate) overview: Overview,
+    pub(crate) news: Newest,
+    pub(crate) job_rounds: JobRounds,
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
     pub(crate) timeline: Timeline,
     pub(crate) lineage: Lineage,
     pub(crate) trail: Trail,
     pub(crate) snapshots: Snapshots,
-    /// Kept between rounds only for its memory.
+    /// These two are kept between entries only for their memory.
     pub(crate) sums: Sums,
+    pub(crate) batch: RowBatch,
     /// It is not saved, and only sets the pace of checkpoints.
     pub(crate) last_trained: LogIndex,
 }
@@ -62,7 +64,10 @@ impl Shard {
             consistent_at: LogIndex(0),
             catalog: Catalog::default(),
             tables: Tables::default(),
-            expiring: Vec::new(),
+            histories: Histories::default(),
+            overview: Overview::default(),
+            news: Newest::default(),
+            job_rounds: JobRounds::default(),
             writers: Writers::default(),
             overlaps: Overlaps::default(),
             timeline: Timeline::default(),
@@ -70,6 +75,7 @@ impl Shard {
             trail: Trail::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
+            batch: RowBatch::default(),
             last_trained: LogIndex(0),
         }
     }
@@ -140,7 +146,11 @@ impl Shard {
             moment: table.push_stats.moment(),
             announced: table.push_stats.generations.announced,
             enforced: table.push_stats.generations.enforced,
-            steps: table.push_stats.history.rounds.saturating_add(table.push_stats.plain_steps),
+            steps: self
+                .histories
+                .get(id)
+                .map_or(0, |it| it.rounds)
+                .saturating_add(table.push_stats.plain_steps),
             origin: table.push_stats.origin,
             state_reset_at: table.push_stats.state_reset_at,
         })
@@ -158,7 +168,7 @@ impl Shard {
 
     /// What a table remembers of its rounds, if the shard has it.
     pub fn round_history(&self, table: TableId) -> Option<&RoundHistory> {
-        Some(&self.tables.get(&table)?.push_stats.history)
+        self.histories.get(table)
     }
 
     /// The memory that the tables and the writers take.
@@ -188,8 +198,13 @@ impl Shard {
     pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) -> Option<u64> {
         assert_eq!(index, self.applied.next(), "entries are applied in order");
         self.applied = index;
-        if matches!(entry, LogEntry::Push(_) | LogEntry::Round(_)) {
-            self.last_trained = index;
+        match entry {
+            LogEntry::Push(_) | LogEntry::Round(_) | LogEntry::EarlierPush(_) | LogEntry::EarlierRound(_) => {
+                self.last_trained = index
+            }
+            LogEntry::Epoch | LogEntry::Mark(_) | LogEntry::Tick { .. } => {}
+            LogEntry::Open | LogEntry::Close { .. } | LogEntry::Silence { .. } => {}
+            _ => self.news.note(index),
         }
         let at = ApplyContext { index, is_replay: index <= self.consistent_at };
         // An entry that an earlier one has made invalid since it was logged changes nothing.
@@ -197,6 +212,9 @@ impl Shard {
             LogEntry::Epoch => {}
             LogEntry::Mark(mark) => self.lineage.add(index, *mark),
             LogEntry::Catalog(catalog) => self.adopt(catalog),
+            LogEntry::CatalogChange(change) => self.change_catalog(change),
+            LogEntry::EarlierPush(push) => self.push(at, &self.upgrade_push(push)),
+            LogEntry::EarlierRound(round) => self.take_round(at, &self.upgrade_round(round)),
             LogEntry::Open => self.writers.open(index),
             LogEntry::Push(push) => self.push(at, push),
             LogEntry::Round(round) => self.take_round(at, round),
@@ -247,57 +265,6 @@ impl Shard {
         }
     }
 
-    /// Answers a read at the last entry applied, with the step of an `open` round on top for the rows that it has.
-    /// Holding the read for `after` and `confirm` is the caller's job.
-    pub fn read(&self, read: &Read, mut open: Option<&mut Preview>) -> Result<Rows, Refusal> {
-        assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
-        if self.max_found_bytes(read) > MAX_ROWS_BYTES {
-            return Err(invalid("the read is too large"));
-        }
-        let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {
-            None => Sequence(0),
-            Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
-            Some((writer, WriterState::Unknown)) if self.disowns(writer) => return Err(Refusal::GoneBack),
-            Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
-        };
-        let (overlap, mut place, has_forgotten_forecast) = match read.kind {
-            ReadKind::Ahead { forecast: Some(InForecast { job, host, place }), .. } => {
-                let overlap = self.overlaps.get(job, host).cloned().unwrap_or_default();
-                (overlap, place as usize, self.overlaps.has_forgotten(job))
-            }
-            _ => Default::default(),
-        };
-        let peeked = if place == 0 { overlap.pushes } else { Marks::default() };
-        let mut answer = |wanted: &TableRead, place: usize| match self.table(wanted.table) {
-            Err(Refusal::Dropped(_)) => Ok(TableRows::Dropped),
-            Err(refusal) => Err(refusal),
-            Ok((listed, _)) if wanted.revision < listed.revision => Ok(TableRows::BoundsChanged),
-            Ok((listed, _)) if wanted.revision > listed.revision => Err(Refusal::Busy),
-            Ok((_, table)) => {
-                let open = open.as_mut().and_then(|preview| preview.of_table(wanted.table, self.applied));
-                let may_be_pushed = |i| overlap.reads.has(place + i);
-                let rows = table.read(&wanted.rows, read.kind, open, read.after > applied, may_be_pushed);
-                Ok(TableRows::Found { clock: table.push_stats.clock, rows })
-            }
-        };
-        let mut tables = Vec::with_capacity(read.tables.len());
-        for wanted in &read.tables {
-            tables.push(answer(wanted, place)?);
-            place += wanted.rows.ids().len();
-        }
-        let generations =
-            read.tables.iter().map(|wanted| (wanted.table, self.announced(wanted.table))).collect();
-        Ok(Rows {
-            id: read.id,
-            position: self.applied,
-            applied,
-            tables,
-            peeked,
-            has_forgotten_forecast,
-            generations,
-        })
-    }
-
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.
     pub fn digest(&self) -> u64 {
         self.tables
@@ -309,9 +276,13 @@ impl Shard {
 
     /// Panics if the state contradicts itself. It reads every row, so it is for tests and simulations.
     pub fn check_invariants(&self) {
-        let listed = self.catalog.tables.iter().map(|table| &table.id);
-        let (hidden, own): (Vec<&TableId>, Vec<_>) = self.tables.keys().partition(|id| id.is_candidates());
-        assert!(listed.eq(own), "a shard has exactly the catalog's tables");
+        let listed = || self.catalog.tables.iter().map(|table| table.id);
+        let (hidden, own): (Vec<_>, Vec<_>) =
+            self.tables.values().map(|it| it.id).partition(|id| id.is_candidates());
+        assert!(
+            listed().eq(own) && listed().eq(self.histories.tables()),
+            "a shard has exactly the catalog's tables"
+        );
         assert!(
             hidden.iter().all(|id| self.tables.contains_key(&id.owner())),
             "candidates go with their table"
@@ -324,65 +295,8 @@ impl Shard {
     }
 
     /// Whether the entry that names an unknown writer has opened none, so that its worker has known another log.
-    fn disowns(&self, writer: WriterId) -> bool {
+    pub(crate) fn disowns(&self, writer: WriterId) -> bool {
         writer.0 <= self.applied.0 && self.writers.was_never_opened(writer, self.config.tombstones)
-    }
-
-    /// Makes the tables match `catalog`, if it is newer than ours.
-    pub(crate) fn adopt(&mut self, catalog: &Catalog) {
-        if catalog.revision <= self.catalog.revision {
-            return;
-        }
-        if catalog.history != self.catalog.history {
-            self.writers.begin_history(self.applied);
-            self.restart_generations();
-        }
-        self.tables.retain(|id| catalog.table(id.owner()).is_some());
-        for listed in &catalog.tables {
-            if !self.tables.contains_key(&listed.id) {
-                let mut table = ShardTable::new(listed.spec, &self.config);
-                table.push_stats.history.has_short_leases = listed.starts_with_short_leases;
-                self.tables.insert(listed.id, table);
-            }
-            if self.catalog.table(listed.id) != Some(listed) {
-                self.change_settings(listed);
-            }
-        }
-        self.catalog = catalog.clone();
-        self.list_expiring_tables();
-    }
-
-    fn change_settings(&mut self, listed: &TableInfo) {
-        let was_in_use = self.listed(listed.id, false).is_ok();
-        let was_loading = self.listed(listed.id, true).is_ok();
-        let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
-        if was_loading {
-            table.push_stats.loaded_at = self.applied;
-        }
-        if was_in_use && listed.retention.max_rows.is_some() && table.retention.max_rows.is_none() {
-            table.push_stats.limited_ms = Some(self.timeline.now_ms());
-        }
-        if listed.retention.has_admission() {
-            if was_in_use && !table.retention.has_admission() {
-                // Solo hosts may have stepped their copies of rows that will now not be admitted.
-                table.begin_era();
-            }
-            self.add_candidates(listed.id);
-        }
-        for id in [listed.id, listed.id.candidates()] {
-            if let Some(table) = self.tables.get_mut(&id) {
-                (table.staleness, table.retention) = (listed.staleness, listed.retention);
-            }
-        }
-    }
-
-    /// Gives a table its hidden table of candidates, unless it has one. That then lasts as long as its owner.
-    pub(crate) fn add_candidates(&mut self, id: TableId) {
-        if let Some(owner) = self.tables.get(&id).filter(|_| !self.tables.contains_key(&id.candidates())) {
-            let mut table = ShardTable::new(CANDIDATES, &self.config);
-            (table.staleness, table.retention) = (owner.staleness, owner.retention);
-            self.tables.insert(id.candidates(), table);
-        }
     }
 
     pub(crate) fn ages(&self, table: TableId) -> Ages<'_> {
@@ -394,33 +308,23 @@ impl Shard {
     /// The time of a table that is being loaded stands still.
     fn tick(&mut self, index: LogIndex, elapsed_ms: u32) {
         self.timeline.tick(index, elapsed_ms);
+        self.sums.trim();
         for listed in self.catalog.tables.iter().filter(|listed| listed.loading) {
             let stats = &mut self.tables.get_mut(&listed.id).expect("a listed table exists").push_stats;
             stats.time_offset_ms = stats.time_offset_ms.saturating_sub(elapsed_ms.into());
         }
     }
 
-    fn push(&mut self, at: ApplyContext, push: &Push) {
-        if !self.writers.take(push) {
-            return;
-        }
-        self.note_author(push);
-        for (id, blocks) in blocks_by_table(&[push]) {
-            self.apply_verdicts(at, id, &blocks);
-            if let Some(table) = self.tables.get_mut(&id) {
-                self.snapshots
-                    .guard(id, |guard| table.push(at, &blocks, |slot, row| guard.before_change(slot, row)));
-            }
-        }
-    }
-
     /// A checksum of the first rows of `pushes`.
     fn digest_of(&self, pushes: &[Push]) -> u64 {
         let (mut hash, mut rows_left) = (0, MAX_DIGEST_ROWS);
-        for TablePush { table, rows } in pushes.iter().flat_map(|push| &push.tables) {
-            if let Some(table) = self.tables.get(table).filter(|_| rows_left > 0) {
-                hash = mix(hash ^ table.digest(rows.ids().take(rows_left)));
-                rows_left = rows_left.saturating_sub(rows.ids().len());
+        for run in pushes.iter().flat_map(|push| push.rows.runs()) {
+            if let Some(table) = self.tables.get(&run.table) {
+                hash = mix(hash ^ table.digest(run.ids().take(rows_left)));
+                rows_left = rows_left.saturating_sub(run.count());
+            }
+            if rows_left == 0 {
+                break;
             }
         }
         hash
@@ -430,7 +334,8 @@ impl Shard {
         let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin } = resumed;
         if self.listed(*table, true).is_ok() {
             let stats = &mut self.tables.get_mut(table).expect("a listed table exists").push_stats;
-            (stats.updates, stats.history, stats.retention) = (*updates, history.clone(), *retention);
+            (stats.updates, stats.retention, stats.news_at) = (*updates, *retention, self.applied);
+            self.histories.change(*table, |ours| *ours = history.clone());
             stats.time_offset_ms = time_ms.wrapping_sub(self.timeline.now_ms()).cast_signed();
             stats.plain_steps = steps.saturating_sub(history.rounds);
             stats.restore_moment(*moment);
@@ -441,14 +346,13 @@ impl Shard {
     pub(crate) fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
         // Forgetting candidates changes no row, but it does change how the table trains. So hosts hear of it too.
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
-        let Some(()) = owner.begin_era() else { return };
+        let Some(()) = owner.begin_era(at.index) else { return };
         if !id.is_candidates() {
             owner.push_stats.retention.add_removed(cause, ids.len());
         }
         self.tables.note_removal(id);
         if let Some(table) = self.tables.get_mut(&id) {
-            self.snapshots
-                .guard(id, |guard| table.remove(at, ids, |slot, row| guard.before_change(slot, row)));
+            self.snapshots.guard(|guard| table.remove(at, ids, guard));
         }
     }
 

@@ -1,15 +1,17 @@
 //! A shard's tables, and their total size.
 //!
 //! Every request asks for the totals, and there may be thousands of tables, so they are not added up each time.
-//! The table that was last lent out for change is left out of the running totals, and added when they are read.
+//! Only the tables that were lent out for change are counted again.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Deref;
+use std::collections::BTreeSet;
+use std::ops::Index;
 
 use embank_rows::TableId;
 use embank_store::{SpareSlots, drop_in_background};
 
-use crate::table::ShardTable;
+use hashbrown::HashTable;
+
+use crate::table::{PushStats, ShardTable};
 
 /// The size of one table, or of several together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,16 +36,16 @@ impl Footprint {
     }
 
     fn sum<'a>(tables: impl Iterator<Item = &'a ShardTable>) -> Self {
-        tables.fold(Self::default(), |sum, table| sum.combine(table, |sum, part| sum + part))
+        tables.fold(Self::default(), |sum, table| sum.replace(Self::default(), Self::of(table)))
     }
 
-    fn combine(self, table: &ShardTable, operation: fn(u64, u64) -> u64) -> Self {
-        let part = Self::of(table);
+    /// The total with a `new` part in place of an `old` one.
+    fn replace(self, old: Self, new: Self) -> Self {
         Self {
-            memory_bytes: operation(self.memory_bytes, part.memory_bytes),
-            rows_bytes: operation(self.rows_bytes, part.rows_bytes),
-            saved_bytes: operation(self.saved_bytes, part.saved_bytes),
-            unsaved_bytes: operation(self.unsaved_bytes, part.unsaved_bytes),
+            memory_bytes: self.memory_bytes - old.memory_bytes + new.memory_bytes,
+            rows_bytes: self.rows_bytes - old.rows_bytes + new.rows_bytes,
+            saved_bytes: self.saved_bytes - old.saved_bytes + new.saved_bytes,
+            unsaved_bytes: self.unsaved_bytes - old.unsaved_bytes + new.unsaved_bytes,
         }
     }
 }
@@ -51,55 +53,100 @@ impl Footprint {
 /// Reads like a map. Tables that leave it are freed in the background.
 #[derive(Default)]
 pub(crate) struct Tables {
-    tables: BTreeMap<TableId, ShardTable>,
-    lent: Option<TableId>,
-    /// Of all tables but `lent`.
-    others: Footprint,
+    /// In order of id. A table's *place* here holds until one is added or dropped.
+    tables: Vec<ShardTable>,
+    places: HashTable<(TableId, u32)>,
+    /// What each table counts for in the `total`.
+    counted: Vec<Footprint>,
+    total: Footprint,
+    /// The one that may have changed since it was counted.
+    lent: Option<usize>,
     /// Those that may have memory to give back.
     sparse: BTreeSet<TableId>,
     /// Those that may have some if memory is short.
     with_free_slots: BTreeSet<TableId>,
 }
 
+/// Only coordinators choose the ids that are filed under it.
+#[inline(always)]
+pub(crate) fn hash_of(id: TableId) -> u64 {
+    u64::from(id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
 impl Tables {
     pub fn footprint(&self) -> Footprint {
-        let lent = self.lent.map(|id| &self.tables[&id]);
-        lent.map_or(self.others, |table| self.others.combine(table, |sum, part| sum + part))
+        self.lent
+            .map_or(self.total, |it| self.total.replace(self.counted[it], Footprint::of(&self.tables[it])))
+    }
+
+    #[inline]
+    pub fn place(&self, id: TableId) -> Option<usize> {
+        self.places.find(hash_of(id), |it| it.0 == id).map(|it| it.1 as usize)
+    }
+
+    #[inline]
+    pub fn at(&self, place: usize) -> &ShardTable {
+        &self.tables[place]
+    }
+
+    #[inline]
+    pub fn stats_at(&mut self, place: usize) -> &mut PushStats {
+        &mut self.tables[place].push_stats
+    }
+
+    #[inline]
+    pub fn get(&self, id: &TableId) -> Option<&ShardTable> {
+        self.place(*id).map(|place| self.at(place))
+    }
+
+    pub fn contains_key(&self, id: &TableId) -> bool {
+        self.place(*id).is_some()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &ShardTable> {
+        self.tables.iter()
     }
 
     pub fn get_mut(&mut self, id: &TableId) -> Option<&mut ShardTable> {
-        let all = self.footprint();
-        let table = self.tables.get_mut(id)?;
-        (self.lent, self.others) = (Some(*id), all.combine(table, |sum, part| sum - part));
-        Some(table)
+        self.count_lent();
+        self.lent = self.place(*id);
+        self.lent.map(|place| &mut self.tables[place])
     }
 
-    /// Adds a table under an id that is not in use.
-    pub fn insert(&mut self, id: TableId, table: ShardTable) {
-        self.others = self.others.combine(&table, |sum, part| sum + part);
-        assert!(self.tables.insert(id, table).is_none(), "table {id} is new");
+    /// Lends all tables to `change`, which may change those at these `places`.
+    #[inline]
+    pub fn change(&mut self, places: &[usize], change: impl FnOnce(&mut [ShardTable])) {
+        self.count_lent();
+        change(&mut self.tables);
+        places.iter().for_each(|&place| self.count(place));
+    }
+
+    /// Adds a table whose id is not in use.
+    pub fn insert(&mut self, table: ShardTable) {
+        self.count_lent();
+        let (id, place) = (table.id, self.tables.partition_point(|it| it.id < table.id));
+        assert!(!self.contains_key(&id), "table {id} is new");
+        if place < self.tables.len() {
+            self.places.iter_mut().filter(|it| it.0 > id).for_each(|it| it.1 += 1);
+        }
+        self.places.insert_unique(hash_of(id), (id, place as u32), |it| hash_of(it.0));
+        self.tables.insert(place, table);
+        self.counted.insert(place, Footprint::default());
+        self.count(place);
     }
 
     /// Drops the tables that are not to be kept.
     pub fn retain(&mut self, keep: impl Fn(TableId) -> bool) {
-        let dropped: Vec<_> =
-            self.tables.extract_if(.., |&id, _| !keep(id)).map(|(_, table)| table).collect();
+        let dropped = Vec::from_iter(self.tables.extract_if(.., |table| !keep(table.id)));
         self.with_free_slots.retain(|&id| keep(id));
-        (self.lent, self.others) = (None, Footprint::sum(self.tables.values()));
+        self.places.clear();
+        for (table, place) in self.tables.iter().zip(0..) {
+            self.places.insert_unique(hash_of(table.id), (table.id, place), |it| hash_of(it.0));
+        }
+        self.counted = self.tables.iter().map(Footprint::of).collect();
+        (self.lent, self.total) = (None, Footprint::sum(self.values()));
         let bytes = Footprint::sum(dropped.iter()).memory_bytes;
         drop_in_background(dropped, bytes);
-    }
-
-    /// Has each table forget all but so many of its learning rates.
-    pub fn keep_latest_rates(&mut self, most: usize) {
-        for table in self.tables.values_mut() {
-            let rates = &mut table.push_stats.history.rates;
-            rates.drain(..rates.len().saturating_sub(most));
-        }
-    }
-
-    pub fn count_rates(&self) -> usize {
-        self.tables.values().map(|table| table.push_stats.history.rates.len()).sum()
     }
 
     /// Notes that a table has lost rows.
@@ -111,7 +158,7 @@ impl Tables {
     /// The table of which [`Self::shrink`] would next move rows, to keep no spare slots.
     pub fn next_to_shrink_fully(&self) -> Option<(TableId, &ShardTable)> {
         let &id = self.with_free_slots.first()?;
-        Some((id, self.tables.get(&id).filter(|table| table.is_sparse(SpareSlots::None))?))
+        Some((id, self.get(&id).filter(|table| table.is_sparse(SpareSlots::None))?))
     }
 
     /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.
@@ -131,19 +178,25 @@ impl Tables {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(
-            self.footprint(),
-            Footprint::sum(self.tables.values()),
-            "the totals are those of the tables"
-        );
+        assert_eq!(self.footprint(), Footprint::sum(self.values()), "the totals are those of the tables");
+        assert!(self.values().enumerate().all(|(place, table)| self.place(table.id) == Some(place)));
+    }
+
+    fn count_lent(&mut self) {
+        self.lent.take().inspect(|&place| self.count(place));
+    }
+
+    fn count(&mut self, place: usize) {
+        let now = Footprint::of(&self.tables[place]);
+        self.total = self.total.replace(std::mem::replace(&mut self.counted[place], now), now);
     }
 }
 
-impl Deref for Tables {
-    type Target = BTreeMap<TableId, ShardTable>;
+impl Index<&TableId> for Tables {
+    type Output = ShardTable;
 
-    fn deref(&self) -> &Self::Target {
-        &self.tables
+    fn index(&self, id: &TableId) -> &ShardTable {
+        self.get(id).expect("the table exists")
     }
 }
 

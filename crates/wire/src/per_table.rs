@@ -23,6 +23,20 @@ impl<T: Copy + PartialEq> PerTable<T> {
         Self { usual, exceptions: values.into_iter().filter(|&(_, value)| value != usual).collect() }
     }
 
+    /// The `usual` value for all tables that have none among the `exceptions`.
+    pub fn with_exceptions(usual: T, exceptions: TableMap<T>) -> Self {
+        Self { usual, exceptions }
+    }
+
+    /// What `combine` makes of the value here and that in `other`, for the tables that have one there.
+    pub fn zip<U: Copy, V: Copy + PartialEq>(
+        &self,
+        other: &TableMap<U>,
+        combine: impl Fn(T, U) -> Option<V>,
+    ) -> TableMap<V> {
+        self.exceptions.zip(other, |own, other| combine(own.unwrap_or(self.usual), other?))
+    }
+
     /// One table's value.
     #[inline]
     pub fn get(&self, table: TableId) -> T {

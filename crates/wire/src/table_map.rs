@@ -12,6 +12,8 @@ use crate::columns;
 /// The most that one run takes in a frame: two ids and a number, with their tags.
 const RUN_BYTES: usize = 32;
 
+const END_OF_IDS: u64 = 1 << u32::BITS;
+
 /// The first and the last of some tables with consecutive ids, and the value that they share.
 type Run<T> = (TableId, TableId, T);
 
@@ -88,6 +90,34 @@ impl<T: Copy + PartialEq> TableMap<T> {
         Self::of_runs(runs)
     }
 
+    /// What `combine` makes of each table's values here and in `other`, for the tables that have a value in either.
+    /// It is called once for many tables that are alike.
+    pub fn zip<U: Copy, V: Copy + PartialEq>(
+        &self,
+        other: &TableMap<U>,
+        mut combine: impl FnMut(Option<T>, Option<U>) -> Option<V>,
+    ) -> TableMap<V> {
+        let (mut ours, mut theirs) = (self.as_slice(), other.as_slice());
+        let (mut runs, mut start) = (Vec::new(), 0);
+        while start < END_OF_IDS {
+            let ((our, our_end), (their, their_end)) =
+                (stretch(&mut ours, start), stretch(&mut theirs, start));
+            let end = our_end.min(their_end);
+            if (our.is_some() || their.is_some())
+                && let Some(value) = combine(our, their)
+            {
+                append(&mut runs, (TableId(start as u32), TableId((end - 1) as u32), value));
+            }
+            start = end;
+        }
+        TableMap::of_runs(runs)
+    }
+
+    /// The first table that has a value, and that value.
+    pub fn first(&self) -> Option<(TableId, T)> {
+        self.as_slice().first().map(|&(first, _, value)| (first, value))
+    }
+
     /// The most that it takes in a frame.
     pub fn max_bytes(&self) -> usize {
         self.as_slice().len() * RUN_BYTES
@@ -107,6 +137,26 @@ impl<T> TableMap<T> {
     fn of_runs(mut runs: Vec<Run<T>>) -> Self {
         Self(if runs.len() > 1 { Runs::Many(runs.into()) } else { runs.pop().map_or(Runs::None, Runs::One) })
     }
+}
+
+/// Adds a run that comes after all others.
+fn append<T: PartialEq>(runs: &mut Vec<Run<T>>, (first, last, value): Run<T>) {
+    match runs.last_mut() {
+        Some((_, end, shared)) if end.next() == first && *shared == value => *end = last,
+        _ => runs.push((first, last, value)),
+    }
+}
+
+/// The value of the table `id`, and the next id whose value may differ. It passes over the `runs` before that table.
+fn stretch<T: Copy>(runs: &mut &[Run<T>], id: u64) -> (Option<T>, u64) {
+    while let [(first, last, value), later @ ..] = *runs {
+        match (u64::from(first.0), u64::from(last.0)) {
+            (first, _) if id < first => return (None, first),
+            (_, last) if id <= last => return (Some(*value), last + 1),
+            _ => *runs = later,
+        }
+    }
+    (None, END_OF_IDS)
 }
 
 impl<T> Default for TableMap<T> {
@@ -132,10 +182,7 @@ impl<T: Copy + PartialEq> FromIterator<(TableId, T)> for TableMap<T> {
         values.dedup_by_key(|&mut (table, _)| table);
         let mut runs: Vec<Run<T>> = Vec::new();
         for (table, value) in values {
-            match runs.last_mut() {
-                Some((_, last, shared)) if last.next() == table && *shared == value => *last = table,
-                _ => runs.push((table, table, value)),
-            }
+            append(&mut runs, (table, table, value));
         }
         Self::of_runs(runs)
     }

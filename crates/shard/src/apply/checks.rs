@@ -1,13 +1,10 @@
 //! What may be logged. A bad entry would reach every replica, so this is the last place to stop it.
 
 use embank_planted::planted;
-use embank_rows::{Format, RowId, TableId, Version, check_lr};
+use embank_rows::{Format, RowId, ShardSalt, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{
-    Fingerprint, Full, History, Landmark, LogIndex, MAX_ROWS_BYTES, Part, Push, Read, Refusal, TableInfo,
-    TablePush,
-};
+use embank_wire::{Full, History, Landmark, LogIndex, MAX_ROWS_BYTES, Part, Push, Rates, Refusal, TableInfo};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::rates;
@@ -22,14 +19,6 @@ impl Shard {
             std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
             std::cmp::Ordering::Equal => Ok(()),
             std::cmp::Ordering::Greater => Err(Refusal::Busy),
-        }
-    }
-
-    /// Refuses a worker of a conflicting map, which gave these ids to other tables.
-    pub fn check_tables(&self, fingerprint: Fingerprint, read: &Read) -> Result<(), Refusal> {
-        match self.catalog.contradicts(fingerprint, read.tables.iter().map(|it| it.table)) {
-            true => Err(Refusal::HistoryChanged),
-            false => Ok(()),
         }
     }
 
@@ -68,6 +57,7 @@ impl Shard {
             LogEntry::Epoch
             | LogEntry::Mark(_)
             | LogEntry::Catalog(_)
+            | LogEntry::CatalogChange(_)
             | LogEntry::Close { .. }
             | LogEntry::Silence { .. }
             | LogEntry::Tick { .. } => Ok(()),
@@ -75,7 +65,7 @@ impl Shard {
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
             LogEntry::Push(push) => self.check_push(push),
             LogEntry::Round(round) => {
-                round.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)?;
+                check_rates(&round.rates)?;
                 round.pushes.iter().try_for_each(|it| self.check_push(it))
             }
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
@@ -84,19 +74,20 @@ impl Shard {
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
             LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
             LogEntry::Fence(fence) => self.check_fence(fence),
-            LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {
-                Err(invalid("only earlier formats have such an entry"))
-            }
+            LogEntry::EarlierPush(_)
+            | LogEntry::EarlierRound(_)
+            | LogEntry::RetiredFence(_)
+            | LogEntry::RetiredGiveUp(_)
+            | LogEntry::RetiredShutOut(_) => Err(invalid("only earlier formats have such an entry")),
         }
     }
 
     /// Says whether `push` may be applied, or with a tag, be part of a round.
     pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
-        for TablePush { table, rows } in &push.tables {
-            let stored = self.table(*table)?.1;
-            rows.check(&stored.spec).map_err(invalid)?;
-            self.check_ids(*table, rows.ids())?;
-        }
+        push.rows.check(|run| {
+            let table = self.table(run.table)?;
+            self.check_ids(table, table.salt, run.ids()).map(|()| &table.spec)
+        })?;
         let Some(tag) = &push.tag else { return Ok(()) };
         if tag.host >= tag.hosts {
             return Err(invalid(format_args!(
@@ -104,21 +95,22 @@ impl Shard {
                 tag.host, tag.hosts
             )));
         }
-        if push
-            .tables
-            .iter()
-            .any(|it| it.rows.has_local_steps() || it.rows.is_overwrite() || it.rows.has_whole_rows())
-        {
+        if !push.rows.blocks().all(|block| block.has_only_gradients()) {
             return Err(invalid("a round takes only plain gradients"));
         }
         if tag.forecast.is_some() && tag.part != Part::Last {
             return Err(invalid("only a last part has a forecast"));
         }
-        tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
+        check_rates(&tag.rates)
     }
 
-    pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
-        self.listed(id, false).map(|listed| (listed, &self.tables[&id]))
+    /// A table that is in use.
+    #[inline]
+    pub(crate) fn table(&self, id: TableId) -> Result<&ShardTable, Refusal> {
+        match self.tables.get(&id) {
+            Some(table) if !table.is_loading && !id.is_candidates() => Ok(table),
+            _ => self.listed(id, false).map(|_| &self.tables[&id]),
+        }
     }
 
     /// The catalog's word on a table that must be `loading`, or must not.
@@ -132,7 +124,7 @@ impl Shard {
     }
 
     pub(crate) fn check_removal(&self, id: TableId) -> Result<(), Refusal> {
-        let next = self.table(id.owner())?.1.push_stats.version_bound.next_era();
+        let next = self.table(id.owner())?.push_stats.version_bound.next_era();
         next.map(drop)
             .ok_or_else(|| invalid("the table has used up its versions, so no more rows can be removed"))
     }
@@ -143,7 +135,7 @@ impl Shard {
     }
 
     fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
-        self.listed(id.owner(), true)?;
+        let salt = self.listed(id.owner(), true)?.shard_salt();
         let table = self.tables.get(&id).ok_or_else(|| invalid("the table counts no candidates"))?;
         let floats = table.spec.row_floats();
         let rows = block.rows(floats).map_err(invalid)?;
@@ -157,12 +149,16 @@ impl Shard {
                 row.header.id
             })));
         }
-        self.check_ids(id, rows.map(|row| row.header.id))
+        self.check_ids(table, salt, rows.map(|row| row.header.id))
     }
 
-    fn check_ids(&self, id: TableId, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
-        let (table, salt) =
-            (&self.tables[&id], self.catalog.table(id.owner()).expect("it is listed").shard_salt());
+    #[inline]
+    fn check_ids(
+        &self,
+        table: &ShardTable,
+        salt: ShardSalt,
+        mut ids: impl Iterator<Item = RowId>,
+    ) -> Result<(), Refusal> {
         if table.row_count() >= RowStore::MAX_ROWS {
             return Err(Refusal::Full(Full::Rows));
         }
@@ -171,6 +167,10 @@ impl Shard {
             None => Ok(()),
         }
     }
+}
+
+fn check_rates(rates: &Rates) -> Result<(), Refusal> {
+    rates.runs().try_for_each(|(_, rate)| check_lr(rate)).map_err(invalid)
 }
 
 pub(crate) fn invalid(why: impl ToString) -> Refusal {

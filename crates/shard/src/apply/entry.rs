@@ -1,17 +1,17 @@
 //! The entries that a shard's log holds.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
 use embank_wire::{
-    Catalog, Fence, LogIndex, Malformed, Mark, Push, PushedRows, RemovalCause, Retired, TablePush, WriterId,
-    frame,
+    Catalog, CatalogChange, EarlierPush, Fence, LogIndex, Malformed, Mark, Push, RemovalCause, Retired,
+    WriterId, frame,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::apply::earlier::EarlierRound;
 use crate::apply::round::Round;
 use crate::persist::block::RowBlock;
 use crate::retention::deletion::Deletion;
@@ -29,8 +29,8 @@ pub enum LogEntry {
     Catalog(Catalog),
     /// Opens a writer, which is named by this entry's index.
     Open,
-    /// A plain push, as it came off the wire.
-    Push(Push),
+    /// A [`Self::Push`] of formats 4 to 6.
+    EarlierPush(EarlierPush),
     /// Settles for good which of the writer's pushes count.
     Close { writer: WriterId },
     /// Whole rows for a table that is being restored or imported. Of two copies of a row the higher version
@@ -39,8 +39,8 @@ pub enum LogEntry {
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
     /// version of a later era. Expired rows were older than their `ttl` at the position `cut`.
     Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
-    /// One optimizer step for each row, on the sum of many hosts' gradients.
-    Round(Round),
+    /// A [`Self::Round`] of formats 4 to 6.
+    EarlierRound(EarlierRound),
     /// What restored tables had besides their rows. It may be repeated.
     Resume(Vec<ResumedTable>),
     /// So much time has passed since the last such entry, not counting any out of service.
@@ -62,6 +62,12 @@ pub enum LogEntry {
     /// A writer that expiry waits for has been silent for so long, or with 0 has been heard again. Without this, every
     /// failover would give a dead host its whole time again.
     Silence { writer: WriterId, lasted: Duration },
+    /// A plain push, as it came off the wire.
+    Push(Push),
+    /// One optimizer step for each row, on the sum of many hosts' gradients.
+    Round(Round),
+    /// As [`Self::Catalog`], with only the tables that differ. It changes nothing unless it is for the shard's revision.
+    CatalogChange(CatalogChange),
 }
 
 impl LogEntry {
@@ -101,7 +107,7 @@ impl LogEntry {
                 ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
             }
             Self::Fence(fence) => size_of_val(&fence.tables[..]),
-            Self::Round(round) => round.overlaps.bytes(),
+            Self::Round(round) => round.overlaps.bytes() + round.rates.max_bytes(),
             _ => 0,
         };
         ENVELOPE_BYTES + own + self.pushes().iter().map(Push::max_bytes).sum::<usize>()
@@ -118,13 +124,4 @@ impl LogEntry {
     pub fn decode(payload: &Bytes) -> Result<Self, Malformed> {
         frame::deserialize_shared(payload)
     }
-}
-
-/// Each table's blocks of rows in `pushes`, in their order.
-pub(crate) fn blocks_by_table<'a>(pushes: &[&'a Push]) -> BTreeMap<TableId, Vec<&'a PushedRows>> {
-    let mut blocks = BTreeMap::<_, Vec<_>>::new();
-    for TablePush { table, rows } in pushes.iter().flat_map(|push| &push.tables) {
-        blocks.entry(*table).or_default().push(rows);
-    }
-    blocks
 }

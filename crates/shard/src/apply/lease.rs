@@ -119,6 +119,7 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
+    #[inline]
     pub fn new(spec: &TableSpec, staleness: &Staleness, history: &RoundHistory) -> Self {
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
@@ -138,6 +139,12 @@ impl Calendar {
     /// The calendar of an earlier release, whose leases were short while a table `is_limited`.
     pub fn with_limit(self, is_limited: bool) -> Self {
         Self { is_limited, ..self }
+    }
+
+    /// Whether no gradient is held back, and no row served late.
+    #[inline]
+    pub fn is_exact(&self) -> bool {
+        self.longest == 0
     }
 
     /// How many steps' gradients a row may be bringing to the round of `step`.

@@ -1,121 +1,142 @@
 //! Shows readers the step that an open round will take, before it is logged. It works on copies, and changes no row.
 
-use std::collections::BTreeMap;
-
-use embank_rows::{RowId, TableId, TableSpec};
+use embank_rows::{RowId, TableId};
 use embank_store::Row;
-use embank_wire::{LogIndex, Push, Step, TablePush};
+use embank_wire::{LogIndex, Push, Rates, Step};
 
+use crate::apply::histories::{Histories, RoundTerms};
 use crate::apply::lease::RowUsage;
-use crate::apply::round::{Mean, Round, RoundTerms, Stepper};
+use crate::apply::rates::RoundRates;
+use crate::apply::round::{Round, Stepper};
 use crate::apply::sums::Sums;
 use crate::shard::Shard;
+use crate::table::ShardTable;
 
 /// Some of an open round's parts, added up once for all readers.
 pub struct Preview {
-    step: Option<Step>,
-    hosts: u32,
-    tables: BTreeMap<TableId, TablePreview>,
+    terms: RoundTerms,
+    named_rates: RoundRates,
+    rates: Rates,
+    /// `None` until the first part.
+    sums: Option<Sums>,
+    /// See [`embank_wire::Rows::is_forecast_broken`].
+    pub(crate) is_forecast_broken: bool,
+    /// They hold until the sums change, or the shard applies another entry.
+    stepped: Option<SteppedRows>,
 }
 
-pub(crate) struct TablePreview {
-    rate: Mean,
-    sums: Sums,
-    /// Every host asks for the hottest rows, so each is stepped for the first and kept for the rest.
-    stepped: SteppedRows,
-}
-
-/// They hold until the sums change, or the shard applies another entry.
-#[derive(Default)]
+/// Every host asks for the hottest rows, so each is stepped for the first and kept for the rest.
 struct SteppedRows {
     applied: LogIndex,
-    /// For each of the sums, which of these rows it has made, if any.
-    numbers: Vec<Option<u32>>,
-    usages: Vec<RowUsage>,
+    /// With the round in them.
+    histories: Histories,
+    /// For each of the sums that has been stepped: where its floats begin, and its usage.
+    rows: Vec<Option<(usize, RowUsage)>>,
     floats: Vec<f32>,
+}
+
+/// A [`Preview`] that is up to date with its shard.
+pub(crate) struct OpenRows<'a> {
+    pub histories: &'a Histories,
+    terms: RoundTerms,
+    sums: &'a Sums,
+    rows: &'a mut [Option<(usize, RowUsage)>],
+    floats: &'a mut Vec<f32>,
+    scratch: Vec<f32>,
 }
 
 impl Preview {
     /// Of a round that has no parts yet.
     pub fn new(step: Option<Step>, hosts: u32) -> Self {
-        Self { step, hosts, tables: BTreeMap::new() }
+        let terms = RoundTerms { step, hosts, is_exact: false, rules: Round::RULES };
+        let (named_rates, rates) = Default::default();
+        Self { terms, named_rates, rates, sums: None, is_forecast_broken: false, stepped: None }
     }
 
     /// Adds a part that `shard` has checked.
     pub fn add(&mut self, shard: &Shard, push: &Push) {
-        for &(id, rate) in push.tag.iter().flat_map(|tag| &tag.rates) {
-            if let Some((preview, _)) = self.change(shard, id) {
-                preview.rate.add(rate);
+        if let Some(tag) = &push.tag {
+            self.named_rates.add(&tag.rates);
+            if tag.rates != self.rates {
+                self.rates = self.named_rates.means();
             }
+            self.is_forecast_broken |= tag.breaks_forecast;
         }
-        for TablePush { table, rows } in &push.tables {
-            if let Some((preview, spec)) = self.change(shard, *table) {
-                preview.sums.add(spec, rows);
-            }
-        }
+        let sums = self.sums.get_or_insert_with(|| Sums::new(shard.config.hash_seed));
+        sums.count(&shard.tables, push, 0);
+        sums.add_and_keep(push);
+        self.stepped = None;
     }
 
     /// The memory of the rows that were stepped for readers.
     pub fn stepped_bytes(&self) -> usize {
-        self.tables.values().map(|it| size_of_val(&it.stepped.floats[..])).sum()
+        self.stepped.as_ref().map_or(0, |it| size_of_val(&it.floats[..]))
     }
 
     /// Whether the round has rows or a rate for `table`.
     pub fn trains(&self, table: TableId) -> bool {
-        self.tables.contains_key(&table)
+        self.rates.contains(table) || self.sums.as_ref().is_some_and(|sums| sums.has_table(table))
     }
 
-    /// One table's part, for a shard that has `applied` the log up to there.
-    pub(crate) fn of_table(
-        &mut self,
-        table: TableId,
-        applied: LogIndex,
-    ) -> Option<(RoundTerms, &mut TablePreview)> {
-        let preview = self.tables.get_mut(&table)?;
-        if preview.stepped.applied != applied {
-            preview.stepped =
-                SteppedRows { applied, numbers: vec![None; preview.sums.len()], ..Default::default() };
-        }
-        let (step, hosts, rate) = (self.step, self.hosts, preview.rate.get());
-        Some((RoundTerms { step, hosts, rate, is_exact: false, rules: Round::RULES }, preview))
-    }
-
-    fn change<'a>(&mut self, shard: &'a Shard, id: TableId) -> Option<(&mut TablePreview, &'a TableSpec)> {
-        let spec = &shard.tables.get(&id)?.spec;
-        let preview = self.tables.entry(id).or_insert_with(|| TablePreview {
-            rate: Mean::default(),
-            sums: Sums::new(shard.config.hash_seed),
-            stepped: SteppedRows::default(),
+    pub(crate) fn open(&mut self, shard: &Shard) -> Option<OpenRows<'_>> {
+        let sums = self.sums.as_ref()?;
+        self.stepped.take_if(|it| it.applied != shard.applied);
+        let SteppedRows { histories, rows, floats, .. } = self.stepped.get_or_insert_with(|| {
+            let mut histories = shard.histories.clone();
+            let default_rate = |id| Some((id, shard.tables.get(&id)?.spec.optimizer.lr()));
+            histories.note_round(
+                self.terms,
+                &self.rates,
+                sums.tables().iter().filter_map(|it| default_rate(it.id)),
+            );
+            SteppedRows {
+                applied: shard.applied,
+                histories,
+                rows: vec![None; sums.len()],
+                floats: Vec::new(),
+            }
         });
-        preview.stepped = SteppedRows::default();
-        Some((preview, spec))
+        Some(OpenRows { histories, terms: self.terms, sums, rows, floats, scratch: Vec::new() })
     }
 }
 
-impl TablePreview {
+impl OpenRows<'_> {
+    /// Whether the round has a gradient for a row.
+    pub fn has(&self, table: &ShardTable, id: RowId) -> bool {
+        self.sums.find(table.id, id, table.spec.dim).is_some()
+    }
+
     /// The floats and usage that the round would leave row `id` with, if it has a gradient for it.
     #[inline]
     pub fn row(
         &mut self,
-        (spec, stepper): (&TableSpec, &mut Stepper),
+        table: &ShardTable,
         id: RowId,
         stored: Option<Row<'_>>,
     ) -> Option<(&[f32], RowUsage)> {
-        let (place, sum) = self.sums.find(id)?;
-        let (SteppedRows { numbers, usages, floats, .. }, width) = (&mut self.stepped, spec.row_floats());
-        let number = *numbers[place].get_or_insert_with(|| {
+        let (number, sum) = self.sums.find(table.id, id, table.spec.dim)?;
+        let (floats, width) = (&mut *self.floats, table.spec.row_floats());
+        let (start, usage) = *self.rows[number].get_or_insert_with(|| {
             let start = floats.len();
             match stored {
                 Some(row) => floats.extend_from_slice(row.floats),
                 None => {
                     floats.resize(start + width, 0.0);
-                    spec.create(id, &mut floats[start..]);
+                    table.spec.create(id, &mut floats[start..]);
                 }
             }
             let usage = stored.map_or(RowUsage::default(), |row| RowUsage::of(row.header));
-            usages.push(stepper.step(&mut floats[start..], usage, sum));
-            usages.len() as u32 - 1
-        }) as usize;
-        Some((&floats[number * width..][..width], usages[number]))
+            let history = self.histories.get(table.id).expect("each table has one");
+            (
+                start,
+                Stepper::new(table, history, self.terms).step(
+                    &mut floats[start..],
+                    usage,
+                    sum,
+                    &mut self.scratch,
+                ),
+            )
+        });
+        Some((&floats[start..][..width], usage))
     }
 }

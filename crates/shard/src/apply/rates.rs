@@ -1,12 +1,57 @@
-//! A table's recent learning rates.
+//! The learning rates of a round, and a table's recent ones.
 //!
 //! A row that is due every 16 steps takes one optimizer step for all of them. It does so at the mean of their rates,
 //! or a schedule would treat rows differently by where their due steps happen to fall. Hosts send that mean with each
 //! row. Rounds that were logged before they did are replayed at the mean of the table's last rates.
 
-use embank_rows::{Invalid, check_lr, require};
+use embank_rows::{Invalid, TableId, check_lr, require};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Staleness, Step};
+use embank_wire::{Rates, Staleness, Step, TableMap};
+
+/// The rates that a round's parts name. A part that names the same as the last costs one comparison.
+#[derive(Clone, Default)]
+pub struct RoundRates {
+    /// Each table's sum and count, without the `repeats` of the `latest`.
+    earlier: TableMap<(f64, u32)>,
+    latest: Rates,
+    repeats: u32,
+}
+
+impl RoundRates {
+    /// Adds one part's.
+    pub fn add(&mut self, rates: &Rates) {
+        if rates.is_empty() {
+            return;
+        }
+        if *rates != self.latest {
+            self.earlier = self.with_sums(|sum, count| (sum, count));
+            (self.latest, self.repeats) = (rates.clone(), 0);
+        }
+        self.repeats += 1;
+    }
+
+    /// Each table's mean. That of equal rates is exactly that rate.
+    pub fn means(&self) -> Rates {
+        self.with_sums(|sum, count| (sum / f64::from(count)) as f32)
+    }
+
+    /// A table for which `rates` has another rate than the parts so far, which all agree.
+    pub fn conflict(&self, rates: &Rates) -> Option<TableId> {
+        if *rates == self.latest || rates.is_empty() {
+            return None;
+        }
+        let conflicts = self.means().zip(rates, |ours, theirs| (ours? != theirs?).then_some(()));
+        conflicts.first().map(|(table, ())| table)
+    }
+
+    fn with_sums<T: Copy + PartialEq>(&self, finish: impl Fn(f64, u32) -> T) -> TableMap<T> {
+        self.earlier.zip(&self.latest, |earlier, latest| {
+            let (sum, count) = earlier.unwrap_or_default();
+            let (rate, repeats) = latest.map_or((0.0, 0), |rate| (rate, self.repeats));
+            Some(finish(sum + f64::from(rate) * f64::from(repeats), count + repeats))
+        })
+    }
+}
 
 /// All tables together remember so many rates at most, since those travel in one frame when a shard is copied or saved.
 pub(crate) const MAX_RATES: usize = 1 << 19;
@@ -44,37 +89,27 @@ pub(crate) fn check(history: &RoundHistory) -> Result<(), Invalid> {
     rates.iter().map(|&(_, rate)| rate).chain([history.peak_rate]).try_for_each(check_lr)
 }
 
-/// The mean rate of the last step, of the last two, and so on. It has just one if they are all the same.
-pub(crate) struct MeanRates(Vec<f32>);
-
-impl MeanRates {
-    /// For up to so `many` steps that end with `step`, which is the last one recorded in `history`.
-    pub fn new(history: &RoundHistory, step: Step, many: u32) -> Self {
-        let (mut rates, first) = (&history.rates[..], step.0.saturating_sub(u64::from(many.max(1)) - 1));
-        match rates {
-            [] => unreachable!("a table's first round has a rate"),
-            [(_, rate)] => return Self(vec![*rate]),
-            [.., (from, rate)] if from.0 <= first => return Self(vec![*rate]),
-            _ => {}
+/// The mean rate of the last so many `steps` of a `history`, which are at least 1. It goes no further back than step 0.
+#[inline]
+pub(crate) fn mean_of_last(history: &RoundHistory, steps: u32) -> f32 {
+    let (mut rates, step) = (&history.rates[..], history.next_step.0.wrapping_sub(1));
+    let first = step.saturating_sub(u64::from(steps) - 1);
+    match rates {
+        [] => unreachable!("a table's first round has a rate"),
+        [(_, rate)] => return *rate,
+        [.., (from, rate)] if from.0 <= first => return *rate,
+        _ => {}
+    }
+    // This sum is exact while the rate stays the same, so its mean is then that very rate.
+    let mut sum = 0.0;
+    for earlier in (first..=step).rev() {
+        if let [older @ .., (from, _)] = rates
+            && from.0 > earlier
+            && !older.is_empty()
+        {
+            rates = older;
         }
-        // These sums are exact while the rate stays the same, so its mean is then that very rate.
-        let mut sum = 0.0;
-        let means = (first..=step.0).rev().zip(1u32..).map(|(earlier, count)| {
-            if let [older @ .., (from, _)] = rates
-                && from.0 > earlier
-                && !older.is_empty()
-            {
-                rates = older;
-            }
-            sum += f64::from(rates[rates.len() - 1].1);
-            (sum / f64::from(count)) as f32
-        });
-        Self(means.collect())
+        sum += f64::from(rates[rates.len() - 1].1);
     }
-
-    /// The mean of the last so many `steps`, which are at least 1.
-    #[inline]
-    pub fn over(&self, steps: u32) -> f32 {
-        self.0[(steps as usize).min(self.0.len()) - 1]
-    }
+    (sum / (step - first + 1) as f64) as f32
 }

@@ -1,39 +1,23 @@
 //! Upper bounds on the memory that a request can come to, which is often far more than its own size.
 //!
-//! A read names a row in nine bytes and may get 256 KiB back. A byte of an `int8` push may become 16 bytes of
-//! row, optimizer state and sum. So a server asks here before it answers a read or logs a write.
+//! A byte of an `int8` push may become 16 bytes of row, optimizer state and sum. So a server asks here before it logs a write.
 
-use embank_rows::{RowId, TableId, mix};
+use embank_rows::{RowId, TableId};
 use embank_store::RowStore;
-use embank_wire::{MAX_ROWS_BYTES, Push, Read, ReadKind, TablePush, TableRead, WantedRows};
+use embank_wire::{Push, PushedBlock, Shape};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::apply::entry::LogEntry;
+use crate::apply::sums::hash_of_row;
 use crate::retention::admission::{Admission, CANDIDATE_BYTES, counts_as, sighting_bytes};
 use crate::shard::Shard;
+use crate::table::fetch_headers;
 
 /// A row's share of the index, or of a round's.
 const ROW_OVERHEAD_BYTES: usize = 32;
 
 impl Shard {
-    /// About the most that the reply to `read` can take. One with too many rows is refused.
-    pub fn max_reply_bytes(&self, read: &Read) -> usize {
-        let overlap = match read.kind {
-            ReadKind::Ahead { forecast: Some(it), .. } if it.place == 0 => self.overlaps.get(it.job, it.host),
-            _ => None,
-        };
-        self.max_found_bytes(read).min(MAX_ROWS_BYTES) + overlap.map_or(0, |it| it.pushes.bytes())
-    }
-
-    /// The same for its rows alone, which is all that a host knows of when it cuts a read into pieces.
-    pub(crate) fn max_found_bytes(&self, read: &Read) -> usize {
-        let bytes = |TableRead { table, rows, .. }: &TableRead| {
-            Some(rows.ids().len() * WantedRows::max_row_bytes(rows.format(), &self.tables.get(table)?.spec))
-        };
-        read.tables.iter().filter_map(bytes).sum()
-    }
-
     /// The most memory that applying `entry` can take: as if all its rows were new.
     pub fn max_growth_bytes(&self, entry: &LogEntry) -> u64 {
         let LogEntry::Load { table, rows } = entry else {
@@ -47,15 +31,12 @@ impl Shard {
 
     /// The same for one push. A part of a round also needs room for its sums.
     pub fn max_push_growth_bytes(&self, push: &Push) -> u64 {
-        let bytes = |TablePush { table, rows }: &TablePush| {
-            let spec = &self.tables.get(table)?.spec;
-            let sum_floats = if push.tag.is_some() { spec.dim } else { 0 };
-            Some(
-                rows.ids().len()
-                    * (RowStore::row_bytes(spec.row_floats() + sum_floats) + 2 * ROW_OVERHEAD_BYTES),
-            )
+        let bytes = |block: PushedBlock<'_>| {
+            let Shape { dim, state_floats, .. } = block.shape;
+            let sum_floats = if push.tag.is_some() { dim } else { 0 };
+            block.count() * (RowStore::row_bytes(dim + state_floats + sum_floats) + 2 * ROW_OVERHEAD_BYTES)
         };
-        push.tables.iter().filter_map(bytes).sum::<usize>() as u64
+        push.rows.blocks().map(bytes).sum::<usize>() as u64
     }
 }
 
@@ -81,15 +62,17 @@ impl Growth {
 
     /// Counts one more push, and returns [`Self::bytes`].
     pub fn add(&mut self, shard: &Shard, admission: &Admission, push: &Push) -> u64 {
-        let hash = |table: TableId, id: RowId| mix(id.0 ^ mix(self.hash_seed ^ u64::from(table.0)));
-        for &TablePush { table: table_id, ref rows } in &push.tables {
-            let Some(table) = shard.tables.get(&table_id) else { continue };
-            let bytes_of = |floats| RowStore::row_bytes(floats) + ROW_OVERHEAD_BYTES;
-            let (row_bytes, sighting_bytes) =
-                (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
-            let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };
-            for ((row, _), stored) in rows.iter(&table.spec).zip(table.fetch(rows.ids())) {
-                let is_new = stored.is_none();
+        let hash = |table, id| hash_of_row(self.hash_seed, table, id);
+        let bytes_of = |floats| RowStore::row_bytes(floats) + ROW_OVERHEAD_BYTES;
+        for block in push.rows.blocks() {
+            let rows = block.iter().filter_map(|(row, at)| Some((shard.tables.get(&at.table())?, row)));
+            for ((table, row), stored) in
+                rows.clone().zip(fetch_headers(rows.map(|(table, row)| (table, row.id))))
+            {
+                let (table_id, is_new) = (table.id, stored.is_none());
+                let (row_bytes, sighting_bytes) =
+                    (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
+                let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };
                 let is_candidate = is_new && table.retention.has_admission();
                 let mut bytes = if is_candidate { sighting_bytes } else { 0 };
                 let is_same = |it: &(_, _, _)| (it.0, it.1) == (table_id, row.id);
@@ -106,7 +89,7 @@ impl Growth {
                             entry.insert((table_id, row.id, count)).into_mut()
                         }
                     };
-                *count = count.map(|count| count.saturating_add(counts_as(rows, row)));
+                *count = count.map(|count| count.saturating_add(counts_as(block.contents, row)));
                 if count.take_if(|count| Some(*count) >= table.retention.min_count).is_some() {
                     bytes += row_bytes + sum_bytes.min(sighting_bytes);
                 }

@@ -1,30 +1,75 @@
-//! Adds up one table's gradients, row by row, in the order in which they are given.
+//! Adds up the gradients of a round, row by row and for all tables at once, in the order in which they are given.
+//!
+//! The ids are [counted](Sums::count) first, so that it is known which mention of each row is its last. The floats are then
+//! [decoded](Sums::add_up) once, and each sum is handed on as soon as it is whole. Most rows come from one host, and go
+//! straight from the decoder to the optimizer.
 
-use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate_within, mean_rate, mix};
-use embank_wire::{PushedRows, Verdict};
+use embank_rows::{
+    KeptGradient, MAX_PUSHED_GRADIENT, RowId, TableId, Uses, accumulate_within, mean_rate, mix,
+};
+use embank_wire::{Contents, Push, PushedRow, UpdateAt, Verdict};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
-/// Buffers that one huge round has stretched beyond this are given back.
-const KEPT_BYTES: usize = 4 << 20;
+use crate::tables::{Tables, hash_of};
+use crate::writers::authors::EntryWrites;
 
-/// The sum of the gradients of each distinct row, in order of first mention.
+/// Buffers beyond this size are given back once rounds have stopped needing them.
+const KEPT_BYTES: usize = 4 << 20;
+const NO_FLOATS: usize = usize::MAX;
+
+#[derive(Default)]
 pub(crate) struct Sums {
     /// It changes no result, and keeps anybody from choosing ids that collide.
     hash_seed: u64,
-    places: HashTable<u32>,
-    /// Each row's id, occurrences and uses, and the mean rate of the updates that named one, with their count.
-    rows: Vec<(RowId, u32, Uses, (f32, u32))>,
-    dim: usize,
-    /// The rows' sums, and then room for more. It is never cleared, since a new row's first term overwrites its part.
+    tables: Vec<SummedTable>,
+    table_numbers: HashTable<(TableId, u32)>,
+    /// The distinct rows, in order of first mention.
+    rows: Vec<SummedRow>,
+    row_numbers: HashTable<u32>,
+    /// Those that have been counted and not yet added up, each with the number of its row.
+    mentions: Vec<(UpdateAt, u32)>,
+    /// How many of those there were after each block.
+    block_ends: Vec<usize>,
+    /// The mentions that admit their row, by number.
+    admissions: Vec<(usize, KeptGradient)>,
+    /// The sums, and then room for more. It is never cleared, since a row's first term overwrites its part.
     floats: Vec<f32>,
-    updates: u64,
+    floats_used: usize,
+    scratch: Vec<f32>,
+    /// The most that a round has needed since [`Self::trim`].
+    peak_bytes: usize,
+}
+
+/// What a round brings one table.
+pub(crate) struct SummedTable {
+    pub id: TableId,
+    /// Among the shard's tables, when it was first counted.
+    pub place: usize,
+    /// Of its admitted rows.
+    pub updates: u64,
+    pub writes: EntryWrites,
+}
+
+struct SummedRow {
+    id: RowId,
+    /// The number of its table among the round's.
+    table: u32,
+    occurrences: u32,
+    uses: Uses,
+    /// The mean rate of the updates that named one, and their count.
+    rate: (f32, u32),
+    last_mention: usize,
+    /// Where its sum begins.
+    start: usize,
 }
 
 /// What a round brings one row.
 #[derive(Clone, Copy)]
 pub(crate) struct RowSum<'a> {
     pub id: RowId,
+    /// Its table's place in [`Sums::tables`].
+    pub table: usize,
     pub occurrences: u32,
     pub uses: Uses,
     /// The mean of the rates that its gradients were made with, if the hosts said.
@@ -34,92 +79,190 @@ pub(crate) struct RowSum<'a> {
 
 impl Sums {
     pub fn new(hash_seed: u64) -> Self {
-        Self { hash_seed, places: HashTable::new(), rows: Vec::new(), dim: 0, floats: Vec::new(), updates: 0 }
+        Self { hash_seed, ..Self::default() }
     }
 
-    /// Adds the admitted rows of a `block` that has passed its check. All blocks until [`Self::clear`] must be of one table.
-    pub fn add(&mut self, spec: &TableSpec, block: &PushedRows) {
-        let Self { hash_seed, places, rows, floats, .. } = self;
-        let (dim, hash) = (spec.dim, |id: RowId| mix(id.0 ^ *hash_seed));
-        let most_floats = (rows.len() + block.ids().len()) * dim;
-        floats.resize(most_floats.max(floats.len()), 0.0);
-        places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
-        self.dim = dim;
-        let mut reader = block.reader(dim);
-        for ((pushed, at), verdict) in block.iter(spec).zip(block.verdicts()) {
-            if let Verdict::Count(_) = verdict {
-                continue;
-            }
-            self.updates += u64::from(pushed.updates);
-            // It lands where a new row's sum belongs.
-            let (sums, rest) = floats.split_at_mut(rows.len() * dim);
-            let term = &mut rest[..dim];
-            reader.decode_gradient(at, term);
-            if let Verdict::Admit(kept) = verdict {
-                kept.add_to(term);
-            }
-            let rate = (at.lr(), if block.has_own_rates() { pushed.updates } else { 0 });
-            let id_at = |&place: &u32| rows[place as usize].0;
-            match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
-            {
-                Entry::Vacant(entry) => {
-                    entry.insert(rows.len() as u32);
-                    rows.push((pushed.id, pushed.occurrences, at.uses(), rate));
-                }
-                Entry::Occupied(entry) => {
-                    let place = *entry.get() as usize;
-                    rows[place].1 = rows[place].1.saturating_add(pushed.occurrences);
-                    rows[place].2 |= at.uses();
-                    rows[place].3 = (mean_rate(rows[place].3, rate), rows[place].3.1.saturating_add(rate.1));
-                    // The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
-                    accumulate_within(&mut sums[place * dim..][..dim], term, MAX_PUSHED_GRADIENT);
+    /// Counts the admitted rows of a `push` that has passed its check, as far as they are of one of these `tables`.
+    pub fn count(&mut self, tables: &Tables, push: &Push, entry_name: u64) {
+        let (hash_seed, rows, summed) = (self.hash_seed, &self.rows, &self.tables);
+        self.row_numbers.reserve(push.rows.count(), |&number| rows[number as usize].hash(hash_seed, summed));
+        let (mut verdicts, name) = (push.rows.verdicts(), EntryWrites::name(entry_name, push.author));
+        for block in push.rows.blocks() {
+            let (has_own_rates, mut last_table) = (block.contents == Contents::OwnRates, None);
+            for ((pushed, at), verdict) in block.iter().zip(&mut verdicts) {
+                let table = match last_table {
+                    Some((id, number)) if id == at.table() => number,
+                    _ => {
+                        let number = self.number_of(tables, at.table());
+                        number.inspect(|&it| self.tables[it as usize].writes.add(push.author, name));
+                        last_table.insert((at.table(), number)).1
+                    }
+                };
+                match (table, verdict) {
+                    (None, _) | (_, Verdict::Count(_)) => {}
+                    (Some(table), Verdict::Apply) => self.mention(table, pushed, at, has_own_rates),
+                    (Some(table), Verdict::Admit(kept)) => {
+                        self.admissions.push((self.mentions.len(), kept));
+                        self.mention(table, pushed, at, has_own_rates);
+                    }
                 }
             }
+            self.block_ends.push(self.mentions.len());
         }
     }
 
-    pub fn clear(&mut self) {
-        if size_of_val(&self.floats[..]) + size_of_val(&self.rows[..]) > KEPT_BYTES {
+    /// The tables that the pushes have rows of, admitted or not.
+    pub fn tables(&self) -> &[SummedTable] {
+        &self.tables
+    }
+
+    /// The rows in the order in which [`Self::add_up`] finishes them, each with its table's place in [`Self::tables`].
+    pub fn finishing_order(&self) -> impl Iterator<Item = (usize, RowId)> {
+        let rows = self.mentions.iter().map(|&(_, number)| &self.rows[number as usize]).enumerate();
+        rows.filter(|(mention, row)| row.last_mention == *mention)
+            .map(|(_, row)| (row.table as usize, row.id))
+    }
+
+    /// Decodes the `pushes` that have been counted, and shows `finish` the sum of each row. Nothing is kept.
+    #[inline]
+    pub fn add_up(&mut self, pushes: &[&Push], finish: impl FnMut(RowSum<'_>)) {
+        self.decode::<false>(pushes, finish);
+        self.peak_bytes = self.peak_bytes.max(self.bytes_for(self.floats_used, self.rows.len()));
+        self.tables.clear();
+        self.table_numbers.clear();
+        self.rows.clear();
+        self.row_numbers.clear();
+        self.floats_used = 0;
+    }
+
+    /// Decodes the `push` that has just been counted, and keeps the sums for [`Self::find`] and for further pushes.
+    pub fn add_and_keep(&mut self, push: &Push) {
+        self.decode::<true>(&[push], |_| {});
+    }
+
+    /// Gives large buffers back, unless a round has needed them since the last call.
+    pub fn trim(&mut self) {
+        let needed_bytes = std::mem::take(&mut self.peak_bytes);
+        if self.bytes_for(self.floats.len(), self.rows.capacity()) > KEPT_BYTES.max(4 * needed_bytes) {
             *self = Self::new(self.hash_seed);
         }
-        self.places.clear();
-        self.rows.clear();
-        self.updates = 0;
     }
 
     pub fn len(&self) -> usize {
         self.rows.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+    pub fn has_table(&self, id: TableId) -> bool {
+        self.table_numbers.find(hash_of(id), |it| it.0 == id).is_some()
     }
 
-    /// How many updates have been added.
-    pub fn updates(&self) -> u64 {
-        self.updates
-    }
-
-    pub fn ids(&self) -> impl Iterator<Item = RowId> {
-        self.rows.iter().map(|&(id, ..)| id)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = RowSum<'_>> {
-        (0..self.rows.len()).map(|place| self.at(place))
-    }
-
-    /// A row's sum, and its place among all of them.
+    /// The kept sum of a row of `dim` floats, and that row's number.
     #[inline]
-    pub fn find(&self, id: RowId) -> Option<(usize, RowSum<'_>)> {
-        let place =
-            self.places.find(mix(id.0 ^ self.hash_seed), |&place| self.rows[place as usize].0 == id)?;
-        Some((*place as usize, self.at(*place as usize)))
+    pub fn find(&self, table: TableId, id: RowId, dim: usize) -> Option<(usize, RowSum<'_>)> {
+        let is_it = |row: &SummedRow| row.id == id && self.tables[row.table as usize].id == table;
+        let hash = hash_of_row(self.hash_seed, table, id);
+        let number = *self.row_numbers.find(hash, |&number| is_it(&self.rows[number as usize]))? as usize;
+        let row = &self.rows[number];
+        Some((number, row.with(&self.floats[row.start..][..dim])))
     }
 
     #[inline]
-    fn at(&self, place: usize) -> RowSum<'_> {
-        let (id, occurrences, uses, (rate, updates)) = self.rows[place];
-        let rate = (updates > 0).then_some(rate);
-        RowSum { id, occurrences, uses, rate, gradient: &self.floats[place * self.dim..][..self.dim] }
+    fn number_of(&mut self, tables: &Tables, id: TableId) -> Option<u32> {
+        if let Some(&(_, number)) = self.table_numbers.find(hash_of(id), |it| it.0 == id) {
+            return Some(number);
+        }
+        let (place, number) = (tables.place(id)?, self.tables.len() as u32);
+        self.tables.push(SummedTable { id, place, updates: 0, writes: EntryWrites::default() });
+        self.table_numbers.insert_unique(hash_of(id), (id, number), |it| hash_of(it.0));
+        Some(number)
     }
+
+    #[inline(always)]
+    fn mention(&mut self, table: u32, pushed: PushedRow, at: UpdateAt, has_own_rate: bool) {
+        let Self { hash_seed, tables, rows, .. } = self;
+        let PushedRow { id, updates, occurrences } = pushed;
+        tables[table as usize].updates += u64::from(updates);
+        let (rate, last_mention) = ((at.lr(), if has_own_rate { updates } else { 0 }), self.mentions.len());
+        let is_it = |&number: &u32| rows[number as usize].id == id && rows[number as usize].table == table;
+        let rehash = |&number: &u32| rows[number as usize].hash(*hash_seed, tables);
+        let number = match self.row_numbers.entry(hash_of_row(*hash_seed, at.table(), id), is_it, rehash) {
+            Entry::Vacant(entry) => {
+                let (number, uses) = (*entry.insert(rows.len() as u32).get(), at.uses());
+                rows.push(SummedRow { id, table, occurrences, uses, rate, last_mention, start: NO_FLOATS });
+                number
+            }
+            Entry::Occupied(entry) => {
+                let row = &mut rows[*entry.get() as usize];
+                row.occurrences = row.occurrences.saturating_add(occurrences);
+                row.uses |= at.uses();
+                row.rate = (mean_rate(row.rate, rate), row.rate.1.saturating_add(rate.1));
+                row.last_mention = last_mention;
+                *entry.get()
+            }
+        };
+        self.mentions.push((at, number));
+    }
+
+    #[inline(always)]
+    fn decode<const KEEPS: bool>(&mut self, pushes: &[&Push], mut finish: impl FnMut(RowSum<'_>)) {
+        let Self { rows, floats, floats_used, scratch, .. } = self;
+        let (mut admissions, mut start) = (self.admissions.drain(..).peekable(), 0);
+        for (block, end) in pushes.iter().flat_map(|push| push.rows.blocks()).zip(self.block_ends.drain(..)) {
+            let (dim, mut reader) = (block.shape.dim, block.reader());
+            scratch.resize(scratch.len().max(dim), 0.0);
+            let scratch = &mut scratch[..dim];
+            for mention in std::mem::replace(&mut start, end)..end {
+                let (at, number) = self.mentions[mention];
+                let term = match admissions.next_if(|it| it.0 == mention) {
+                    None => reader.gradient(at, scratch),
+                    Some((_, kept)) => {
+                        reader.decode_gradient(at, scratch);
+                        kept.add_to(scratch);
+                        &*scratch
+                    }
+                };
+                let row = &mut rows[number as usize];
+                let is_whole = !KEEPS && row.last_mention == mention;
+                let sum = if row.start != NO_FLOATS {
+                    // The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
+                    accumulate_within(&mut floats[row.start..][..dim], term, MAX_PUSHED_GRADIENT);
+                    &floats[row.start..][..dim]
+                } else if is_whole {
+                    term
+                } else {
+                    (row.start, *floats_used) = (*floats_used, *floats_used + dim);
+                    floats.resize(floats.len().max(*floats_used), 0.0);
+                    floats[row.start..][..dim].copy_from_slice(term);
+                    continue;
+                };
+                if is_whole {
+                    finish(row.with(sum));
+                }
+            }
+        }
+        self.mentions.clear();
+    }
+
+    /// About what so many `floats` and `rows` take.
+    fn bytes_for(&self, floats: usize, rows: usize) -> usize {
+        floats * size_of::<f32>() + rows * (size_of::<SummedRow>() + size_of::<(UpdateAt, u32)>())
+    }
+}
+
+impl SummedRow {
+    #[inline]
+    fn hash(&self, seed: u64, tables: &[SummedTable]) -> u64 {
+        hash_of_row(seed, tables[self.table as usize].id, self.id)
+    }
+
+    #[inline]
+    fn with<'a>(&self, gradient: &'a [f32]) -> RowSum<'a> {
+        let Self { id, table, occurrences, uses, rate: (rate, updates), .. } = *self;
+        RowSum { id, table: table as usize, occurrences, uses, rate: (updates > 0).then_some(rate), gradient }
+    }
+}
+
+#[inline]
+pub(crate) fn hash_of_row(seed: u64, table: TableId, id: RowId) -> u64 {
+    mix((id.0 ^ seed).wrapping_add(hash_of(table)))
 }

@@ -35,11 +35,12 @@ impl Snapshots {
         self.0.iter().filter_map(Weak::upgrade).any(|state| holds_up(&state.lock()))
     }
 
-    /// Runs `change`, which must show the guard each row of `table` before it changes it.
-    pub fn guard(&mut self, table: TableId, change: impl FnOnce(&mut CopyOnWrite<'_>)) {
+    /// Runs `change`, which must show the guard each row before it changes it.
+    #[inline]
+    pub fn guard(&mut self, change: impl FnOnce(&mut CopyOnWrite<'_>)) {
         self.0.retain(|state| state.strong_count() > 0);
         let alive: Vec<_> = self.0.iter().filter_map(Weak::upgrade).collect();
-        let mut guard = CopyOnWrite { table, states: alive.iter().map(|state| state.lock()).collect() };
+        let mut guard = CopyOnWrite { states: alive.iter().map(|state| state.lock()).collect() };
         change(&mut guard);
         guard.states.sort_by_key(|state| state.saved_bytes);
         let mut total_bytes = 0;
@@ -55,15 +56,14 @@ impl Snapshots {
 }
 
 pub(crate) struct CopyOnWrite<'a> {
-    table: TableId,
     states: Vec<parking_lot::MutexGuard<'a, SnapshotState>>,
 }
 
 impl CopyOnWrite<'_> {
     #[inline]
-    pub fn before_change(&mut self, slot: Slot, row: Row<'_>) {
+    pub fn before_change<'r>(&mut self, table: TableId, slot: Slot, row: impl Fn() -> Row<'r>) {
         for state in &mut self.states {
-            state.save(self.table, slot, row);
+            state.save(table, slot, row());
         }
     }
 }

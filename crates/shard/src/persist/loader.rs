@@ -116,7 +116,12 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
     (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail);
     shard.adopt(&head.catalog);
     (shard.writers, shard.overlaps, shard.timeline) = (head.writers, head.overlaps, head.timeline);
-    for (id, push_stats) in head.push_stats {
+    shard.job_rounds = head.job_rounds;
+    shard.news.note(head.position);
+    for (id, mut push_stats) in head.push_stats {
+        let saved = push_stats.history.take().unwrap_or_default();
+        shard.histories.change(id, |history| *history = *saved);
+        push_stats.news_at = head.position;
         if id.is_candidates() {
             shard.add_candidates(id.owner());
         }
@@ -124,6 +129,7 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
             shard.tables.get_mut(&id).ok_or(Malformed::Content("push statistics of no known table"))?;
         (table.removed, table.push_stats) = (RemovedIds::starting_after(push_stats.removed_at), push_stats);
     }
-    shard.list_expiring_tables();
+    shard.histories.join_equal();
+    shard.renew_overview();
     Ok(shard)
 }

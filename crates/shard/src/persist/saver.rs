@@ -360,7 +360,7 @@ impl Shard {
     }
 
     fn take_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {
-        let (&id, _) = self.tables.iter().find(|(_, table)| table.has_tombstones(until))?;
+        let id = self.tables.values().find(|table| table.has_tombstones(until))?.id;
         let table = self.tables.get_mut(&id)?;
         Some(Block::Tombstones(id, table.take_tombstones(until, max_bytes.div_ceil(size_of::<Tombstone>()))))
     }

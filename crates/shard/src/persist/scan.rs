@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::apply::overlaps::Overlaps;
 use crate::persist::block::RowBlock;
+use crate::read::clocks::JobRounds;
 use crate::retention::ages::Timeline;
 use crate::shard::Shard;
 use crate::table::{PushStats, ShardTable, Tombstone};
@@ -40,6 +41,7 @@ pub(crate) struct ScanHeader {
     pub timeline: Timeline,
     pub lineage: Lineage,
     pub trail: Trail,
+    pub job_rounds: JobRounds,
 }
 
 /// How far a fuzzy scan has come.
@@ -77,15 +79,22 @@ impl Shard {
 
     /// Replicas of one log may know more or less of its `trail`.
     pub(crate) fn header_with(&self, trail: Trail) -> Bytes {
+        let with_history = |table: &ShardTable| {
+            let history = self.histories.get(table.id).filter(|&it| *it != Default::default());
+            let mut stats = table.push_stats.clone();
+stats.history = history.cloned().map(Box::new);
+(table.id, stats)
+        };
         let header = ScanHeader {
             position: self.applied,
             catalog: self.catalog.clone(),
             writers: self.writers.clone(),
             overlaps: self.overlaps.clone(),
-            push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
+            push_stats: self.tables.values().map(with_history).collect(),
             timeline: self.timeline.clone(),
             lineage: self.lineage.clone(),
             trail,
+            job_rounds: self.job_rounds.clone(),
         };
         Block::Header(header.into()).encode()
     }
@@ -101,8 +110,8 @@ impl Walk {
     /// A walk over the `selection` of rows in each table that `is_wanted`.
     pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&ShardTable) -> bool) -> Self {
         assert!(shard.is_consistent(), "only an exact state is scanned");
-        let tables = shard.tables.iter().filter(|(_, table)| is_wanted(table));
-        Self { selection, cursors: tables.map(|(&id, table)| (id, table.begin_walk())).collect() }
+        let tables = shard.tables.values().filter(|table| is_wanted(table));
+        Self { selection, cursors: tables.map(|table| (table.id, table.begin_walk())).collect() }
     }
 
     pub fn will_visit(&self, table: TableId) -> bool {

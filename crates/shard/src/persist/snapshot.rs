@@ -130,15 +130,14 @@ impl Shard {
         if self.snapshots.0.is_empty() {
             return true;
         }
-        let blocks = || entry.pushes().iter().flat_map(|push| &push.tables);
+        let runs = || entry.pushes().iter().flat_map(|push| push.rows.runs());
         let removed = || entry.removals().map(|(table, ids, _)| (table, ids));
         // A pushed id may change its count among the candidates instead of a row.
         let stores = |id: TableId| {
             [id.owner(), id.candidates()].into_iter().filter_map(|id| Some((id, self.tables.get(&id)?)))
         };
-        let counts = blocks()
-            .map(|it| (it.table, it.rows.ids().len()))
-            .chain(removed().map(|(id, ids)| (id, ids.len())));
+        let counts =
+            runs().map(|it| (it.table, it.count())).chain(removed().map(|(id, ids)| (id, ids.len())));
         let most_bytes = Vec::from_iter(
             counts.flat_map(|(id, rows)| stores(id).map(move |(id, it)| (id, it.row_bytes() * rows as u64))),
         );
@@ -165,7 +164,7 @@ impl Shard {
             if state.prepared.0 != self.applied.next() {
                 state.prepared = (self.applied.next(), 0);
             }
-            let pushed = blocks().flat_map(|it| it.rows.ids().map(|id| (it.table, id)));
+            let pushed = runs().flat_map(|it| it.ids().map(move |id| (it.table, id)));
             let ids = pushed.chain(removed().flat_map(|(table, ids)| ids.iter().map(move |&id| (table, id))));
             has_room &= ids.skip(state.prepared.1).all(|(table, id)| {
                 let is_saved = stores(table).all(|(table, it)| {

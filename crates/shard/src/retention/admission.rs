@@ -10,12 +10,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_rows::{Init, KeptGradient, Optimizer, RowId, TableId, TableSpec};
-use embank_wire::{LogIndex, PushedRow, PushedRows, RemovalCause, RetentionCounts, TablePush, Verdict};
+use embank_wire::{Contents, LogIndex, Push, PushedRow, RemovalCause, RetentionCounts, Verdict};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
 use crate::shard::Shard;
-use crate::table::{ApplyContext, ShardTable};
+use crate::table::{ApplyContext, fetch_headers};
 
 /// The shape of every table of candidates.
 pub(crate) const CANDIDATES: TableSpec =
@@ -46,8 +46,9 @@ struct Candidate {
 
 /// One mention of an id that has no row.
 struct Sighting {
+    table: TableId,
     id: RowId,
-    block: usize,
+    push: usize,
     place: usize,
     occurrences: u32,
     updates: u32,
@@ -73,14 +74,11 @@ impl Admission {
                 self.last_removal = index;
             }
         }
-        let mut blocks = BTreeMap::<_, Vec<_>>::new();
-        for TablePush { table, rows } in entry.pushes_mut().iter_mut().flat_map(|push| &mut push.tables) {
-            if shard.tables.get(table).is_some_and(|it| it.retention.has_admission()) {
-                blocks.entry(*table).or_default().push(rows);
-            }
+        // A table that has a `min_count` has candidates, which are swept.
+        if shard.overview.swept.last().is_none_or(|table| !table.is_candidates()) {
+            return RetentionCounts::default();
         }
-        let counts = blocks.into_iter().map(|(id, blocks)| self.decide_table(shard, index, id, blocks));
-        counts.fold(RetentionCounts::default(), RetentionCounts::plus)
+        self.decide_pushes(shard, index, entry.pushes_mut())
     }
 
     /// The count that an id without a row has once the log is applied.
@@ -93,24 +91,18 @@ impl Admission {
     }
 
     /// All of an entry's mentions of one id count together, and share their fate.
-    fn decide_table(
-        &mut self,
-        shard: &Shard,
-        index: LogIndex,
-        id: TableId,
-        blocks: Vec<&mut PushedRows>,
-    ) -> RetentionCounts {
-        let (table, candidates) = (&shard.tables[&id], &shard.tables[&id.candidates()]);
-        let is_removed = |row| self.last_removal > shard.applied && self.pending.contains_key(&(id, row));
-        let (mut sightings, decoded) = find_unstored(table, &blocks, is_removed);
-        sightings.sort_unstable_by_key(|it| (it.id, it.block, it.place));
-        let by_id = || sightings.chunk_by(|a, b| a.id == b.id);
-        let stored = candidates.fetch_headers(by_id().map(|mentions| mentions[0].id));
-        let (mut verdicts, mut counts) = (vec![Vec::new(); blocks.len()], RetentionCounts::default());
-        let mut scratch = vec![0.0; table.spec.dim];
+    fn decide_pushes(&mut self, shard: &Shard, index: LogIndex, pushes: &mut [Push]) -> RetentionCounts {
+        let is_removed = |key| self.last_removal > shard.applied && self.pending.contains_key(&key);
+        let (mut sightings, decoded) = find_unstored(shard, pushes, is_removed);
+        sightings.sort_unstable_by_key(|it| (it.table, it.id, it.push, it.place));
+        let by_id = || sightings.chunk_by(|a, b| (a.table, a.id) == (b.table, b.id));
+        let stored = fetch_headers(by_id().map(|it| (&shard.tables[&it[0].table.candidates()], it[0].id)));
+        let (mut verdicts, mut counts) = (vec![Vec::new(); pushes.len()], RetentionCounts::default());
+        let mut scratch = Vec::new();
 
         for (mentions, stored) in by_id().zip(stored) {
-            let (first, key) = (&mentions[0], (id, mentions[0].id));
+            let (first, key) = (&mentions[0], (mentions[0].table, mentions[0].id));
+            let table = &shard.tables[&first.table];
             let usage = stored.map(RowUsage::of);
             let applied = usage.map(|it| Candidate { count: it.occurrences() as u32, kept: it.kept() });
             let before = self.pending.get(&key).map(|&(it, _)| it).or(applied).unwrap_or_default();
@@ -119,19 +111,19 @@ impl Admission {
                 continue;
             } else if Some(count) >= table.retention.min_count {
                 let kept = first.gradient.map(|_| before.kept).unwrap_or_default();
-                verdicts[first.block].push((first.place, Verdict::Admit(kept)));
+                verdicts[first.push].push((first.place, Verdict::Admit(kept)));
                 counts.rows_admitted += 1;
                 self.set(key, Candidate { count: ADMITTED, kept }, index);
             } else {
                 let gradients =
                     mentions.iter().filter_map(|it| Some(&decoded[it.gradient?..][..table.spec.dim]));
                 let kept = keep(before.kept, gradients, &mut scratch);
-                mentions.iter().for_each(|it| verdicts[it.block].push((it.place, Verdict::Count(kept))));
+                mentions.iter().for_each(|it| verdicts[it.push].push((it.place, Verdict::Count(kept))));
                 counts.updates_not_admitted += mentions.iter().map(|it| u64::from(it.updates)).sum::<u64>();
                 self.set(key, Candidate { count, kept }, index);
             }
         }
-        blocks.into_iter().zip(verdicts).for_each(|(block, verdicts)| block.set_verdicts(verdicts));
+        pushes.iter_mut().zip(verdicts).for_each(|(push, verdicts)| push.rows.set_verdicts(verdicts));
         counts
     }
 
@@ -141,9 +133,9 @@ impl Admission {
     }
 }
 
-/// How many occurrences one of these `rows` adds to a candidate's count. Whoever sets a row's values wants them kept.
-pub(crate) fn counts_as(rows: &PushedRows, row: PushedRow) -> u32 {
-    if rows.is_overwrite() { ADMITTED } else { row.occurrences.max(1) }
+/// How many occurrences a `row` with these `contents` adds to a candidate's count. Whoever sets a row's values wants them kept.
+pub(crate) fn counts_as(contents: Contents, row: PushedRow) -> u32 {
+    if contents == Contents::Values { ADMITTED } else { row.occurrences.max(1) }
 }
 
 /// The memory that deciding takes for each mention of an id that has no row.
@@ -155,79 +147,98 @@ pub(crate) fn sighting_bytes(spec: &TableSpec) -> usize {
 fn keep<'a>(
     mut kept: KeptGradient,
     gradients: impl Iterator<Item = &'a [f32]>,
-    scratch: &mut [f32],
+    scratch: &mut Vec<f32>,
 ) -> KeptGradient {
     for gradient in gradients {
-        scratch.copy_from_slice(gradient);
+        gradient.clone_into(scratch);
         kept.add_to(scratch);
         kept = KeptGradient::take_from(scratch);
     }
     kept
 }
 
-/// Also decodes their gradients, since a block can only be read in order.
+/// In the tables that have a `min_count`. Also decodes their gradients, since a block can only be read in order.
 fn find_unstored(
-    table: &ShardTable,
-    blocks: &[&mut PushedRows],
-    is_removed: impl Fn(RowId) -> bool,
+    shard: &Shard,
+    pushes: &[Push],
+    is_removed: impl Fn((TableId, RowId)) -> bool,
 ) -> (Vec<Sighting>, Vec<f32>) {
-    let (mut sightings, mut decoded, dim) = (Vec::new(), Vec::new(), table.spec.dim);
-    for (block, rows) in blocks.iter().enumerate() {
-        let mut reader = rows.reader(dim);
-        // Under SGD a rate that suits popular rows hardly moves a rare one, so rows stay exact sums of whole updates.
-        let has_gradients = !rows.is_overwrite() && !table.spec.optimizer.is_linear();
-        for (place, ((row, at), stored)) in rows.iter(&table.spec).zip(table.fetch(rows.ids())).enumerate() {
-            if stored.is_none() || is_removed(row.id) {
-                let occurrences = counts_as(rows, row);
-                let gradient = (has_gradients && at.is_gradient()).then_some(decoded.len());
-                if let Some(start) = gradient {
-                    decoded.resize(start + dim, 0.0);
-                    reader.decode_gradient(at, &mut decoded[start..]);
-                }
-                sightings.push(Sighting {
-                    id: row.id,
-                    block,
-                    place,
-                    occurrences,
-                    updates: row.updates,
-                    gradient,
-                });
+    let (mut sightings, mut decoded, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+    let admitting = |id| shard.tables.get(&id).filter(|table| table.retention.has_admission());
+    let blocks =
+        pushes.iter().enumerate().flat_map(|(push, it)| it.rows.blocks().map(move |block| (push, block)));
+    for (push, block) in blocks {
+        rows.clear();
+        let all = block.iter().zip(block.place..);
+        rows.extend(all.filter_map(|((row, at), place)| Some((admitting(at.table())?, row, at, place))));
+        let (stored, mut reader) = (fetch_headers(rows.iter().map(|it| (it.0, it.1.id))), block.reader());
+        for (&(table, row, at, place), stored) in rows.iter().zip(stored) {
+            if stored.is_some() && !is_removed((table.id, row.id)) {
+                continue;
             }
+            // Under SGD a rate that suits popular rows hardly moves a rare one, so rows stay exact sums of whole updates.
+            let has_gradients = block.contents != Contents::Values && !table.spec.optimizer.is_linear();
+            let gradient = (has_gradients && at.is_gradient()).then_some(decoded.len());
+            if let Some(start) = gradient {
+                decoded.resize(start + table.spec.dim, 0.0);
+                reader.decode_gradient(at, &mut decoded[start..]);
+            }
+            let (occurrences, updates) = (counts_as(block.contents, row), row.updates);
+            sightings.push(Sighting {
+                table: table.id,
+                id: row.id,
+                push,
+                place,
+                occurrences,
+                updates,
+                gradient,
+            });
         }
     }
     (sightings, decoded)
 }
 
+/// What the verdicts of an entry say about one table.
+#[derive(Default)]
+struct Decided {
+    admitted: Vec<RowId>,
+    counted: Vec<(RowId, u32, KeptGradient)>,
+    /// Of the latter.
+    updates: u64,
+}
+
 impl Shard {
-    /// Carries out the verdicts in one table's `blocks`, as far as they concern candidates and counts.
-    pub(crate) fn apply_verdicts(&mut self, at: ApplyContext, id: TableId, blocks: &[&PushedRows]) {
-        let Some(table) = self.tables.get_mut(&id) else { return };
-        let (mut counted, mut admitted, mut updates) = (Vec::new(), Vec::new(), 0);
-        for block in blocks.iter().filter(|block| block.has_verdicts()) {
-            for ((row, _), verdict) in block.iter(&table.spec).zip(block.verdicts()) {
+    /// Carries out the verdicts in `pushes`, as far as they concern candidates and counts.
+    pub(crate) fn apply_verdicts(&mut self, at: ApplyContext, pushes: &[&Push]) {
+        let mut tables = BTreeMap::<TableId, Decided>::new();
+        for rows in pushes.iter().map(|push| &push.rows).filter(|rows| rows.has_verdicts()) {
+            for ((row, update), verdict) in rows.blocks().flat_map(|block| block.iter()).zip(rows.verdicts())
+            {
                 match verdict {
                     Verdict::Apply => {}
-                    Verdict::Admit(_) => admitted.push(row.id),
+                    Verdict::Admit(_) => tables.entry(update.table()).or_default().admitted.push(row.id),
                     Verdict::Count(kept) => {
-                        counted.push((row.id, row.occurrences.max(1), kept));
-                        updates += u64::from(row.updates);
+                        let decided = tables.entry(update.table()).or_default();
+                        decided.counted.push((row.id, row.occurrences.max(1), kept));
+                        decided.updates += u64::from(row.updates);
                     }
                 }
             }
         }
-        if counted.is_empty() && admitted.is_empty() {
-            return;
-        }
-        let (stats, rows_admitted) = (&mut table.push_stats, admitted.len() as u64);
-        stats.updates = stats.updates.wrapping_add(updates);
-        let counts = RetentionCounts { rows_admitted, updates_not_admitted: updates, ..Default::default() };
-        stats.retention = stats.retention.plus(counts);
+        for (id, Decided { admitted, counted, updates }) in tables {
+            let Some(place) = self.tables.place(id) else { continue };
+            let (stats, rows_admitted) = (self.tables.stats_at(place), admitted.len() as u64);
+            stats.updates = stats.updates.wrapping_add(updates);
+            let counts =
+                RetentionCounts { rows_admitted, updates_not_admitted: updates, ..Default::default() };
+            stats.retention = stats.retention.plus(counts);
 
-        let Some(candidates) = self.tables.get_mut(&id.candidates()) else { return };
-        self.snapshots.guard(id.candidates(), |guard| {
-            candidates.remove(at, &admitted, |slot, row| guard.before_change(slot, row));
-            candidates.count(at, &counted, |slot, row| guard.before_change(slot, row));
-        });
-        self.tables.note_removal(id.candidates());
+            let Some(candidates) = self.tables.get_mut(&id.candidates()) else { continue };
+            self.snapshots.guard(|guard| {
+                candidates.remove(at, &admitted, guard);
+                candidates.count(at, &counted, guard);
+            });
+            self.tables.note_removal(id.candidates());
+        }
     }
 }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_wire::LogIndex;
+use embank_wire::{LogIndex, TableMap};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::Shard;
@@ -29,7 +29,17 @@ impl Shard {
 
     /// The tables that have a `ttl`, or have lost rows to one.
     pub fn expiring_tables(&self) -> &[TableId] {
-        &self.expiring
+        &self.overview.expiring
+    }
+
+    /// The `ttl` of each table that has one, in milliseconds.
+    pub fn ttls_ms(&self) -> &TableMap<u64> {
+        &self.overview.ttls_ms
+    }
+
+    /// The highest of all tables' [`LoggedCut`]s.
+    pub fn highest_cut(&self) -> LogIndex {
+        self.overview.highest_cut
     }
 
     /// See [`LoggedCut`].
@@ -48,15 +58,11 @@ impl Shard {
         Duration::from_millis(self.timeline.now_ms().saturating_sub(self.timeline.time_ms(position)))
     }
 
-    pub(crate) fn list_expiring_tables(&mut self) {
-        let expires = |&id: &TableId| self.time_to_live(id).is_some() || self.logged_cut(id).position.0 > 0;
-        self.expiring = self.catalog.tables.iter().map(|listed| listed.id).filter(expires).collect();
-    }
-
     pub(crate) fn note_cut(&mut self, table: TableId, position: LogIndex) {
         let ttl = self.time_to_live(table).unwrap_or_default();
         if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cut.position) {
             table.push_stats.cut = LoggedCut { position, ttl };
+            self.renew_overview();
         }
     }
 }

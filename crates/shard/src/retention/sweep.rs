@@ -14,7 +14,7 @@ use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
 use crate::retention::ages::{Ages, Timeline, changed_at};
 use crate::shard::Shard;
-use crate::table::ShardTable;
+use crate::table::{ShardTable, fetch_headers};
 
 /// A table that is over its limit loses the excess and one part in this many of the limit. Every removal makes the
 /// hosts check their copies, so it pays to remove many rows at once and then none for a while.
@@ -75,9 +75,7 @@ pub enum SweepState {
 impl Shard {
     /// The tables that may have rows to remove: those with a retention, and all tables of candidates.
     pub fn swept_tables(&self) -> impl Iterator<Item = TableId> {
-        let is_live = |id: TableId| self.listed(id.owner(), false).is_ok();
-        let swept = self.tables.iter().filter(|(id, it)| !it.retention.keeps_all() || id.is_candidates());
-        swept.map(|(&id, _)| id).filter(move |&id| is_live(id))
+        self.overview.swept.iter().copied()
     }
 
     /// Whether one of [`Self::swept_tables`] has more rows on this shard than it may keep.
@@ -101,9 +99,9 @@ impl Shard {
 
     /// Whether a table's first eviction is due, and has to wait for a [`LogEntry::ShortenLeases`].
     pub fn needs_short_leases(&self, id: TableId) -> bool {
-        let has_long_leases = |ShardTable { spec, staleness, push_stats, .. }: &ShardTable| {
+        let has_long_leases = |ShardTable { spec, staleness, .. }: &ShardTable| {
             let are_fixed = !staleness.adaptive && staleness.longest_lease(&spec.optimizer) > 1;
-            are_fixed && !push_stats.history.has_short_leases
+            are_fixed && self.histories.get(id).is_some_and(|history| !history.has_short_leases)
         };
         !id.is_candidates() && self.tables.get(&id).is_some_and(has_long_leases) && self.is_over_limit(id)
     }
@@ -111,9 +109,11 @@ impl Shard {
     /// Applies a [`LogEntry::ShortenLeases`].
     pub(crate) fn shorten_leases(&mut self, id: TableId) {
         let Some(ShardTable { push_stats, .. }) = self.tables.get_mut(&id) else { return };
-        let were_short = std::mem::replace(&mut push_stats.history.has_short_leases, true);
+        push_stats.news_at = self.applied;
         // Without a job nobody has a lease to give back.
-        if !were_short && push_stats.history.rounds > 0 {
+        let has_long_leases = self.histories.get(id).is_some_and(|it| !it.has_short_leases && it.rounds > 0);
+        self.histories.change(id, |history| history.has_short_leases = true);
+        if has_long_leases {
             push_stats.limited_ms = Some(self.timeline.now_ms());
         }
     }
@@ -211,7 +211,7 @@ impl Shard {
     /// Those of `ids` that have a row which has not changed after some entry.
     pub(crate) fn unchanged_rows(&self, table: TableId, ids: &[RowId], after: LogIndex) -> Vec<RowId> {
         let Some(table) = self.tables.get(&table) else { return Vec::new() };
-        let stored = table.fetch_headers(ids.iter().copied()).flatten();
+        let stored = fetch_headers(ids.iter().map(|&id| (table, id))).flatten();
         stored.filter(|header| changed_at(header) <= after).map(|header| header.id).collect()
     }
 

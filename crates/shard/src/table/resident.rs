@@ -1,32 +1,59 @@
-//! The first of a table's three operations: make some ids resident, and look at their rows.
+//! The first of a table's three operations: make some ids resident, of one table or of many, and look at their rows.
 //!
 //! All rows are in memory, so that only starts the processor on its waits for them. Nobody outside this module can tell.
 
 use embank_rows::RowId;
-use embank_store::{Row, RowHeader, Slot};
+use embank_store::{Row, RowHeader, Slot, SlotGuesses};
 
 use super::ShardTable;
 
+/// Some ids of any tables that have been made resident. Visit them in order, and remove no row meanwhile.
+#[derive(Default)]
+pub(crate) struct RowBatch(pub(super) SlotGuesses);
+
+/// One id of a [`RowBatch`].
+#[derive(Clone, Copy)]
+pub(crate) struct ResidentId<'a> {
+    pub(super) probe: &'a SlotGuesses,
+    pub(super) number: usize,
+    pub(super) id: RowId,
+}
+
+impl RowBatch {
+    #[inline]
+    pub fn for_reading<'a>(&mut self, rows: impl Iterator<Item = (&'a ShardTable, RowId)>) {
+        self.0.for_reading(rows.map(|(table, id)| (&table.rows, id)));
+    }
+
+    #[inline]
+    pub fn for_changing<'a>(&mut self, rows: impl Iterator<Item = (&'a ShardTable, RowId)>) {
+        self.0.for_changing(rows.map(|(table, id)| (&table.rows, id)));
+    }
+
+    /// The `id` that has this `number` in the batch.
+    #[inline(always)]
+    pub fn at(&self, number: usize, id: RowId) -> ResidentId<'_> {
+        ResidentId { probe: &self.0, number, id }
+    }
+}
+
+/// The header of each of these rows, if it is stored.
+pub(crate) fn fetch_headers<'a>(
+    rows: impl Iterator<Item = (&'a ShardTable, RowId)> + Clone,
+) -> impl Iterator<Item = Option<&'a RowHeader>> {
+    let mut batch = RowBatch::default();
+    batch.for_reading(rows.clone());
+    rows.enumerate().map(move |(i, (table, id))| table.find(batch.at(i, id)).map(|(_, row)| row.header))
+}
+
 impl ShardTable {
-    /// The row of each of `ids`, if it has one.
-    pub fn fetch<I>(&self, ids: I) -> impl Iterator<Item = Option<(Slot, Row<'_>)>> + use<'_, I>
-    where
-        I: Iterator<Item = RowId> + Clone,
-    {
-        let probe = self.rows.probe(ids.clone());
-        ids.enumerate()
-            .map(move |(i, id)| self.rows.find(&probe, i, id).map(|slot| (slot, self.rows.row(slot))))
+    /// The row that an id had when it was made resident.
+    #[inline(always)]
+    pub fn find(&self, ResidentId { probe, number, id }: ResidentId<'_>) -> Option<(Slot, Row<'_>)> {
+        self.rows.find(probe, number, id).map(|slot| (slot, self.rows.row(slot)))
     }
 
-    /// The same, for those who need only the headers.
-    pub fn fetch_headers<I>(&self, ids: I) -> impl Iterator<Item = Option<&RowHeader>> + use<'_, I>
-    where
-        I: Iterator<Item = RowId> + Clone,
-    {
-        self.fetch(ids).map(|found| found.map(|(_, row)| row.header))
-    }
-
-    /// One row. For many, [`Self::fetch`] is faster.
+    /// One row. For many, a [`RowBatch`] is faster.
     pub fn fetch_one(&self, id: RowId) -> Option<(Slot, Row<'_>)> {
         self.rows.search(id).map(|slot| (slot, self.rows.row(slot)))
     }

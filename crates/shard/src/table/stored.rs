@@ -2,14 +2,15 @@
 
 use embank_planted::planted;
 use embank_rows::{RowId, Version};
-use embank_store::{ExtentId, Row, RowHeader, Slot, SpareSlots};
+use embank_store::{ExtentId, RowHeader, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::{ApplyContext, ShardTable};
+use super::{ApplyContext, RowBatch, ShardTable};
 use crate::apply::lease::RowUsage;
 use crate::persist::block::{BlockRow, RowBlock};
+use crate::persist::copy_on_write::CopyOnWrite;
 use crate::retention::ages::{changed_at, stamp_of};
 
 /// About a millisecond of moving rows.
@@ -48,10 +49,11 @@ impl ShardTable {
         let ids = rows.clone().map(|row| row.header.id);
         let versions = rows.clone().map(|row| row.header.version);
         self.push_stats.version_bound = versions.fold(self.push_stats.version_bound, Version::max);
-        let probe = self.rows.probe(ids.clone());
-        let done = self.already_applied(at, &probe, ids);
+        let mut batch = RowBatch::default();
+        batch.for_changing(ids.clone().map(|id| (&*self, id)));
+        let done = self.already_applied(at, &batch, ids);
         for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
-            let (slot, is_new) = self.rows.find_or_insert(&probe, i, given.header.id);
+            let (slot, is_new) = self.rows.find_or_insert(&batch.0, i, given.header.id);
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
                 let changed_at = stamp_of(given.header).map_or(at.index, |_| given.header.changed_at);
@@ -62,18 +64,18 @@ impl ShardTable {
     }
 
     /// Puts all ids that have no row above any version that the table has had, unless it has no versions left.
-    pub fn begin_era(&mut self) -> Option<()> {
+    pub fn begin_era(&mut self, index: LogIndex) -> Option<()> {
         let stats = &mut self.push_stats;
         stats.first_version = stats.version_bound.next_era()?;
-        stats.version_bound = stats.first_version;
+        (stats.version_bound, stats.news_at) = (stats.first_version, index);
         planted!(Bug::CopyOutlivesRow, return Some(()));
         // So every copy of the table's rows is checked before its next use.
-        stats.clock += u64::from(self.staleness.read_bound) + 1;
+        stats.raise_clock(u64::from(self.staleness.read_bound) + 1, None, index);
         Some(())
     }
 
-    /// Removes rows at the entry `at`, showing each to `before_change` first.
-    pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], mut before_change: impl FnMut(Slot, Row<'_>)) {
+    /// Removes rows at the entry `at`, showing each to the `guard` first.
+    pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], guard: &mut CopyOnWrite<'_>) {
         if ids.is_empty() {
             return;
         }
@@ -86,7 +88,7 @@ impl ShardTable {
             for slot in slots {
                 let row = self.rows.row(slot);
                 self.tombstones.push_back(Tombstone { id: row.header.id, removed_at: at.index });
-                before_change(slot, row);
+                guard.before_change(self.id, slot, || row);
                 self.remove_row(slot);
             }
         }

@@ -2,7 +2,7 @@
 
 use embank_planted::planted;
 use embank_rows::{TableId, mix};
-use embank_wire::{Author, LogIndex, Moment, Push};
+use embank_wire::{Author, LogIndex, Moment};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::Shard;
@@ -34,6 +34,34 @@ impl LastWrites {
     }
 }
 
+/// The writes of one entry to one table.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EntryWrites {
+    last: Author,
+    /// Somebody else who wrote before the last.
+    other: Author,
+    names: u64,
+}
+
+impl EntryWrites {
+    /// By how much each of an author's writes in an entry moves a table's moment.
+    pub fn name(entry_name: u64, author: Author) -> u64 {
+        mix(entry_name ^ author.0)
+    }
+
+    #[inline]
+    pub fn add(&mut self, author: Author, name: u64) {
+        // Earlier formats name none. Replicas replay more or less of such a log, and must end up the same.
+        if author == Author(0) {
+            return;
+        }
+        if author != self.last {
+            self.other = std::mem::replace(&mut self.last, author);
+        }
+        self.names = self.names.wrapping_add(name);
+    }
+}
+
 impl Shard {
     /// The position of the latest push to `table` that was not this author's, or 0.
     pub fn outside_write(&self, table: TableId, author: Author) -> LogIndex {
@@ -49,21 +77,6 @@ impl Shard {
         })
     }
 
-    /// Notes a push of the entry that is being applied.
-    pub(crate) fn note_author(&mut self, push: &Push) {
-        // Earlier formats name none. Replicas replay more or less of such a log, and must end up the same.
-        if push.author == Author(0) {
-            return;
-        }
-        let name = mix(self.entry_name() ^ push.author.0);
-        for block in push.tables.iter().filter(|block| block.rows.ids().len() > 0) {
-            if let Some(table) = self.tables.get_mut(&block.table) {
-                table.push_stats.last_writes.add(push.author, self.applied);
-                table.push_stats.move_moment(name);
-            }
-        }
-    }
-
     /// A number for the entry that is being applied, which no entry of any other log has. Marks are random.
     pub(crate) fn entry_name(&self) -> u64 {
         let mark = self.lineage.mark_at(self.applied).unwrap_or_default();
@@ -72,6 +85,14 @@ impl Shard {
 }
 
 impl PushStats {
+    #[inline]
+    pub fn note_writes(&mut self, writes: EntryWrites, index: LogIndex) {
+        for author in [writes.other, writes.last].into_iter().filter(|&author| author != Author(0)) {
+            self.last_writes.add(author, index);
+        }
+        self.move_moment(writes.names);
+    }
+
     pub fn moment(&self) -> Moment {
         planted!(Bug::MomentOutlivesWrite, return Moment(0));
         Moment(self.moment_offset.wrapping_add(self.moment_of_counts()))

@@ -26,8 +26,26 @@ impl Shard {
 
     /// Refuses a push that has rows or a rate for a table whose enforced generation is above the host's claim.
     pub fn check_claims(&self, push: &Push, claims: &PerTable<Claim>) -> Result<(), Refusal> {
-        let claimed = |table| claims.get(table).generation().unwrap_or_default();
-        push.table_ids().try_for_each(|table| self.check_generation(table, claimed(table)))
+        self.check_final_claims(push, claims, |_| true)
+    }
+
+    /// The same, but only for each claim that `is_final`.
+    pub fn check_final_claims(
+        &self,
+        push: &Push,
+        claims: &PerTable<Claim>,
+        is_final: impl Fn(Claim) -> bool,
+    ) -> Result<(), Refusal> {
+        let outdated = claims.zip(&self.overview.enforced, |claim, enforced| {
+            let generation = claim.generation().unwrap_or_default();
+            (is_final(claim) && generation < enforced).then_some(generation)
+        });
+        if outdated.is_empty() {
+            return Ok(());
+        }
+        let with_rows = push.rows.runs().find_map(|run| Some((run.table, outdated.get(run.table)?)));
+        let with_rate = || outdated.zip(&push.tag.as_ref()?.rates, |claimed, rate| rate.and(claimed)).first();
+        with_rows.or_else(with_rate).map_or(Ok(()), |(table, claimed)| self.check_generation(table, claimed))
     }
 
     /// Refuses a write to `table` under a lower `generation` than the enforced one.
@@ -69,6 +87,7 @@ impl Shard {
         for id in tables {
             let Some(table) = self.tables.get_mut(id) else { continue };
             let stats = &mut table.push_stats;
+            stats.news_at = self.applied;
             let Generations { announced, enforced, reset } = &mut stats.generations;
             *announced = *generation.max(announced);
             if *stage >= FenceStage::Enforce {
@@ -78,18 +97,19 @@ impl Shard {
                 *reset = *generation;
                 stats.move_moment(entry_name);
                 // So every copy of the table's rows is checked before its next use.
-                stats.clock += u64::from(table.staleness.read_bound) + 1;
+                stats.raise_clock(u64::from(table.staleness.read_bound) + 1, None, self.applied);
                 planted!(Bug::ResetKeepsState, continue);
                 stats.state_reset_at = self.applied;
             }
         }
+        self.renew_overview();
     }
 
     /// After an accepted loss the shards may disagree on the numbers, and no writer of the old history is left to fence.
     pub(crate) fn restart_generations(&mut self) {
         for listed in &self.catalog.tables {
             let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
-            table.push_stats.generations = Generations::default();
+            (table.push_stats.generations, table.push_stats.news_at) = (Generations::default(), self.applied);
         }
     }
 

@@ -127,6 +127,12 @@ impl UpdateReader<'_> {
         self.gradients.decode(at.row as usize, gradient);
     }
 
+    /// The same without a copy, where the decoder has the floats anyway. Otherwise they go to `scratch`.
+    #[inline]
+    pub fn gradient<'a>(&'a mut self, at: UpdateAt, scratch: &'a mut [f32]) -> &'a [f32] {
+        self.gradients.row(at.row as usize, scratch)
+    }
+
     /// Decodes a row's update into `scratch`, which is as wide as the row with its state.
     #[inline]
     pub fn decode<'a>(&mut self, at: UpdateAt, scratch: &'a mut [f32]) -> RowUpdate<'a> {

@@ -1,0 +1,115 @@
+//! Makes a shard's tables match its catalog, and keeps the few facts about all of them that every request needs.
+
+use embank_rows::TableId;
+use embank_wire::transfer::RoundHistory;
+use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap};
+
+use crate::retention::admission::CANDIDATES;
+use crate::shard::Shard;
+use crate::table::ShardTable;
+
+/// It follows from the tables. It is worked out when they change, so that no request has to look at each of them.
+#[derive(Default)]
+pub(crate) struct Overview {
+    /// See [`Shard::swept_tables`].
+    pub swept: Vec<TableId>,
+    /// See [`Shard::expiring_tables`].
+    pub expiring: Vec<TableId>,
+    pub ttls_ms: TableMap<u64>,
+    pub highest_cut: LogIndex,
+    /// Unless it is 0.
+    pub enforced: TableMap<Generation>,
+}
+
+impl Shard {
+    /// Makes the tables match `catalog`, if it is newer than ours.
+    pub(crate) fn adopt(&mut self, catalog: &Catalog) {
+        self.change_catalog(&CatalogChange::between(&self.catalog, catalog));
+    }
+
+    pub(crate) fn change_catalog(&mut self, change: &CatalogChange) {
+        if change.from != self.catalog.revision || change.revision <= change.from {
+            return;
+        }
+        if change.history != self.catalog.history {
+            self.writers.begin_history(self.applied);
+            self.restart_generations();
+        }
+        if !change.dropped.is_empty() || change.last_table != self.catalog.last_table {
+            // A table may have come and gone between two catalogs.
+            self.news.drop = self.applied;
+        }
+        if !change.dropped.is_empty() {
+            self.tables.retain(|id| change.dropped.binary_search(&id.owner()).is_err());
+            change.dropped.iter().for_each(|&id| _ = self.histories.remove(id));
+        }
+        change.changed.iter().for_each(|listed| self.change_settings(listed));
+        self.histories.join_equal();
+        assert!(change.apply_to(&mut self.catalog), "it is for this revision");
+        self.renew_overview();
+    }
+
+    /// Gives a table its hidden table of candidates, unless it has one. That then lasts as long as its owner.
+    pub(crate) fn add_candidates(&mut self, id: TableId) {
+        if let Some(owner) = self.tables.get(&id).filter(|_| !self.tables.contains_key(&id.candidates())) {
+            let mut table = ShardTable::new(id.candidates(), CANDIDATES, &self.config);
+            (table.staleness, table.retention) = (owner.staleness, owner.retention);
+            self.tables.insert(table);
+        }
+    }
+
+    pub(crate) fn renew_overview(&mut self) {
+        let is_swept = |table: &&ShardTable| {
+            (!table.retention.keeps_all() || table.id.is_candidates()) && self.table(table.id.owner()).is_ok()
+        };
+        let listed = || self.tables.values().filter(|table| !table.id.is_candidates());
+        let ttl_ms = |table: &ShardTable| {
+            Some(table.retention.time_to_live()?.as_millis().try_into().unwrap_or(u64::MAX))
+        };
+        let expires =
+            |table: &&ShardTable| ttl_ms(table).is_some() || table.push_stats.cut.position > LogIndex(0);
+        let enforced = listed().map(|table| (table.id, table.push_stats.generations.enforced));
+        self.overview = Overview {
+            swept: self.tables.values().filter(is_swept).map(|table| table.id).collect(),
+            expiring: listed().filter(expires).map(|table| table.id).collect(),
+            ttls_ms: listed().filter_map(|table| Some((table.id, ttl_ms(table)?))).collect(),
+            highest_cut: listed().map(|table| table.push_stats.cut.position).max().unwrap_or_default(),
+            enforced: enforced.filter(|&(_, enforced)| enforced > Generation(0)).collect(),
+        };
+    }
+
+    /// The table may be new.
+    fn change_settings(&mut self, listed: &TableInfo) {
+        let was_in_use = self.listed(listed.id, false).is_ok();
+        let was_loading = self.listed(listed.id, true).is_ok();
+        if !self.tables.contains_key(&listed.id) {
+            self.tables.insert(ShardTable::new(listed.id, listed.spec, &self.config));
+        }
+        let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        let first =
+            || RoundHistory { has_short_leases: listed.starts_with_short_leases, ..Default::default() };
+        let history = self.histories.remove(listed.id).unwrap_or_else(first);
+        self.histories.set(listed.id, listed.staleness.longest_lease(&table.spec.optimizer), history);
+        (table.salt, table.revision, table.is_loading) =
+            (listed.shard_salt(), listed.revision, listed.loading);
+        table.push_stats.news_at = self.applied;
+        if was_loading {
+            table.push_stats.loaded_at = self.applied;
+        }
+        if was_in_use && listed.retention.max_rows.is_some() && table.retention.max_rows.is_none() {
+            table.push_stats.limited_ms = Some(self.timeline.now_ms());
+        }
+        if listed.retention.has_admission() {
+            if was_in_use && !table.retention.has_admission() {
+                // Solo hosts may have stepped their copies of rows that will now not be admitted.
+                table.begin_era(self.applied);
+            }
+            self.add_candidates(listed.id);
+        }
+        for id in [listed.id, listed.id.candidates()] {
+            if let Some(table) = self.tables.get_mut(&id) {
+                (table.staleness, table.retention) = (listed.staleness, listed.retention);
+            }
+        }
+    }
+}
