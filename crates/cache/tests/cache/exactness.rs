@@ -76,7 +76,7 @@ fn disturb(rig: &mut Rig, rng: &mut StdRng) {
     rig.now = rig.now + Duration::from_secs(25);
     rig.collect();
     rig.network.retain(|packet| packet.shard != shard);
-    rig.workers[0].partition.handle_link(shard, true);
+    rig.workers[0].lane.handle_link(shard, true);
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked()
                 2..8 => rig.holds_pushes = rng.random(),
                 8 => rig.wait(Duration::from_secs(rng.random_range(0..40))),
                 9 => drop(unblocked(&mut rig, |rig| rig.try_read(0, &new))),
-                10 => rig.workers[0].partition.handle_link(ShardId(rng.random_range(0..SHARDS)), true),
+                10 => rig.workers[0].lane.handle_link(ShardId(rng.random_range(0..SHARDS)), true),
                 11..14 => drop(rig.call(0, Call::Control(Control::Evict(vec![TABLE])))),
                 14..30 if prefetched.len() < 3 => {
                     rig.prefetch(0, &new);

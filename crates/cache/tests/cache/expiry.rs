@@ -61,7 +61,7 @@ impl Rig {
     }
 
     fn link(&mut self, is_connected: bool) {
-        self.workers[0].partition.handle_link(shard_of(ROW), is_connected);
+        self.workers[0].lane.handle_link(shard_of(ROW), is_connected);
     }
 
     fn begin_step(&mut self, rank: u32, id: u64) -> Option<PendingCall> {

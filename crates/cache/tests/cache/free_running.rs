@@ -65,7 +65,7 @@ fn no_step_waits_behind_an_oversized_one_while_a_round_is_open() {
         let gradients = Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap();
         rig.call(0, Call::Step(vec![gradients])).unwrap().unwrap();
         rig.settle();
-        assert_eq!(pushes(&rig).map(Push::row_count).sum::<usize>(), step * 5000);
+        assert_eq!(pushes(&rig).map(|push: &Push| push.rows.count()).sum::<usize>(), step * 5000);
     }
     assert!(pushes(&rig).all(|push| push.max_bytes() <= MAX_ROUND_ENTRY_BYTES / 4096));
     assert_eq!(rig.workers[0].stats().oversized_rounds, 3 * u64::from(SHARDS));
@@ -84,7 +84,7 @@ fn nor_behind_rows_that_are_each_larger_than_a_share() {
         let gradients = Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap();
         rig.call(0, Call::Step(vec![gradients])).unwrap().unwrap();
         rig.settle();
-        assert_eq!(pushes(&rig).map(Push::row_count).sum::<usize>(), step * 50);
+        assert_eq!(pushes(&rig).map(|push: &Push| push.rows.count()).sum::<usize>(), step * 50);
     }
     assert!(pushes(&rig).all(|push| push.tag.is_some()));
     rig.holds_pushes = false;

@@ -133,7 +133,7 @@ impl World {
             }
             2 => self.rig.refusal = self.rng.random_bool(0.2).then_some(Refusal::NotPrimary),
             // What is already in the network may still arrive.
-            _ => self.rig.workers[worker].partition.handle_link(shard, true),
+            _ => self.rig.workers[worker].lane.handle_link(shard, true),
         }
     }
 
@@ -150,7 +150,7 @@ impl World {
         }
         let pushed = match &packet.message {
             Message::Request(RequestBody::Push(push, _)) => {
-                push.tables.iter().flat_map(|it| it.rows.ids()).collect()
+                push.rows.runs().flat_map(|run| run.ids()).collect()
             }
             _ => Vec::new(),
         };

@@ -83,12 +83,12 @@ fn calls_that_are_never_followed_up_leave_a_bounded_number_of_rows_to_ask_for() 
     let asked_after = |rounds| {
         let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
         let mut batches = (0..).step_by(20).map(|start| batch(start..start + 20));
-        (0..SHARDS).for_each(|shard| rig.workers[0].partition.handle_link(ShardId(shard), false));
+        (0..SHARDS).for_each(|shard| rig.workers[0].lane.handle_link(ShardId(shard), false));
         for _ in 0..rounds {
             rig.prefetch(0, &batches.next().unwrap());
             assert!(rig.try_lookup(0, &batches.next().unwrap()).is_none());
         }
-        (0..SHARDS).for_each(|shard| rig.workers[0].partition.handle_link(ShardId(shard), true));
+        (0..SHARDS).for_each(|shard| rig.workers[0].lane.handle_link(ShardId(shard), true));
         rig.lookup(0, &batches.next().unwrap());
         rig.take_ids_sent()
     };

@@ -158,7 +158,7 @@ fn giving_up_tells_what_was_never_sent_from_what_may_have_arrived() {
     rig.update(0, &row);
     rig.holds_pushes = true;
     (0..2).for_each(|_| rig.update(0, &row));
-    rig.workers[0].partition.handle_link(shard_of(RowId(1)), false);
+    rig.workers[0].lane.handle_link(shard_of(RowId(1)), false);
     (0..3).for_each(|_| rig.update(0, &row));
     assert_eq!(rig.stop(0), (3, 2));
 }
@@ -212,8 +212,8 @@ fn a_lone_cache_is_not_taken_for_two_when_the_close_of_its_idle_writer_is_lost()
     rig.step(0, &row);
     rig.wait(Duration::from_secs(25));
     rig.update_unheard(0, &row);
-    rig.workers[0].partition.handle_link(shard, false);
-    rig.workers[0].partition.handle_link(shard, true);
+    rig.workers[0].lane.handle_link(shard, false);
+    rig.workers[0].lane.handle_link(shard, true);
     rig.flush(0);
     assert_eq!(rig.shards[shard.0 as usize].writers().count(), 1);
 }
@@ -224,9 +224,9 @@ fn a_new_connection_throws_no_copy_away() {
     let rows = batch(0..100);
     rig.lookup(0, &rows);
     for shard in (0..SHARDS).map(ShardId) {
-        rig.workers[0].partition.handle_link(shard, false);
+        rig.workers[0].lane.handle_link(shard, false);
         rig.commit(shard, embank_shard::LogEntry::Epoch).unwrap();
-        rig.workers[0].partition.handle_link(shard, true);
+        rig.workers[0].lane.handle_link(shard, true);
     }
     rig.wait(Duration::from_secs(5));
     rig.lookup(0, &rows);
@@ -251,14 +251,14 @@ fn lookups_and_prefetches_that_are_repeated_during_an_outage_leave_one_question_
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([1]);
     rig.lookup(0, &row);
-    rig.workers[0].partition.handle_link(shard_of(RowId(1)), false);
+    rig.workers[0].lane.handle_link(shard_of(RowId(1)), false);
     for _ in 0..100 {
         rig.wait(Duration::from_secs(2));
         rig.prefetch(0, &row);
         assert!(rig.try_lookup(0, &row).is_none());
     }
     rig.sent.clear();
-    rig.workers[0].partition.handle_link(shard_of(RowId(1)), true);
+    rig.workers[0].lane.handle_link(shard_of(RowId(1)), true);
     rig.lookup(0, &row);
     assert_eq!(rig.sent.len(), 1);
 }
@@ -312,7 +312,7 @@ fn a_push_that_is_still_crossing_its_link_is_not_sent_again() {
     rig.update(0, &batch(0..10));
     for _ in 0..100 {
         rig.wait(Duration::from_secs(1));
-        (0..2).for_each(|shard| rig.workers[0].partition.handle_slow_link(rig.now, ShardId(shard)));
+        (0..2).for_each(|shard| rig.workers[0].lane.handle_slow_link(rig.now, ShardId(shard)));
     }
     assert_eq!(rig.workers[0].retries, 0);
     rig.wait(Duration::from_secs(3));

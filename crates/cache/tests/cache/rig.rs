@@ -8,14 +8,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{
-    CacheConfig, Call, Control, Gradients, Group, Handle, HostConfig, JobSpec, Outcome, Partition,
+    CacheConfig, Call, Control, Gradients, Group, Handle, HostConfig, JobSpec, Outcome, Lane,
     PendingCall, Rank, Stats,
 };
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
+use embank_shard::{Listener, LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
-    Author, Catalog, Error, Found, History, Landmark, LogIndex, News, PerTable, Read, ReadKind, Refusal,
-    Reply, ReplyBody, RequestBody, RequestId, Sequence, Staleness, Step, TableInfo, TableRead, TableRows,
+    Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, PerTable, Read, Refusal,
+    Reply, ReplyBody, RequestBody, Request, Shape, Staleness, Step, TableInfo, 
     Time, WantedRowsBuilder,
 };
 
@@ -52,6 +52,8 @@ pub struct Packet {
     pub message: Message,
     /// What a request has seen, or where a reply was made.
     pub landmark: Landmark,
+    /// What a request says of its host's tables.
+    pub listener: Listener,
 }
 
 #[derive(Clone)]
@@ -78,28 +80,28 @@ impl Served {
 
 pub struct Worker {
     pub group: Group,
-    pub partition: Partition,
+    pub lane: Lane,
     pub retries: u64,
     /// The shards that its last blocked call was waiting for.
     pub awaited: Vec<ShardId>,
 }
 
 impl Worker {
-    fn new(cache: CacheConfig, job: Option<JobSpec>, seed: u64) -> Self {
+    pub fn new(cache: CacheConfig, job: Option<JobSpec>, seed: u64) -> Self {
         let timeout = Duration::from_secs(1);
         let config =
             HostConfig { cache, job, shards: SHARDS, leave_timeout: timeout, full_timeout: timeout, seed };
-        let mut partition = Partition::new(&config, (0..SHARDS).map(ShardId));
-        (0..SHARDS).for_each(|shard| partition.handle_link(ShardId(shard), true));
-        Self { group: Group::new(config), partition, retries: 0, awaited: Vec::new() }
+        let mut lane = Lane::new(&config, ClusterId(0), (0..SHARDS).map(ShardId));
+        (0..SHARDS).for_each(|shard| lane.handle_link(ShardId(shard), true));
+        Self { group: Group::new(config), lane, retries: 0, awaited: Vec::new() }
     }
 
-    pub fn stats(&self) -> &Stats {
+    pub fn stats(&self) -> Stats {
         self.group.all_stats().next().unwrap()
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        self.partition.next_timer()
+        self.lane.next_timer()
     }
 }
 
@@ -241,8 +243,8 @@ impl Rig {
     /// How many ids the workers have sent since this was last asked.
     pub fn take_ids_sent(&mut self) -> usize {
         let ids = |request| match request {
-            RequestBody::Read(read) => read.tables.iter().map(|it| it.rows.ids().len()).sum(),
-            RequestBody::Push(push, _) => push.tables.iter().map(|it| it.rows.ids().len()).sum(),
+            RequestBody::Read(read) => read.rows.count(),
+            RequestBody::Push(push, _) => push.rows.count(),
             RequestBody::Open(_) | RequestBody::Close(_) => 0,
         };
         self.sent.drain(..).map(ids).sum()
@@ -278,52 +280,35 @@ impl Rig {
 
     /// Moves the workers' requests into the network.
     pub fn collect(&mut self) {
-        for (worker, Worker { group, partition, retries, .. }) in self.workers.iter_mut().enumerate() {
+        for (worker, Worker { group, lane, retries, .. }) in self.workers.iter_mut().enumerate() {
             let mut has_worked = true;
             while has_worked {
-                partition.handle_commands(self.now, &group.take_commands());
-                has_worked = partition.advance(self.now) | partition.finish_a_step(self.now);
-                partition.check_invariants();
-                partition.take_requests(|shard, landmark, _, request, is_retry| {
+                lane.handle_commands(self.now, &group.take_commands());
+                has_worked = lane.advance(self.now) | lane.do_a_chore(self.now);
+                lane.check_invariants();
+                for (Request { shard, body, seen, tables, heard, .. }, is_retry) in lane.take_requests() {
                     *retries += u64::from(is_retry);
-                    self.sent.push(request.clone());
-                    self.network.push_back(Packet {
-                        worker,
-                        shard,
-                        message: Message::Request(request),
-                        landmark,
-                    });
-                });
-                partition.take_events().into_iter().for_each(|event| group.handle_event(self.now, event));
+                    self.sent.push(body.clone());
+                    let (message, listener) = (Message::Request(body), Listener { tables, heard });
+                    self.network.push_back(Packet { worker, shard, message, landmark: seen, listener });
+                }
+                lane.take_events().into_iter().for_each(|event| group.handle_event(self.now, event));
             }
         }
     }
 
     /// A row as its shard has it.
     pub fn truth(&self, id: RowId) -> ([f32; DIM], Version) {
-        let mut rows = WantedRowsBuilder::new(1);
-        rows.add_id(id);
-        let (table, revision) = (self.table.id, self.table.revision);
-        let tables = vec![TableRead { table, revision, rows: rows.finish(Format::F32) }];
-        let read = Read {
-            author: Author(0),
-            progress: Default::default(),
-            id: RequestId(0),
-            writer: None,
-            after: Sequence(0),
-            confirm: false,
-            kind: ReadKind::Plain,
-            tables,
-        };
-        let answer = self.shards[shard_of(id).0 as usize].read(&read, None).unwrap();
-        let TableRows::Found { rows, .. } = &answer.tables[0] else { panic!("{answer:?}") };
-        let mut values = [0.0; DIM];
-        let Some(Found::Row { version, values: encoded, .. }) =
-            rows.iter(Format::F32, &self.table.spec).next()
-        else {
+        let mut rows = WantedRowsBuilder::default();
+        rows.begin_block(Shape::of(Format::F32, &self.table.spec));
+        rows.add_id(self.table.id, id);
+        let read = Read { rows: rows.finish(), ..Read::default() };
+        let answer = self.shards[shard_of(id).0 as usize].read(&read, &Listener::default(), None).unwrap();
+        let ((_, found), mut values) = (answer.found.blocks(&read.rows).next().unwrap(), [0.0; DIM]);
+        let Some(Found::Row { version, values: encoded, .. }) = found.iter().next() else {
             return (values, Version(0));
         };
-        rows.reader(Format::F32, &self.table.spec).decode(encoded, id, &mut values);
+        found.reader().decode(encoded, &self.table.spec.init, id, &mut values);
         (values, version)
     }
 
@@ -385,10 +370,10 @@ impl Rig {
         !is_held && !self.stalled.contains(&packet.shard)
     }
 
-    pub fn deliver(&mut self, Packet { worker, shard, message, landmark }: Packet) {
+    pub fn deliver(&mut self, Packet { worker, shard, message, landmark, listener }: Packet) {
         match message {
             Message::Reply(body, news) => self.workers[worker]
-                .partition
+                .lane
                 .handle_reply(self.now, Reply { shard, body, at: landmark, news }),
             Message::Request(request) => {
                 let subject = request.subject();
@@ -397,19 +382,20 @@ impl Rig {
                     RequestBody::Read(read) => (read.author, read.writer.and(Some(&read.progress))),
                     RequestBody::Open(_) | RequestBody::Close(_) => (Author(0), None),
                 };
-                if let Some(watermark) = progress.and_then(|it| it.watermarks.get(self.table.id)) {
+                if let Some(watermark) = progress.and_then(|it| it.watermark_of(self.table.id)) {
                     self.watermarks.insert((worker, shard), watermark);
                 }
                 let answer = (self.shards[shard.0 as usize].check_seen(landmark, true))
-                    .and_then(|()| self.answer(shard, request))
+                    .and_then(|()| self.answer(shard, request, &listener))
                     .unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
-                let news = self.news(shard, author, landmark);
+                let news = self.news(shard, author, landmark, &listener);
                 let landmark = self.shards[shard.0 as usize].landmark();
                 self.network.push_back(Packet {
                     worker,
                     shard,
                     message: Message::Reply(answer, news),
                     landmark,
+                    listener,
                 });
             }
         }
@@ -428,7 +414,7 @@ impl Rig {
         Ok(())
     }
 
-    fn news(&self, shard: ShardId, author: Author, seen: Landmark) -> News {
+    fn news(&self, shard: ShardId, author: Author, seen: Landmark, listener: &Listener) -> News {
         let (shard, table) = (&self.shards[shard.0 as usize], self.table.id);
         let cut = shard.logged_cut(table);
         let ttl = shard
@@ -439,25 +425,26 @@ impl Rig {
         News {
             cuts: PerTable::all(cut.position),
             ttls_ms: PerTable::all(ttl.unwrap_or_default().as_millis() as u64),
-            outside_writes: (author != Author(0))
-                .then(|| (table, shard.outside_write(table, author)))
-                .into_iter()
-                .collect(),
+            outside_writes: match author {
+                Author(0) => Default::default(),
+                _ => shard.outside_writes(&listener.tables.ids, listener.heard, author),
+            },
             // These shards keep no checksums unless a test logs them.
             unvouched: (seen.checksums != 0 && !shard.vouches_for(seen)).then_some(seen.position),
         }
     }
 
     /// Answers as a primary would whose entries commit at once.
-    fn answer(&mut self, id: ShardId, request: RequestBody) -> Result<ReplyBody, Refusal> {
+    fn answer(&mut self, id: ShardId, request: RequestBody, listener: &Listener) -> Result<ReplyBody, Refusal> {
         let (subject, shard) = (request.subject(), &self.shards[id.0 as usize]);
         let entry = match request {
-            RequestBody::Read(read) => return shard.read(&read, None).map(ReplyBody::Rows),
+            RequestBody::Read(read) => return shard.read(&read, listener, None).map(ReplyBody::Rows),
             RequestBody::Push(..) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
             RequestBody::Push(push, attempt) => match shard.writer(push.writer) {
                 WriterState::Open { applied } if !is_repeated_push(push.sequence, applied)? => {
                     shard.check_claims(&push, &attempt.claims)?;
-                    for block in push.tables.iter().filter(|block| block.rows.has_whole_rows()) {
+                    let whole = push.rows.blocks().filter(|block| block.contents == Contents::WholeRows);
+                    for block in whole.flat_map(|block| block.runs()) {
                         if !shard.is_alone(block.table, push.author, attempt.alone_since.get(block.table)) {
                             return Err(Refusal::NotAlone(block.table));
                         }

@@ -27,7 +27,7 @@ fn a_new_primary_is_asked_again_who_is_missing() {
     // The question is lost with the connection.
     rig.network.clear();
     rig.sent.clear();
-    rig.workers[0].partition.handle_link(ShardId(SHARDS - 1), true);
+    rig.workers[0].lane.handle_link(ShardId(SHARDS - 1), true);
     rig.workers[0].group.ask_who_is_missing();
     rig.settle();
 
@@ -43,7 +43,7 @@ fn a_new_primary_is_asked_again_who_is_missing() {
                 gone: Vec::new(),
                 waited_ms: 0,
             };
-            rig.workers[0].partition.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
+            rig.workers[0].lane.handle_reply(rig.now, Reply::new(ShardId(SHARDS - 1), body));
         }
     }
     rig.settle();
