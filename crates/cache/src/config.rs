@@ -198,7 +198,7 @@ impl JobSpec {
     }
 }
 
-/// All that a host's [`crate::Group`] and [`crate::Partition`]s are made from.
+/// All that a host's [`crate::Group`] and [`crate::Lane`]s are made from.
 #[derive(Clone, Debug)]
 pub struct HostConfig {
     /// The user's settings.

@@ -172,6 +172,7 @@ impl Encoder<'_> {
         );
         let typical = (format == Format::Compact).then(|| summands.typical(known));
         let (noise, decays) = (mix(known.table.noise ^ mix(shard.step)), spec.optimizer.decays());
+        planted!(Bug::BlockSpansShards, let noise = noise ^ (lane.requests.len() * usize::from(typical.is_some())) as u64);
         let has_moves = IS_SOLO && spec.optimizer.sends_moves(format);
         let with_copy = (format != Format::F32 && (IS_SOLO || typical.is_some())).then_some(IS_SOLO);
         let (mut i, mut all_updates, mut most_steps, mut date) = (run.start, 0, 0, None::<Date>);

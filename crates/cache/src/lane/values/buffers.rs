@@ -1,6 +1,6 @@
 //! Where rows' floats lie: a pool for each width, in pages of its own.
 //!
-//! With a buffer from the allocator for each row, that took a third of a partition's time, and small pages much of
+//! With a buffer from the allocator for each row, that took a third of a lane's time, and small pages much of
 //! the rest. A pool keeps the size that it has had, until other widths need the memory and all are [packed](Buffers::pack).
 
 use embank_rows::prefetch;
