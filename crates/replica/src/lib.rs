@@ -143,6 +143,7 @@ impl Replica {
     pub fn handle_map(&mut self, now: Time, map: &ClusterMap) {
         let core = &mut self.core;
         (core.now, core.settings) = (now, map.settings);
+        core.wake_by(now);
         let Some(placement) = map.shards.get(core.out.shard.0 as usize) else { return };
         let Some(pair) = placement.newest() else { return };
         if pair.epoch < self.epoch.max(core.log.outline.tip.epoch) {
@@ -218,11 +219,12 @@ impl Replica {
         self.core.former = tip;
     }
 
-    /// Takes a worker's request. Nothing is read before the next [`Self::advance`].
+    /// Takes a worker's request. Nothing is read before the next [`Self::advance`], which is needed only if there is
+    /// [output](Self::has_output) or the [next wake](Self::next_wake) is now: most parts of a round just wait for the rest.
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.core.now = now;
         match &mut self.role {
-            Role::Primary(_, service) => service.take_request(from, request, &mut self.core),
+            Role::Primary(primary, service) => service.take_request(from, request, primary, &mut self.core),
             _ => self.core.out.push(Output::Reply(from, request.refuse(Refusal::NotPrimary))),
         }
     }

@@ -2,7 +2,7 @@
 
 use embank_rows::TableId;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap};
+use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap, TableSet};
 
 use crate::retention::admission::CANDIDATES;
 use crate::shard::Shard;
@@ -15,6 +15,8 @@ pub(crate) struct Overview {
     pub swept: Vec<TableId>,
     /// See [`Shard::expiring_tables`].
     pub expiring: Vec<TableId>,
+    /// Those that have a `min_count`.
+    pub admitting: TableSet,
     pub ttls_ms: TableMap<u64>,
     pub highest_cut: LogIndex,
     /// Unless it is 0.
@@ -72,6 +74,10 @@ impl Shard {
         self.overview = Overview {
             swept: self.tables.values().filter(is_swept).map(|table| table.id).collect(),
             expiring: listed().filter(expires).map(|table| table.id).collect(),
+            admitting: listed()
+                .filter(|table| table.retention.has_admission())
+                .map(|table| table.id)
+                .collect(),
             ttls_ms: listed().filter_map(|table| Some((table.id, ttl_ms(table)?))).collect(),
             highest_cut: listed().map(|table| table.push_stats.cut.position).max().unwrap_or_default(),
             enforced: enforced.filter(|&(_, enforced)| enforced > Generation(0)).collect(),

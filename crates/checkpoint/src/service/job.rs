@@ -252,7 +252,7 @@ mod tests {
         let round = LogEntry::Round(Round {
             step: None,
             hosts: 1,
-            rates: Vec::new(),
+            rates: Default::default(),
             pushes: Vec::new(),
             is_exact: true,
             overlaps: Default::default(),

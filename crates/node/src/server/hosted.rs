@@ -98,17 +98,19 @@ impl HostedReplica {
     }
 
     /// Gives the replica some input, and leaves the work to its own task. A server's shards then work side by side,
-    /// though their input came on one connection.
+    /// though their input came on one connection. A replica that only waits for more is not woken.
     pub fn wake_with(&self, input: impl FnOnce(&mut Replica, Time)) {
-        let has_output = self.running.lock().as_mut().is_some_and(|running| {
+        let (mut has_output, mut is_due) = (false, false);
+        if let Some(running) = self.running.lock().as_mut() {
             running.follow_map();
-            input(&mut running.replica, host::now());
-            running.replica.has_output()
-        });
+            let now = host::now();
+            input(&mut running.replica, now);
+            (has_output, is_due) = (running.replica.has_output(), running.replica.next_wake() <= now);
+        }
         // A refusal must reach its connection's queue at once, since only that holds back a flood of requests.
         if has_output {
             self.drive(|_, _| ());
-        } else {
+        } else if is_due {
             self.sooner.notify_one();
         }
     }

@@ -53,6 +53,7 @@ fn last_catalog(fs: RealFs) -> Result<(Catalog, RealFs)> {
         for record in &records {
             match LogEntry::decode(&record.payload)? {
                 LogEntry::Catalog(logged) if logged.revision > catalog.revision => catalog = logged,
+                LogEntry::CatalogChange(change) => _ = change.apply_to(&mut catalog),
                 _ => {}
             }
         }

@@ -21,9 +21,9 @@ impl PeerShortener {
         let Message::Append(append) = &mut message.message else { return };
         for (number, record) in (0..).zip(&mut append.records) {
             let Ok(entry) = LogEntry::decode(&record.payload) else { continue };
-            let blocks = entry.pushes().iter().flat_map(|push| &push.tables);
+            let columns = entry.pushes().iter().filter_map(|push| push.rows.compact_ids());
             let (mut rest, mut copied) = (Vec::new(), 0);
-            for ids in blocks.filter_map(|block| block.rows.compact_ids()).filter(|ids| !ids.is_empty()) {
+            for ids in columns.filter(|ids| !ids.is_empty()) {
                 // A decoded entry's ids are views of its payload, and lie there in this order.
                 let start = ids.as_ptr().addr() - record.payload.as_ptr().addr();
                 rest.reserve(record.payload.len() - copied);

@@ -3,15 +3,13 @@
 //! Such a host merges its steps on an id that has no row, and nobody could part them again. So a new `min_count` is not
 //! reported as in force before then. The shard itself applies it at once, and neither training nor other tables wait.
 
-use std::collections::BTreeMap;
-
 use embank_placement::SomeTables;
-use embank_rows::TableId;
-use embank_wire::{Catalog, Read, ReadKind, Retention, Rows, TableRows, Time};
+use embank_shard::Shard;
+use embank_wire::{Catalog, Retention, TableMap, TableSet, Time};
 
 #[derive(Default)]
 pub(crate) struct Notices {
-    until: BTreeMap<TableId, Time>,
+    until: TableMap<Time>,
     /// For all tables, since an earlier primary may have answered for any.
     inherited_until: Time,
     /// For all answers from before the latest change of retention.
@@ -24,18 +22,13 @@ impl Notices {
         self.inherited_until = now + Retention::NOTICE;
     }
 
-    /// Notes the answer to a `read`. While the shard `lacks_change` of some table's retention, it promises nothing.
-    pub fn note_answer(&mut self, read: &Read, answer: &mut Rows, lacks_change: bool, now: Time) {
-        for (wanted, found) in read.tables.iter().zip(&mut answer.tables) {
-            match found {
-                _ if read.kind != ReadKind::Plain => {}
-                TableRows::Found { rows, .. } if lacks_change => rows.assume_admission(),
-                TableRows::Found { rows, .. } if !rows.retention().has_admission() => {
-                    self.until.insert(wanted.table, now + Retention::NOTICE);
-                }
-                _ => {}
-            }
-        }
+    /// Notes that a solo host may just have been told how its `tables` stand on the `shard`.
+    pub fn note_answer(&mut self, tables: &TableSet, shard: &Shard, now: Time) {
+        let until = now + Retention::NOTICE;
+        let promised = tables.zip(shard.admitting_tables(), |told, admits| told.xor(admits).and(told));
+        self.until = self
+            .until
+            .zip(&promised, |earlier, told| told.map(|()| until).or(earlier.filter(|&it| now < it)));
     }
 
     /// From `now` on the shard lacks a change of retention.
@@ -50,12 +43,8 @@ impl Notices {
 
     /// The tables of this `catalog` whose `min_count` some host may be ignoring `now`.
     pub fn running(&self, catalog: &Catalog, now: Time) -> SomeTables {
-        let until = |table| self.until.get(&table).copied().unwrap_or_default().max(self.inherited_until);
+        let until = |table| self.until.get(table).unwrap_or_default().max(self.inherited_until);
         let admitting = catalog.tables.iter().filter(|it| it.retention.has_admission());
         admitting.map(|it| it.id).filter(|&table| now < until(table)).collect()
-    }
-
-    pub fn forget_dropped(&mut self, catalog: &Catalog) {
-        self.until.retain(|&table, _| catalog.table(table).is_some());
     }
 }

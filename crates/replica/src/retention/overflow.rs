@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
-use embank_wire::{JobId, LogIndex, TablePush};
+use embank_wire::{JobId, LogIndex};
 
 /// A table may pass its limit by half, or by so many rows if that is more.
 const MIN_MARGIN_ROWS: u64 = 1 << 16;
@@ -53,12 +53,14 @@ impl Overflow {
 
     /// Notes an entry that has just been logged at `index`.
     pub fn note(&mut self, index: LogIndex, entry: &LogEntry, shard: &Shard) {
-        for TablePush { table, rows } in entry.pushes().iter().flat_map(|push| &push.tables) {
-            for id in [*table, table.candidates()] {
+        // Only a table that is swept has a limit.
+        let pushes = if shard.swept_tables().next().is_some() { entry.pushes() } else { &[] };
+        for run in pushes.iter().flat_map(|push| push.rows.runs()) {
+            for id in [run.table, run.table.candidates()] {
                 let Some((stored, limit)) = shard.rows_and_limit(id) else { continue };
                 let watch = self.watched.entry(id).or_insert(Watch { limit: u64::MAX, ..Watch::default() });
-                watch.pending.push_back((index, rows.ids().len() as u64));
-                watch.pending_rows += rows.ids().len() as u64;
+                watch.pending.push_back((index, run.count() as u64));
+                watch.pending_rows += run.count() as u64;
                 if watch.overflows(stored, limit) {
                     self.overflowing.get_or_insert(id);
                 }

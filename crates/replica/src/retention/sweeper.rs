@@ -67,9 +67,10 @@ impl Sweeper {
     /// eviction waits for the rounds that were open while the limit was new.
     pub fn await_open_rounds(&mut self, rounds: &Rounds, core: &Core) {
         let Some(shard) = core.state.shard().filter(|_| core.now >= self.next_step) else { return };
-        let fixed = shard.catalog().tables.iter().filter(|it| !it.staleness.adaptive);
-        for table in fixed.filter(|it| shard.is_limit_new(it.id)) {
-            self.postponed.entry(table.id).or_default().new_at = core.now;
+        let is_fixed =
+            |&table: &TableId| shard.catalog().table(table).is_some_and(|it| !it.staleness.adaptive);
+        for table in shard.swept_tables().filter(|&table| shard.is_limit_new(table)).filter(is_fixed) {
+            self.postponed.entry(table).or_default().new_at = core.now;
         }
         self.postponed.retain(|_, it| {
             if rounds.oldest().is_some_and(|opened_at| opened_at <= it.new_at) {

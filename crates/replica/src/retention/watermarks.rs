@@ -10,12 +10,12 @@ use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::Shard;
 use embank_wire::status::ExpiryLag;
-use embank_wire::{LogIndex, PerTable, Progress, WriterId};
+use embank_wire::{LogIndex, Progress, TableSet, WriterId};
 
 /// A silent writer is waited for during one part in this many of a long `ttl`.
 const PATIENCE_PART: u32 = 8;
-/// A writer whose watermarks take more than this gets the lowest of them for all tables.
-const MAX_WATERMARK_BYTES: usize = 64 << 10;
+/// A writer whose list of tables takes more than this counts as training all.
+const MAX_TRAINED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Watermarks {
@@ -50,7 +50,7 @@ impl Watermarks {
         planted!(Bug::NewPrimaryForgetsWriters, return);
         for writer in shard.writers() {
             self.reports.entry(writer).or_insert_with(|| Report {
-                progress: Progress { watermarks: PerTable::all(Some(LogIndex(0))), ..Progress::default() },
+                progress: Progress { trained: TableSet::all(()), ..Progress::default() },
                 heard_at: self.now,
                 inherited_silence: shard.logged_silence(writer).unwrap_or_default(),
                 moved_at: self.now,
@@ -65,17 +65,16 @@ impl Watermarks {
             if (progress.calls, lowest(&progress)) != (report.progress.calls, lowest(&report.progress)) {
                 report.moved_at = self.now;
             }
-            if progress.watermarks.max_bytes() > MAX_WATERMARK_BYTES {
-                progress.watermarks = PerTable::all(lowest(&progress));
+            if progress.trained.max_bytes() > MAX_TRAINED_BYTES {
+                progress.trained = TableSet::all(());
             }
-            progress.name = match progress.name.is_empty() {
-                true => std::mem::take(&mut report.progress.name),
-                false => progress
-                    .name
-                    .chars()
-                    .filter(|it| !it.is_control())
-                    .take(Progress::MAX_NAME_CHARS)
-                    .collect(),
+            let known = report.progress.name.take();
+            progress.name = match progress.name.take().filter(|name| Some(name) != known.as_ref()) {
+                None => known,
+                Some(name) => {
+                    let shown = name.chars().filter(|it| !it.is_control()).take(Progress::MAX_NAME_CHARS);
+                    Some(String::from_iter(shown).into())
+                }
             };
             report.progress = progress;
         }
@@ -97,9 +96,9 @@ impl Watermarks {
         self.reports.clear();
     }
 
-    /// A writer's latest watermarks, if it has any.
-    pub fn of(&self, writer: WriterId) -> Option<&PerTable<Option<LogIndex>>> {
-        Some(&self.reports.get(&writer)?.progress.watermarks)
+    /// What a writer has last said.
+    pub fn of(&self, writer: WriterId) -> Option<&Progress> {
+        Some(&self.reports.get(&writer)?.progress)
     }
 
     /// The position up to which the ages of a table's rows count.
@@ -123,7 +122,9 @@ impl Watermarks {
 
     /// The table whose expiry is held back the most.
     pub fn longest_lag(&self, shard: &Shard) -> Option<ExpiryLag> {
-        let lags = shard.expiring_tables().iter().filter_map(|&table| {
+        let lowest = self.reports.values().filter_map(|report| lowest(&report.progress)).min()?;
+        let held_back = shard.expiring_tables().iter().filter(|&&table| lowest < shard.latest_cut(table));
+        let lags = held_back.filter_map(|&table| {
             let (watermark, writer) = self.slowest(shard, table)?;
             let lag = shard.time_since(watermark).saturating_sub(shard.time_since(shard.latest_cut(table)));
             (!lag.is_zero()).then_some((lag, table, writer))
@@ -132,7 +133,7 @@ impl Watermarks {
         Some(ExpiryLag {
             table: shard.catalog().table(table)?.name.clone(),
             lag_ms: lag.as_millis() as u64,
-            host: self.reports[&writer].progress.name.clone(),
+            host: self.reports[&writer].progress.name.as_deref().unwrap_or_default().into(),
             writer,
         })
     }
@@ -154,7 +155,7 @@ impl Watermarks {
 
     /// A writer's watermark, if the table's expiry waits for it.
     fn awaited(&self, report: &Report, shard: &Shard, table: TableId) -> Option<LogIndex> {
-        let (watermark, ttl) = (report.progress.watermarks.get(table)?, shard.time_to_live(table)?);
+        let (watermark, ttl) = (report.progress.watermark_of(table)?, shard.time_to_live(table)?);
         let patience = (ttl / PATIENCE_PART).max(self.least_patience).min(ttl);
         let is_dead = self.silence(report) > patience;
         planted!(Bug::WaitsForSilentHost if is_dead, return Some(watermark));
@@ -169,5 +170,5 @@ impl Watermarks {
 }
 
 fn lowest(progress: &Progress) -> Option<LogIndex> {
-    progress.watermarks.values().flatten().min()
+    (!progress.trained.is_empty()).then_some(progress.watermark)
 }

@@ -3,11 +3,11 @@
 //! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones.
 //! This is only the primary's memory of its connections: a host that it has not heard from on one is unknown.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use embank_rows::TableId;
 use embank_shard::Shard;
-use embank_wire::{JobId, Part, Push, Step, WriterId};
+use embank_wire::{JobId, Part, Push, Rates, Step, TableSet, WriterId};
 
 use crate::interface::ConnectionId;
 use crate::rounds::Rounds;
@@ -18,7 +18,9 @@ pub(crate) struct Holders(BTreeMap<ConnectionId, Holder>);
 struct Holder {
     job: JobId,
     writer: WriterId,
-    tables: BTreeSet<TableId>,
+    tables: TableSet,
+    /// The latest, whose tables are among those.
+    rates: Rates,
     /// By this step it will have pushed all the gradients that it has had.
     drained_at: Step,
     step: Step,
@@ -33,13 +35,23 @@ impl Holders {
         // All terms of a job have one author, which is the id of its name.
         let (job, writer, step) = (JobId(part.author.0), part.writer, tag.step);
         if !tag.rates.is_empty() {
-            let new =
-                || Holder { job, writer, tables: BTreeSet::new(), drained_at: step, step, first_step: step };
+            let new = || Holder {
+                job,
+                writer,
+                tables: TableSet::default(),
+                rates: Rates::default(),
+                drained_at: step,
+                step,
+                first_step: step,
+            };
             let holder = self.0.entry(connection).or_insert_with(new);
             holder.drained_at = holder.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
-            let tables = tag.rates.iter().map(|rate| rate.0);
-            if !holder.tables.iter().copied().eq(tables.clone()) {
-                holder.tables.extend(tables.filter(|&table| shard.table_stats(table).is_some()));
+            if holder.rates != tag.rates {
+                holder.rates = tag.rates.clone();
+                let tables = holder.tables.zip(&tag.rates, |_, _| Some(()));
+                if tables != holder.tables {
+                    holder.tables = shard.catalog().tables_in(&tables).map(|(table, ())| table.id).collect();
+                }
             }
         }
         if let Some(holder) = self.0.get_mut(&connection) {
@@ -56,7 +68,7 @@ impl Holders {
     /// A host whose first round is still open does not count. It may be waiting for the loader, which has yet to declare
     /// that job. If not, the load's generation stops it.
     pub fn hold_up_load(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
-        let mut others = self.0.values().filter(|it| Some(it.job) != own && it.tables.contains(&table));
+        let mut others = self.0.values().filter(|it| Some(it.job) != own && it.tables.contains(table));
         others.any(|it| match rounds.staged(it.writer) {
             Some(_) => it.step > it.first_step,
             None => it.step < it.drained_at,

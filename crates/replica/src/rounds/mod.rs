@@ -8,6 +8,7 @@
 //! when another needs its room: its rows are dropped, and asked for again only when it can go on.
 
 mod absences;
+mod claims;
 pub(crate) mod holders;
 pub(crate) mod open_round;
 pub(crate) mod timing;
@@ -15,6 +16,7 @@ pub(crate) mod timing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_shard::Shard;
 use embank_wire::{
     Claim, JobId, LogIndex, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time,
@@ -83,13 +85,21 @@ impl Rounds {
         primary: &Primary,
         core: &mut Core,
     ) -> Result<(), Refusal> {
-        let (Caller::Worker { connection, history, seen, .. }, Some(shard)) = (caller, core.state.shard())
+        let (Caller::Worker { connection, history, seen, heard, .. }, Some(shard)) =
+            (caller, core.state.shard())
         else {
             return Err(Refusal::Busy);
         };
         let (writer, tag) = (push.writer, tag_of(&push));
         let (job, host, part) = (tag.job, tag.host, tag.part);
         self.absences.note_part(writer, job, host, connection);
+        if self.is_first_objection(&push, logged) {
+            shard.check_push(&push)?;
+            // Nothing that was objected to is ever logged. Its hosts send other parts under the same numbers.
+            for other in self.take(job, core.now).callers().filter(|it| !it.is_about(writer)) {
+                other.refuse(Refusal::Objected { host }, &mut core.out);
+            }
+        }
         let place = self.staged.get(&writer).copied();
         let member = self.member(writer).copied();
         let last = member.map_or(logged, |member| member.staged);
@@ -111,13 +121,9 @@ impl Rounds {
             return Err(Refusal::Busy);
         }
         shard.check_push(&push)?;
-        for table in push.table_ids() {
-            match claims.get(table) {
-                // A later host of its job may yet bring a higher generation.
-                Claim::Idle(_) | Claim::Proposed(_) if part != Part::Free => {}
-                claim => shard.check_generation(table, claim.generation().unwrap_or_default())?,
-            }
-        }
+        // A later host of its job may yet bring a higher generation.
+        let is_final = |claim| part == Part::Free || !matches!(claim, Claim::Idle(_) | Claim::Proposed(_));
+        shard.check_final_claims(&push, &claims, is_final)?;
         match self.open.get(&job) {
             Some(round) => match round.disagreement(&push, shard) {
                 Some(why) if primary.has_lease(core) => return Err(Refusal::Invalid(why)),
@@ -126,7 +132,7 @@ impl Rounds {
                 None if !round.has_room_for(&push) || round.has_other_writer(&push) => {
                     return Err(Refusal::Busy);
                 }
-                None => {}
+                None => check_objection(round, tag)?,
             },
             // A full server still takes the parts of an open round, since only its closing frees their memory.
             None => primary.check_headroom(core)?,
@@ -139,6 +145,7 @@ impl Rounds {
             push,
             claims,
             seen,
+            heard,
             connection,
             step_time,
         });
@@ -149,6 +156,25 @@ impl Rounds {
             round.stopwatch.count_wait_for(host, ends_first_parts, core);
         }
         Ok(())
+    }
+
+    /// Whether a job's open round needs the primary's attention now, and not only further parts. The open rounds may have
+    /// `spare_bytes` of memory together, with `max_bytes` of parts.
+    pub fn needs_turn(&self, job: JobId, spare_bytes: u64, max_bytes: usize) -> bool {
+        let is_ready = |round: &OpenRound| round.is_complete() || round.step.is_none();
+        self.open.get(&job).is_some_and(is_ready)
+            || self.most_bytes() > spare_bytes
+            || self.bytes() > max_bytes
+    }
+
+    /// Whether a read that waits for the writer's push `after` cannot be answered before more parts come.
+    pub fn awaits_parts(&self, writer: WriterId, after: Sequence, is_peek: bool) -> bool {
+        let Some((job, host)) = self.staged.get(&writer) else { return false };
+        let (round, first_part) = (&self.open[job], |it: &Member| it.staged.0 - u64::from(it.has_last_part));
+        let member = &round.members()[host];
+        round.step.is_some()
+            && (first_part(member)..=member.staged.0).contains(&after.0)
+            && !(is_peek && round.has_all_first_parts())
     }
 
     /// The first job after `previous` that has an open round.
@@ -174,8 +200,7 @@ impl Rounds {
             round.members().values().for_each(|it| *self.times_recalled.entry(it.writer).or_default() += 1);
             refused.push((round, Refusal::Busy));
         }
-        let most_bytes: u64 = self.open.values().map(|it| it.max_growth_bytes + it.held_bytes()).sum();
-        let is_tight = most_bytes > budget.spare_bytes;
+        let is_tight = self.most_bytes() > budget.spare_bytes;
         if !is_tight && self.bytes() <= max_bytes {
             return refused;
         }
@@ -359,6 +384,22 @@ impl Rounds {
         assert_eq!(self.staged, members.collect(), "a writer is one host of one open round");
     }
 
+    /// The most memory that all open rounds can come to.
+    fn most_bytes(&self) -> u64 {
+        self.open.values().map(|it| it.max_growth_bytes + it.held_bytes()).sum()
+    }
+
+    /// Whether `push` skips a step whose round has parts that do not. It must follow its writer's last `logged` push.
+    fn is_first_objection(&self, push: &Push, logged: Sequence) -> bool {
+        planted!(Bug::AppliesObjectedPart, return false);
+        let tag = tag_of(push);
+        let is_unskipped = |round: &OpenRound| round.step == Some(tag.step) && round.objector().is_none();
+        tag.is_skipped
+            && tag.part == Part::First
+            && push.sequence == logged.next()
+            && self.open.get(&tag.job).is_some_and(is_unskipped)
+    }
+
     /// Whether a synchronous round has waited for its hosts for so long that it has to give way.
     fn has_outstayed(&self, job: JobId, now: Time) -> bool {
         let round = &self.open[&job];
@@ -385,6 +426,17 @@ impl Rounds {
         });
         self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now, step, logged });
         step_time.unwrap_or(LONGEST_TIMER)
+    }
+}
+
+/// Refuses a part that skips its step unless the round's others do, or the other way round.
+fn check_objection(round: &OpenRound, tag: &RoundTag) -> Result<(), Refusal> {
+    planted!(Bug::AppliesObjectedPart, return Ok(()));
+    match (round.objector(), tag.is_skipped) {
+        (Some(host), false) => Err(Refusal::Objected { host }),
+        // The first part that goes with it has yet to replace the one that is staged.
+        (None, true) => Err(Refusal::Gap),
+        _ => Ok(()),
     }
 }
 

@@ -1,17 +1,17 @@
 //! One job's round while its parts arrive: which may join it, and when it is complete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::TableId;
-use embank_shard::{Admission, Growth, LogEntry, Preview, Round, Shard};
+use embank_shard::{Admission, Growth, LogEntry, Preview, RoundRates, Shard};
 use embank_wire::{
     Author, Claim, History, Landmark, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Refusal,
     RoundTag, Sequence, Step, Subject, Time, WriterId,
 };
 
 use crate::interface::{ConnectionId, ReplicaStats};
+use crate::rounds::claims;
 use crate::rounds::timing::Stopwatch;
 use crate::service::caller::Caller;
 
@@ -37,8 +37,8 @@ pub(crate) struct OpenRound {
     /// How many of those only continue a free-running step that was too large for one.
     continuations: usize,
     members: BTreeMap<u32, Member>,
-    /// In a synchronous job: each table's rate, and the host that named it first.
-    rates: BTreeMap<TableId, (f32, u32)>,
+    /// Only in a synchronous job.
+    rates: RoundRates,
     pub bytes: usize,
     claims_bytes: usize,
     /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
@@ -77,6 +77,7 @@ pub(crate) struct StagedPart {
     pub push: Push,
     pub claims: PerTable<Claim>,
     pub seen: Landmark,
+    pub heard: LogIndex,
     pub connection: ConnectionId,
     pub growth_bytes: u64,
     /// How long its host usually takes for a step, if that runs freely.
@@ -95,6 +96,7 @@ pub(crate) struct Member {
     pub has_last_part: bool,
     author: Author,
     seen: Landmark,
+    heard: LogIndex,
 }
 
 impl OpenRound {
@@ -167,13 +169,19 @@ impl OpenRound {
                 "host {host} takes step {step} past {MAX_ROUND_ENTRY_BYTES} bytes on one shard: use more shards"
             ));
         }
-        rates.iter().find_map(|&(table, rate)| {
-            let &(named, other) = self.rates.get(&table).filter(|(named, _)| *named != rate)?;
-            let table = shard.catalog().table(table).map_or(table.to_string(), |it| format!("{:?}", it.name));
-            Some(format!(
-                "in step {step}, host {host} trains table {table} at a learning rate of {rate}, but host {other} at {named}"
-            ))
-        })
+        let table = self.rates.conflict(rates)?;
+        let mut tags = self.parts.iter().map(|part| tag_of(&part.push));
+        let (rate, (named, other)) =
+            (rates.get(table)?, tags.find_map(|it| Some((it.rates.get(table)?, it.host)))?);
+        let table = shard.catalog().table(table).map_or(table.to_string(), |it| format!("{:?}", it.name));
+        Some(format!(
+            "in step {step}, host {host} trains table {table} at a learning rate of {rate}, but host {other} at {named}"
+        ))
+    }
+
+    /// The first host that has [skipped](RoundTag::is_skipped) the step. If one has, all its members have.
+    pub fn objector(&self) -> Option<u32> {
+        self.parts.first().map(|part| tag_of(&part.push)).filter(|tag| tag.is_skipped).map(|tag| tag.host)
     }
 
     /// Whether the part's host is in the round under another writer, as after it has restarted.
@@ -183,31 +191,16 @@ impl OpenRound {
 
     /// Why a round that is due may not be logged, for each of its parts. They must then come again.
     pub fn refusals(&self, shard: &Shard) -> Option<Vec<Refusal>> {
-        let unagreed = self.unagreed_claims();
-        if !unagreed.is_empty() {
-            return Some(vec![Refusal::Disagreed(unagreed); self.parts.len()]);
+        if self.step.is_some() {
+            let unagreed = claims::unagreed(&self.parts, &self.rates.means(), shard.catalog());
+            if !unagreed.is_empty() {
+                return Some(vec![Refusal::Disagreed(unagreed); self.parts.len()]);
+            }
         }
         let checks = || self.parts.iter().map(|part| shard.check_claims(&part.push, &part.claims));
         checks()
             .any(|check| check.is_err())
             .then(|| checks().map(|check| check.err().unwrap_or(Refusal::Busy)).collect())
-    }
-
-    /// The job's generation of each table that is being trained, where a host that has not settled on one has yet to take it.
-    ///
-    /// So a synchronous job begins to train a table when its last host comes, which may have loaded the table first.
-    fn unagreed_claims(&self) -> Vec<(TableId, Claim)> {
-        planted!(Bug::RoundMixesGenerations, return Vec::new());
-        let parts = || self.parts.iter().filter(|_| self.step.is_some());
-        let unagreed = |table| {
-            let claims = || parts().map(move |part| part.claims.get(table)).filter(|&it| it != Claim::None);
-            let highest = claims().filter_map(Claim::generation).max()?;
-            let agreed = Claim::Proposed(highest);
-            claims().any(|claim| claim.merge(agreed) != claim).then_some((table, agreed))
-        };
-        let mut trained = BTreeSet::from_iter(self.rates.keys().copied());
-        trained.extend(parts().flat_map(|part| &part.push.tables).map(|block| block.table));
-        trained.into_iter().filter_map(unagreed).collect()
     }
 
     pub fn has_room_for(&self, push: &Push) -> bool {
@@ -217,9 +210,9 @@ impl OpenRound {
     pub fn add(&mut self, mut part: StagedPart) {
         if self.is_set_aside {
             let tag = part.push.tag.as_mut().expect("a part has a tag");
-            (part.push.tables, part.claims, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
+            (part.push.rows, part.claims, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
         }
-        let (StagedPart { push, connection, growth_bytes, step_time, seen, .. }, tag) =
+        let (StagedPart { push, connection, growth_bytes, step_time, seen, heard, .. }, tag) =
             (&part, tag_of(&part.push));
         let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
         let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
@@ -231,11 +224,12 @@ impl OpenRound {
             has_last_part,
             author: push.author,
             seen: *seen,
+            heard: *heard,
         };
         let earlier = self.members.insert(tag.host, member);
         self.continuations += usize::from(earlier.is_some_and(|it| continues(tag, it.step)));
-        for &(table, rate) in tag.rates.iter().filter(|_| self.step.is_some()) {
-            self.rates.entry(table).or_insert((rate, tag.host));
+        if self.step.is_some() {
+            self.rates.add(&tag.rates);
         }
         self.bytes += push.max_bytes();
         self.claims_bytes += part.claims.max_bytes();
@@ -279,7 +273,7 @@ impl OpenRound {
 
     /// Frees its memory. Its hosts go on waiting, and have to send their parts again once it can go on.
     pub fn set_aside(&mut self, stats: &mut ReplicaStats) {
-        stats.rows_set_aside += self.parts.iter().map(|part| part.push.row_count() as u64).sum::<u64>();
+        stats.rows_set_aside += self.parts.iter().map(|part| part.push.rows.count() as u64).sum::<u64>();
         self.is_set_aside = true;
         self.rebuild(|_| true);
     }
@@ -314,6 +308,7 @@ impl OpenRound {
             connection: member.connection,
             history: self.history,
             seen: member.seen,
+            heard: member.heard,
             author: member.author,
             subject,
         }
@@ -380,12 +375,15 @@ impl OpenRound {
     }
 
     /// Its entry in the log.
-    pub fn close(self) -> LogEntry {
+    pub fn close(self, shard: &Shard) -> LogEntry {
         assert!(!self.is_set_aside, "it has no rows to log");
         let mut pushes: Vec<_> = self.parts.into_iter().map(|part| part.push).collect();
-        planted!(Bug::RoundInArrivalOrder, return LogEntry::Round(Round::new(self.step, self.hosts, pushes)));
+        planted!(
+            Bug::RoundInArrivalOrder,
+            return LogEntry::Round(shard.round_of(self.step, self.hosts, pushes))
+        );
         pushes.sort_by_key(|push| (tag_of(push).host, push.sequence));
-        LogEntry::Round(Round::new(self.step, self.hosts, pushes))
+        LogEntry::Round(shard.round_of(self.step, self.hosts, pushes))
     }
 
     pub fn check_invariants(&self) {

@@ -1,6 +1,8 @@
 //! Who waits for an answer, and how it reaches them.
 
-use embank_wire::{Author, History, Landmark, Read, Refusal, Reply, ReplyBody, Rows, Subject};
+use embank_wire::{
+    Author, History, Landmark, LogIndex, Read, Refusal, Reply, ReplyBody, Rows, Subject, WriterId,
+};
 
 use crate::interface::{ConnectionId, Outbox, Output};
 use crate::service::news::Recipient;
@@ -11,8 +13,17 @@ pub(crate) const HOLD_TIMEOUTS: u32 = 2;
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Caller {
-    Worker { connection: ConnectionId, history: History, seen: Landmark, subject: Subject, author: Author },
-    Operator { ticket: u64 },
+    Worker {
+        connection: ConnectionId,
+        history: History,
+        seen: Landmark,
+        heard: LogIndex,
+        subject: Subject,
+        author: Author,
+    },
+    Operator {
+        ticket: u64,
+    },
 }
 
 impl Caller {
@@ -24,6 +35,11 @@ impl Caller {
         matches!(self, Self::Worker { connection, .. } if connection == wanted)
     }
 
+    /// Whether it has sent one of this writer's pushes.
+    pub fn is_about(self, wanted: WriterId) -> bool {
+        matches!(self, Self::Worker { subject: Subject::Push(writer, _), .. } if writer == wanted)
+    }
+
     pub fn answer(self, answer: ReplyBody, out: &mut Outbox) {
         let writer = match answer {
             ReplyBody::Opened { writer, .. }
@@ -32,22 +48,17 @@ impl Caller {
             | ReplyBody::Waiting { writer, .. } => Some(writer),
             _ => None,
         };
-        self.reply(answer, Recipient { writer, ..Recipient::default() }, out);
+        self.reply(answer, writer, out);
     }
 
     pub fn answer_read(self, read: &Read, rows: Rows, out: &mut Outbox) {
-        let tables_read = read.tables.iter().map(|wanted| wanted.table).collect();
-        self.reply(
-            ReplyBody::Rows(rows),
-            Recipient { writer: read.writer, tables_read, ..Recipient::default() },
-            out,
-        );
+        self.reply(ReplyBody::Rows(rows), read.writer, out);
     }
 
-    fn reply(self, body: ReplyBody, recipient: Recipient, out: &mut Outbox) {
-        if let Self::Worker { connection, seen, author, subject, .. } = self {
+    fn reply(self, body: ReplyBody, writer: Option<WriterId>, out: &mut Outbox) {
+        if let Self::Worker { connection, seen, heard, author, subject, .. } = self {
             let output = Output::Reply(connection, Reply::new(out.shard, body));
-            let recipient = Recipient { seen, author, subject: Some(subject), ..recipient };
+            let recipient = Recipient { seen, heard, author, subject: Some(subject), writer };
             out.outputs.push_back((output, Some(recipient)));
         }
     }

@@ -4,18 +4,21 @@
 //! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
 
 pub(crate) mod caller;
+mod fingerprints;
 pub(crate) mod news;
 pub(crate) mod reads;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::fingerprints::Fingerprints;
 use embank_placement::{ClusterMap, SomeTables};
 use embank_rows::{TableId, mix};
-use embank_shard::LogEntry;
+use embank_shard::{Listener, LogEntry};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{
-    Attempt, Author, Catalog, ClusterId, Fingerprint, JobId, Read, Refusal, Request, RequestBody, Time,
+    Attempt, Author, Catalog, CatalogChange, ClusterId, JobId, LogIndex, Read, Refusal, Request, RequestBody,
+    Time,
 };
 
 use crate::Core;
@@ -34,9 +37,10 @@ const LAG_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct WorkerService {
     cluster: ClusterId,
-    /// The map's catalog, and the last revision of it that we logged.
+    /// The map's catalog, and the last entry in which we logged a change of it.
     catalog: Catalog,
-    catalog_logged: u64,
+    catalog_logged: LogIndex,
+    fingerprints: Fingerprints,
     /// The revision of the last change of retention. It is ahead of `catalog` until our server has saved its map.
     retention_changed: u64,
     /// Whether its caller may still be waiting to hear that it is in force.
@@ -59,7 +63,8 @@ impl WorkerService {
         Self {
             cluster: map.cluster,
             catalog,
-            catalog_logged: 0,
+            catalog_logged: LogIndex(0),
+            fingerprints: Fingerprints::default(),
             retention_changed,
             is_change_pending: map.retention_change.is_pending,
             may_have_rival: !is_first,
@@ -79,9 +84,9 @@ impl WorkerService {
         if map.catalog.revision > self.catalog.revision {
             if map.catalog.history != self.catalog.history {
                 self.writes.end_history(out);
+                self.catalog_logged = LogIndex(0);
             }
-            self.catalog = map.catalog.clone();
-            self.reads.notices.forget_dropped(&self.catalog);
+            self.catalog.clone_from(&map.catalog);
         }
     }
 
@@ -123,8 +128,16 @@ impl WorkerService {
         self.writes.note_slow_frame(connection, now);
     }
 
-    pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
-        let Request { cluster, history, body: ask, seen, fingerprint, .. } = request;
+    /// Asks for a turn at once, unless the request only waits for other hosts' parts.
+    pub fn take_request(
+        &mut self,
+        connection: ConnectionId,
+        request: Request,
+        primary: &Primary,
+        core: &mut Core,
+    ) {
+        let Request { cluster, history, body: ask, seen, tables, heard, .. } = request;
+        let listener = Listener { tables, heard };
         let author = match &ask {
             // Only the logs of earlier formats have pushes without one.
             RequestBody::Push(push, _) if push.author == Author(0) => Author(mix(push.writer.0) | 1),
@@ -132,16 +145,16 @@ impl WorkerService {
             RequestBody::Read(read) => read.author,
             RequestBody::Open(_) | RequestBody::Close(_) => Author(0),
         };
-        let caller = Caller::Worker { connection, history, seen, subject: ask.subject(), author };
+        let caller = Caller::Worker { connection, history, seen, heard, subject: ask.subject(), author };
         if cluster != self.cluster || history < self.catalog.history {
             return caller.refuse(Refusal::HistoryChanged, &mut core.out);
         }
         // A read waits for a table that we have yet to hear of, and so is checked when it is answered.
-        if matches!(ask, RequestBody::Push(..)) && fingerprint != Fingerprint(0) {
-            if ask.table_ids().any(|id| id > self.catalog.last_table) {
+        if let RequestBody::Push(..) = ask {
+            if listener.is_ahead_of(&self.catalog) {
                 return caller.refuse(Refusal::Busy, &mut core.out);
-            } else if self.catalog.contradicts(fingerprint, ask.table_ids()) {
-                return caller.refuse(Refusal::HistoryChanged, &mut core.out);
+            } else if let Err(refusal) = self.fingerprints.check(&self.catalog, &listener.tables) {
+                return caller.refuse(refusal, &mut core.out);
             }
         }
         match ask {
@@ -150,6 +163,9 @@ impl WorkerService {
                 push.author = author;
                 self.writes.hear(push.writer, connection, std::mem::take(&mut attempt.progress), core);
                 match push.tag {
+                    Some(_) if self.is_at_rest(primary, core) => {
+                        self.writes.take_part(caller, push, attempt.claims, primary, core)
+                    }
                     Some(_) => self.writes.hold_part(caller, push, attempt.claims, core),
                     None => self.hold_write(caller, LogEntry::Push(push), attempt, core),
                 }
@@ -159,19 +175,24 @@ impl WorkerService {
                 if let Some(writer) = read.writer {
                     self.writes.hear(writer, connection, read.progress.clone(), core);
                 }
-                let bytes = read.row_bytes()
-                    + size_of_val(&read.tables[..])
-                    + read.progress.max_bytes()
-                    + REQUEST_OVERHEAD;
-                self.reads.hold(caller, bytes, read, fingerprint, &self.writes.rounds, core);
+                let lists_bytes =
+                    listener.tables.ids.max_bytes() + read.unheard.max_bytes() + read.progress.max_bytes();
+                let bytes = read.rows.bytes() + lists_bytes + REQUEST_OVERHEAD;
+                self.reads.hold(caller, bytes, read, listener, &self.writes.rounds, core);
             }
         }
+    }
+
+    /// Whether the shard takes writes, and has nothing to do that should come before the next.
+    fn is_at_rest(&self, primary: &Primary, core: &Core) -> bool {
+        let has_catalog = core.state.shard().is_some_and(|it| it.catalog().revision >= self.oldest_catalog());
+        core.now < core.wake && has_catalog && primary.is_open(core) && !self.may_have_rival
     }
 
     /// Answers `caller` once the rows are known to hold all that was acknowledged before now.
     pub fn take_confirmation(&mut self, caller: Caller, core: &mut Core) {
         let read = Read { confirm: true, ..Read::default() };
-        self.reads.hold(caller, REQUEST_OVERHEAD, read, Fingerprint(0), &self.writes.rounds, core);
+        self.reads.hold(caller, REQUEST_OVERHEAD, read, Listener::default(), &self.writes.rounds, core);
     }
 
     pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {
@@ -180,6 +201,7 @@ impl WorkerService {
 
     fn hold_write(&mut self, caller: Caller, entry: LogEntry, attempt: Attempt, core: &mut Core) {
         let bytes = entry.bytes() + attempt.max_bytes() + REQUEST_OVERHEAD;
+        core.wake_by(core.now);
         self.writes.hold(Write { caller, entry, attempt, bytes }, core);
     }
 
@@ -208,12 +230,12 @@ impl WorkerService {
                 if shard.applied() >= self.writes.last_sweep.min(core.log.tip()) {
                     self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, true, core);
                 }
-            } else if self.catalog_logged < self.catalog.revision {
+            } else if shard.applied() >= self.catalog_logged.min(core.log.tip()) {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
-                self.catalog_logged = self.catalog.revision;
+                let change = CatalogChange::between(shard.catalog(), &self.catalog);
                 // A table that has been loaded starts to age here, and not at the last tick.
                 self.writes.time.tick(primary, core);
-                primary.log(&LogEntry::Catalog(self.catalog.clone()), core);
+                self.catalog_logged = primary.log(&LogEntry::CatalogChange(change), core);
             }
         }
         self.writes.give_up_if_stuck(core);

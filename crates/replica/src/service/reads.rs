@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::{Preview, Shard, WriterState};
-use embank_wire::{Fingerprint, LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, TableRead, Time};
+use embank_shard::{Listener, Preview, Shard, WriterState};
+use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, Time};
 
 use crate::Core;
 use crate::interface::{ConnectionId, Output, ReserveReply};
@@ -14,6 +14,7 @@ use crate::replication::primary::Primary;
 use crate::retention::notices::Notices;
 use crate::rounds::Rounds;
 use crate::service::caller::{Caller, HOLD_TIMEOUTS};
+use crate::service::fingerprints::Fingerprints;
 use crate::writes::Writes;
 
 /// How soon a read that found no room for its reply asks again.
@@ -36,6 +37,7 @@ pub(crate) struct Reads {
     /// No read is overdue before this.
     next_deadline: Time,
     pub notices: Notices,
+    fingerprints: Fingerprints,
 }
 
 /// What the held reads were waiting for when they were last looked at. Until some of that changes, only newer
@@ -53,7 +55,7 @@ struct HeldRead {
     number: u64,
     caller: Caller,
     read: Read,
-    fingerprint: Fingerprint,
+    listener: Listener,
     bytes: usize,
     awaited: Awaited,
     until: Time,
@@ -101,7 +103,7 @@ impl Reads {
         caller: Caller,
         bytes: usize,
         read: Read,
-        fingerprint: Fingerprint,
+        listener: Listener,
         rounds: &Rounds,
         core: &mut Core,
     ) {
@@ -119,6 +121,10 @@ impl Reads {
         if self.held_bytes[awaited as usize] > core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
+        let is_peek = matches!(read.kind, ReadKind::Peek { .. });
+        if !read.writer.is_some_and(|writer| rounds.awaits_parts(writer, read.after, is_peek)) {
+            core.wake_by(core.now);
+        }
         core.reads += 1;
         self.held_bytes[awaited as usize] += bytes;
         let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
@@ -127,7 +133,7 @@ impl Reads {
             number,
             caller,
             read,
-            fingerprint,
+            listener,
             bytes,
             awaited,
             until,
@@ -165,7 +171,7 @@ impl Reads {
         let mut lacks_room = false;
         let limit = core.queue_limit(core.config.held_bytes);
         reads.retain_mut(
-            |HeldRead { number, caller, read, fingerprint, bytes, awaited, last_free_round, .. }| {
+            |HeldRead { number, caller, read, listener, bytes, awaited, last_free_round, .. }| {
                 if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                     self.unconfirmed = self.unconfirmed.max(*number);
                     first_unconfirmed.get_or_insert(*number);
@@ -200,16 +206,19 @@ impl Reads {
                 match shard
                     .check_history(history)
                     .and_then(|()| shard.check_seen(seen, true))
-                    .and_then(|()| shard.check_tables(*fingerprint, read))
-                    .and_then(|()| shard.read(read, open_round))
+                    .and_then(|()| self.fingerprints.check(shard.catalog(), &listener.tables))
+                    .and_then(|()| shard.read(read, listener, open_round))
                 {
                     // The worker has seen a newer catalog, which is on its way here.
                     Err(Refusal::Busy) => return true,
                     Err(refusal) => caller.refuse(refusal, &mut core.out),
                     Ok(mut rows) => {
-                        self.notices.note_answer(read, &mut rows, lacks_change, core.now);
+                        rows.may_lack_min_count = lacks_change;
+                        if read.kind == ReadKind::Plain && !lacks_change {
+                            self.notices.note_answer(&listener.tables.ids, shard, core.now);
+                        }
                         core.out.stats.reads += 1;
-                        core.out.stats.rows_read += read.row_count() as u64;
+                        core.out.stats.rows_read += read.rows.count() as u64;
                         caller.answer_read(read, rows, &mut core.out);
                         // Expiry waits for the host again only once it has opened another.
                         if let Some(writer) = read.writer.filter(|_| read.progress.serial > 0)
@@ -331,11 +340,12 @@ fn readiness<'a>(
     if is_free {
         let is_staged = rounds.shows_all(writer, applied, read.after);
         let preview = rounds.free_round(writer).map(|round| round.preview(shard));
-        let is_young = |&TableRead { table, .. }: &TableRead| {
+        let is_young = |table| {
             preview.as_ref().is_some_and(|preview| preview.trains(table))
                 && shard.round_history(table).is_some_and(|history| history.rounds < ROUNDS_IN_STEP)
         };
-        let is_ready = is_applied || (is_staged && preview.is_some() && !read.tables.iter().any(is_young));
+        let is_ready = is_applied
+            || (is_staged && preview.is_some() && !read.rows.runs().map(|run| run.table).any(is_young));
         return if is_ready { Readiness::Now(preview) } else { Readiness::Wait };
     }
     match read.kind {

@@ -26,7 +26,7 @@ use crate::retention::sweeper::Sweeper;
 use crate::retention::watermarks::Watermarks;
 use crate::rounds::Rounds;
 use crate::rounds::holders::Holders;
-use crate::rounds::open_round::Budget;
+use crate::rounds::open_round::{Budget, tag_of};
 use crate::rounds::timing::CommitTimer;
 use crate::service::caller::{Caller, HOLD_TIMEOUTS};
 use crate::writes::queue::{Write, WriteQueue};
@@ -92,8 +92,30 @@ impl Writes {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
         let bytes = part.max_bytes() + claims.max_bytes();
+        core.wake_by(core.now);
         self.arrived_bytes += bytes;
         self.arrived.push_back(ArrivedPart { caller, part, claims, bytes, came_at: core.now });
+    }
+
+    /// Stages a part at once. It asks for a turn only if there is then more to do than to wait for other hosts.
+    pub fn take_part(
+        &mut self,
+        caller: Caller,
+        part: Push,
+        claims: PerTable<Claim>,
+        primary: &Primary,
+        core: &mut Core,
+    ) {
+        core.is_current = primary.has_lease(core);
+        let (job, progress) = (tag_of(&part).job, self.rounds.progress);
+        let is_staged = self.stage(caller, part, claims, primary, core);
+        let (spare_bytes, _) = primary.least_spare_memory(core);
+        if !is_staged
+            || self.rounds.progress != progress
+            || self.rounds.needs_turn(job, spare_bytes, max_staged_bytes(spare_bytes, core))
+        {
+            core.wake_by(core.now);
+        }
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId, now: Time) {
@@ -176,20 +198,8 @@ impl Writes {
         self.log_rounds(primary, core);
         while let Some(ArrivedPart { caller, part, claims, bytes, .. }) = self.arrived.pop_front() {
             self.arrived_bytes -= bytes;
-            if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
-                self.holders.note(connection, &part, shard);
-            }
-            match self.decide_push(caller, &part, core) {
-                Ok(Decision::Log) => {
-                    let logged = self.writers.logged(part.writer).expect("it was just seen");
-                    match self.rounds.stage(caller, part, claims, logged, primary, core) {
-                        Ok(()) => self.log_rounds(primary, core),
-                        Err(refusal) => caller.refuse(refusal, &mut core.out),
-                    }
-                }
-                Ok(Decision::Wait) => self.waiters.add(caller, bytes, core.log.tip()),
-                Ok(Decision::Reply) => answer(caller, LogIndex(0), core),
-                Err(refusal) => caller.refuse(refusal, &mut core.out),
+            if self.stage(caller, part, claims, primary, core) {
+                self.log_rounds(primary, core);
             }
         }
         // A primary that may have been deposed must not ask hosts to go on waiting for it.
@@ -198,13 +208,41 @@ impl Writes {
         }
     }
 
+    /// Returns whether the part is now in its round.
+    fn stage(
+        &mut self,
+        caller: Caller,
+        part: Push,
+        claims: PerTable<Claim>,
+        primary: &Primary,
+        core: &mut Core,
+    ) -> bool {
+        if let (Caller::Worker { connection, .. }, Ok(shard)) = (caller, shard_for(caller, core)) {
+            self.holders.note(connection, &part, shard);
+        }
+        match self.decide_push(caller, &part, core) {
+            Ok(Decision::Log) => {
+                let logged = self.writers.logged(part.writer).expect("it was just seen");
+                match self.rounds.stage(caller, part, claims, logged, primary, core) {
+                    Ok(()) => return true,
+                    Err(refusal) => caller.refuse(refusal, &mut core.out),
+                }
+            }
+            Ok(Decision::Wait) => {
+                self.waiters.add(caller, part.max_bytes() + claims.max_bytes(), core.log.tip())
+            }
+            Ok(Decision::Reply) => answer(caller, LogIndex(0), core),
+            Err(refusal) => caller.refuse(refusal, &mut core.out),
+        }
+        false
+    }
+
     fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
         let Some(shard) = core.state.shard() else { return };
         let (spare_bytes, fullest) = primary.least_spare_memory(core);
         let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
         let full = Refusal::Full(Full::Memory(fullest));
-        // A part may keep more of its frame in memory than it counts for.
-        let max_bytes = (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes);
+        let max_bytes = max_staged_bytes(spare_bytes, core);
         // All hosts of a round are refused, so none is left waiting for the others.
         for (round, refusal) in self.rounds.make_room(budget, max_bytes, &full, core.now, &mut core.out.stats)
         {
@@ -239,7 +277,8 @@ impl Writes {
                     Some(_) => self.commit_timer.start(index, round.stopwatch, core),
                     None => self.rounds.last_free_round = index,
                 }
-                self.log(round.close(), primary, core);
+                let shard = core.state.shard().expect("the round was checked against it");
+                self.log(round.close(shard), primary, core);
                 self.scheduler.overflow.end_turn(Some(job));
                 self.scheduler.growth.add(index, growth);
                 core.out.stats.rounds += 1;
@@ -362,11 +401,10 @@ impl Writes {
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
         self.scheduler.note(core.log.tip().next(), &entry, shard);
-        self.recent_writes.note(core.log.tip().next(), &entry, shard);
-        primary.log(&entry, core);
+        let index = primary.log(&entry, core);
         for push in entry.pushes() {
             core.out.stats.pushes += 1;
-            core.out.stats.rows_pushed += push.row_count() as u64;
+            core.out.stats.rows_pushed += push.rows.count() as u64;
             let writer = self.writers.get_mut(push.writer).expect("its sequence was checked");
             (writer.logged, writer.last_seen) = (writer.logged.max(push.sequence), core.now);
             planted!(Bug::PlainPushLeavesTwin, continue);
@@ -383,6 +421,7 @@ impl Writes {
             self.rounds.forget(writer);
             self.watermarks.forget(writer);
         }
+        self.recent_writes.note(index, entry, core.state.shard().expect("it is still there"));
     }
 
     pub fn answer_applied(&mut self, primary: &Primary, core: &mut Core) {
@@ -391,6 +430,7 @@ impl Writes {
         self.scheduler
             .growth
             .forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
+        self.recent_writes.forget_through(applied);
         while let Some((caller, index)) = self.waiters.pop(applied) {
             if let Caller::Worker { connection, subject: Subject::Open(_), .. } = caller
                 && let Some(shard) = core.state.shard()
@@ -430,6 +470,11 @@ impl Writes {
         let parts = self.rounds.callers().chain(self.arrived.iter().map(|it| it.caller));
         self.waiters.callers().chain(held).chain(parts).collect()
     }
+}
+
+/// How large the parts of all open rounds may be. A part may keep more of its frame in memory than it counts for.
+fn max_staged_bytes(spare_bytes: u64, core: &Core) -> usize {
+    (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes)
 }
 
 /// The applied state, if `caller` may write to it.

@@ -82,8 +82,8 @@ impl Shard {
         let with_history = |table: &ShardTable| {
             let history = self.histories.get(table.id).filter(|&it| *it != Default::default());
             let mut stats = table.push_stats.clone();
-stats.history = history.cloned().map(Box::new);
-(table.id, stats)
+            stats.history = history.cloned().map(Box::new);
+            (table.id, stats)
         };
         let header = ScanHeader {
             position: self.applied,

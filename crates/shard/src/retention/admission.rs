@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_rows::{Init, KeptGradient, Optimizer, RowId, TableId, TableSpec};
-use embank_wire::{Contents, LogIndex, Push, PushedRow, RemovalCause, RetentionCounts, Verdict};
+use embank_wire::{Contents, LogIndex, Push, PushedRow, RemovalCause, RetentionCounts, TableSet, Verdict};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
@@ -74,8 +74,7 @@ impl Admission {
                 self.last_removal = index;
             }
         }
-        // A table that has a `min_count` has candidates, which are swept.
-        if shard.overview.swept.last().is_none_or(|table| !table.is_candidates()) {
+        if shard.admitting_tables().is_empty() {
             return RetentionCounts::default();
         }
         self.decide_pushes(shard, index, entry.pushes_mut())
@@ -208,6 +207,11 @@ struct Decided {
 }
 
 impl Shard {
+    /// The tables that have a `min_count`.
+    pub fn admitting_tables(&self) -> &TableSet {
+        &self.overview.admitting
+    }
+
     /// Carries out the verdicts in `pushes`, as far as they concern candidates and counts.
     pub(crate) fn apply_verdicts(&mut self, at: ApplyContext, pushes: &[&Push]) {
         let mut tables = BTreeMap::<TableId, Decided>::new();
