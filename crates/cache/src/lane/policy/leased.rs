@@ -1,0 +1,152 @@
+//! In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
+//!
+//! Planning changes nothing. So a synchronous host plans before it has any gradients, and can drop a plan if they turn out
+//! to be for other rows, or if somebody objects to them.
+
+use std::collections::VecDeque;
+
+use super::Plan;
+use crate::config::Mode;
+use crate::lane::blocks::sort_by_table;
+use crate::lane::common::Common;
+use crate::lane::directory::{Entry, Flags, Slot};
+use crate::lane::joint::Row;
+use crate::lane::shard::Shard;
+use crate::lane::values::kernels::HeldRow;
+
+/// For each step from some `first` on, the rows whose leases end in it. It pins them, and counts them as kept.
+#[derive(Default)]
+pub(crate) struct Calendar {
+    first: u64,
+    steps: VecDeque<Vec<Slot>>,
+}
+
+impl Calendar {
+    pub fn new(first: u64) -> Self {
+        Self { first, steps: VecDeque::new() }
+    }
+
+    pub fn due_in(&self, step: u64) -> &[Slot] {
+        self.steps.get((step - self.first) as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Slot> {
+        self.steps.iter().flatten().copied()
+    }
+
+    #[inline]
+    fn add(&mut self, slot: Slot, due: u64) {
+        let place = (due - self.first) as usize;
+        if place >= self.steps.len() {
+            self.steps.resize_with(place + 1, Vec::new);
+        }
+        self.steps[place].push(slot);
+    }
+
+    fn take_first(&mut self) -> Vec<Slot> {
+        self.first += 1;
+        self.steps.pop_front().unwrap_or_default()
+    }
+}
+
+/// Has the shard's next step push whatever these rows hold, although their leases go on.
+pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
+    for &slot in slots {
+        let held = lane.directory[slot].held;
+        if held.exists() && lane.held.note(held).due > shard.step {
+            lane.held.get_mut(held).1.due = shard.step;
+            list(lane, shard, slot, shard.step);
+        }
+    }
+}
+
+/// Plans the `step` that has gradients for these `rows`.
+pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) -> Plan {
+    let Common { tables, directory, held: buffers, .. } = lane;
+    let (mut plan, mut budget) = (Plan::default(), shard.share.budget);
+    plan.held.reserve(rows.len());
+    plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
+    let add_push = |plan: &mut Plan, row: Row, entry: &Entry| {
+        let is_first = entry.is(Flags::URGENT) && shard.mode == Mode::Synchronous;
+        if is_first { &mut plan.first } else { &mut plan.last }.push(row);
+    };
+    for (i, &row) in rows.iter().enumerate().filter(|(_, row)| !tables[row.table].is_forgotten) {
+        directory.look_ahead(rows, i, |row| row.slot).for_each(|it| buffers.prefetch_note(it.held));
+        let (cost, entry) = (directory.cost(row.table), &mut directory[row.slot]);
+        entry.place = i as u32;
+        let held = buffers.note(entry.held);
+        let listed = if entry.held.exists() { held.due } else { u64::MAX };
+        let due = entry.due().min(listed);
+        let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
+        if due > step && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost)) {
+            plan.held.push(HeldRow { row, due });
+            if due < listed {
+                plan.listed.push((row.slot, due));
+                budget.keep(cost);
+            }
+            continue;
+        }
+        if due > step {
+            plan.early.push((row.slot, row.table, has_turned_hot));
+        }
+        add_push(&mut plan, row, entry);
+    }
+
+    // The rows whose leases end, though no trainer has used them in this step.
+    let due = shard.calendar.due_in(step);
+    for (i, &slot) in due.iter().enumerate() {
+        directory.look_ahead(due, i, |&slot| slot).for_each(|it| buffers.prefetch_note(it.held));
+        let entry = &mut directory[slot];
+        let is_planned = match (entry.place as usize).checked_sub(rows.len()) {
+            None => rows[entry.place as usize].slot == slot,
+            Some(place) => due[..i].get(place) == Some(&slot),
+        };
+        if !is_planned {
+            entry.place = (rows.len() + i) as u32;
+            if entry.held.exists() && buffers.note(entry.held).due <= step {
+                add_push(&mut plan, Row::without_gradients(slot, entry.table), entry);
+            }
+        }
+    }
+    sort_by_table(&mut plan.first, |row| row.table);
+    sort_by_table(&mut plan.last, |row| row.table);
+    plan
+}
+
+/// Notes in the entries and the calendar that the `step` is taken as planned. Returns the rows that were due in it, which
+/// stay pinned until they are pushed.
+pub(crate) fn record(lane: &mut Common, shard: &mut Shard, plan: &Plan, step: u64) -> Vec<Slot> {
+    for (i, &(slot, due)) in plan.listed.iter().enumerate() {
+        lane.directory.prefetch_ahead(&plan.listed, i, |it| it.0);
+        list(lane, shard, slot, due);
+    }
+    for &(slot, table, has_turned_hot) in &plan.early {
+        lane.reports.counts(table).pushed_early.add(1);
+        if has_turned_hot {
+            // The next step's batches count on the copy. Later ones read the row again.
+            let entry = &mut lane.directory[slot];
+            (entry.expires, entry.lease_beyond_copy) = (entry.expires.min(step + 2), 0);
+        }
+    }
+    let due = shard.calendar.take_first();
+    for (i, &slot) in due.iter().enumerate() {
+        lane.directory.prefetch_ahead(&due, i, |&slot| slot);
+        lane.directory.count_as_passing(&mut shard.share, slot, &lane.reports);
+    }
+    due
+}
+
+/// Empties the calendar of a shard whose rows hold nothing any more.
+pub(crate) fn end_leases(lane: &mut Common, shard: &mut Shard) {
+    for slot in std::mem::take(&mut shard.calendar).all() {
+        lane.directory.count_as_passing(&mut shard.share, slot, &lane.reports);
+        lane.unpin(&mut shard.share, slot);
+    }
+}
+
+#[inline]
+fn list(lane: &mut Common, shard: &mut Shard, slot: Slot, due: u64) {
+    lane.directory[slot].pins += 1;
+    lane.directory.count_as_kept(&mut shard.share, slot, &lane.reports);
+    shard.calendar.add(slot, due);
+}

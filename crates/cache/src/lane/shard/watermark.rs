@@ -1,0 +1,165 @@
+//! The host's half of expiry: the date of its oldest update that the shard has not acknowledged.
+//!
+//! A shard ages rows only up to the lowest watermark of the hosts that it waits for, so no row expires under an update
+//! that was made in time. An update counts from the trainer's call on: while that call is blocked, while a row holds
+//! it, and while its push is on the way. A host that was silent for too long learns that it was [overtaken](Cut).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_planted::planted;
+use embank_wire::{LogIndex, Progress, TableSet, Time};
+
+use crate::command::Ticket;
+use crate::date::Date;
+use crate::stream::Pushes;
+
+/// An overtaken update that is younger than this only brings a warning, so that a hitch ends no job.
+const HITCH: Duration = Duration::from_secs(60);
+
+/// All tables that the host trains share one watermark, so a request does not grow with their number.
+#[derive(Default)]
+pub(crate) struct Watermark {
+    /// The dates of the trainers' calls whose steps are not finished, in order of ticket.
+    calls: Vec<(Ticket, Date)>,
+    /// By number: a date, and how many rows hold updates of which the first has it. So a row's loop searches nothing.
+    dates: Vec<(Date, u32)>,
+    numbers: BTreeMap<Date, DateNumber>,
+    free: Vec<DateNumber>,
+    /// Whether the date that was last [opened](Self::open_date) is before that of some held row.
+    pub is_backdated: bool,
+    /// How many updates all rows hold.
+    pub held_updates: u64,
+    /// What was last reported, and whether something besides the watermark has changed since.
+    progress: Progress,
+    has_changed: bool,
+}
+
+/// Stands for a date for as long as a row holds updates of it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DateNumber(u32);
+
+/// The highest position up to which a table's rows have been aged by an expiry.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Cut {
+    position: LogIndex,
+    /// When the host first heard of it.
+    heard_at: Time,
+    ttl: Duration,
+}
+
+/// What an expiry may have done to an update that the shard has now applied.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Verdict {
+    InTime,
+    /// Its row may have expired first, but in a mere hitch, or when that row would have gone anyway.
+    Overtaken,
+    /// Its row may have expired first, and would be alive if the update had come in time.
+    Lost,
+}
+
+impl Watermark {
+    pub fn note_call(&mut self, call: Ticket, date: Date) {
+        self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
+        (self.progress.calls, self.has_changed) = (self.progress.calls + 1, true);
+    }
+
+    pub fn date_of(&self, call: Ticket) -> Option<Date> {
+        self.calls.iter().find(|it| it.0 == call).map(|it| it.1)
+    }
+
+    /// Notes that the updates of all calls before this one are held or pushed.
+    pub fn finish_calls_before(&mut self, call: Ticket) {
+        self.calls.retain(|it| it.0 >= call);
+    }
+
+    /// A number for a `date`, which is good until it is [closed](Self::close_date) and no row holds it.
+    pub fn open_date(&mut self, date: Date) -> DateNumber {
+        self.is_backdated = self.numbers.last_key_value().is_some_and(|(&latest, _)| date < latest);
+        let number = *self.numbers.entry(date).or_insert_with(|| {
+            self.free.pop().unwrap_or_else(|| {
+                self.dates.push((date, 0));
+                DateNumber(self.dates.len() as u32 - 1)
+            })
+        });
+        self.dates[number.0 as usize].0 = date;
+        self.hold(number, 1);
+        number
+    }
+
+    pub fn close_date(&mut self, number: DateNumber) {
+        self.release(number);
+    }
+
+    #[inline]
+    pub fn date(&self, number: DateNumber) -> Date {
+        self.dates[number.0 as usize].0
+    }
+
+    #[inline]
+    pub fn hold(&mut self, number: DateNumber, rows: u32) {
+        self.dates[number.0 as usize].1 += rows;
+    }
+
+    /// Notes that a row no longer holds updates from that date on.
+    #[inline]
+    pub fn release(&mut self, number: DateNumber) {
+        let (date, rows) = &mut self.dates[number.0 as usize];
+        *rows = rows.checked_sub(1).expect("every held row is counted");
+        if *rows == 0 {
+            self.numbers.remove(date);
+            self.free.push(number);
+        }
+    }
+
+    pub fn holds_any(&self) -> bool {
+        !self.numbers.is_empty()
+    }
+
+    pub fn held_rows(&self) -> usize {
+        self.dates.iter().map(|it| it.1 as usize).sum()
+    }
+
+    /// The next history's positions mean something else.
+    pub fn end_history(&mut self) {
+        self.calls.iter_mut().for_each(|it| it.1.position = LogIndex(0));
+    }
+
+    /// What a request says that is sent now, by a host that has `seen` this position and has `trained` these tables.
+    pub fn progress(&mut self, pushes: &Pushes, seen: LogIndex, trained: &TableSet) -> Progress {
+        let pushed = pushes.pending().filter_map(|push| push.date).min();
+        planted!(Bug::WatermarkSkipsSentPushes, let pushed = None);
+        let held = self.numbers.keys().next().copied();
+        planted!(Bug::WatermarkSkipsHeldRows, let held = None);
+        let oldest = [self.calls.first().map(|it| it.1), held, pushed].into_iter().flatten().min();
+        let watermark = oldest.map_or(seen, |date| date.position);
+        let is_new =
+            self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
+        if is_new && !trained.is_empty() {
+            (self.progress.serial, self.has_changed) = (self.progress.serial + 1, false);
+            (self.progress.watermark, self.progress.trained) = (watermark, trained.clone());
+        }
+        self.progress.clone()
+    }
+}
+
+impl Cut {
+    /// What is known once the shard has named this `position` and `ttl`.
+    pub fn renewed(self, position: LogIndex, ttl: Duration, now: Time) -> Self {
+        Self { position, ttl, heard_at: if position == self.position { self.heard_at } else { now } }
+    }
+
+    /// Judges an update of this `date` that is acknowledged `now`.
+    pub fn judge(self, date: Date, now: Time) -> Verdict {
+        planted!(Bug::OvertakenUntold, return Verdict::InTime);
+        // A cut is at least a sixteenth of `ttl` old, so one that was heard of so soon is from before the update,
+        // however early that is dated. The rest allows for a slow clock.
+        if self.position <= date.position || self.heard_at - date.time < self.ttl / 18 {
+            Verdict::InTime
+        } else if (HITCH..=self.ttl).contains(&(now - date.time)) {
+            Verdict::Lost
+        } else {
+            Verdict::Overtaken
+        }
+    }
+}
