@@ -178,7 +178,7 @@ impl Catalog {
 
     /// Whether a table of an `older` catalog has been dropped, or given another retention.
     pub fn may_remove_rows_of(&self, older: &Self) -> bool {
-        older.tables.iter().any(|old| self.table(old.id).is_none_or(|new| new.retention != old.retention))
+        crate::CatalogChange::between(older, self).may_remove_rows_of(older)
     }
 }
 

@@ -47,7 +47,13 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                 let deletion = Deletion { table, ids, ticket, abandoned, ..Deletion::default() };
                 match server.map().filter(|map| map.cluster == cluster) {
                     Some(map) if table > map.catalog.last_table => Err(Refusal::Busy),
-                    Some(map) if map.catalog.contradicts(fingerprint, [table].into_iter()) => {
+                    Some(map)
+                        if map.catalog.contradicts(&embank_wire::OpenTables::new([(
+                            table,
+                            0,
+                            fingerprint,
+                        )])) =>
+                    {
                         Err(Refusal::HistoryChanged)
                     }
                     _ => delete(server, cluster, shard, deletion).await,
