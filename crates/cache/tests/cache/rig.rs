@@ -8,15 +8,15 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{
-    CacheConfig, Call, Control, Gradients, Group, Handle, HostConfig, JobSpec, Outcome, Lane,
-    PendingCall, Rank, Stats,
+    CacheConfig, Call, Control, Gradients, Group, Handle, HostConfig, JobSpec, Lane, Outcome, PendingCall,
+    Rank, Stats,
 };
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{Listener, LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
-    Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, PerTable, Read, Refusal,
-    Reply, ReplyBody, RequestBody, Request, Shape, Staleness, Step, TableInfo, 
-    Time, WantedRowsBuilder,
+    Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, PerTable, Read,
+    Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step, TableInfo, Time,
+    WantedRowsBuilder,
 };
 
 pub const SHARDS: u32 = 2;
@@ -372,9 +372,9 @@ impl Rig {
 
     pub fn deliver(&mut self, Packet { worker, shard, message, landmark, listener }: Packet) {
         match message {
-            Message::Reply(body, news) => self.workers[worker]
-                .lane
-                .handle_reply(self.now, Reply { shard, body, at: landmark, news }),
+            Message::Reply(body, news) => {
+                self.workers[worker].lane.handle_reply(self.now, Reply { shard, body, at: landmark, news })
+            }
             Message::Request(request) => {
                 let subject = request.subject();
                 let (author, progress) = match &request {
@@ -435,7 +435,12 @@ impl Rig {
     }
 
     /// Answers as a primary would whose entries commit at once.
-    fn answer(&mut self, id: ShardId, request: RequestBody, listener: &Listener) -> Result<ReplyBody, Refusal> {
+    fn answer(
+        &mut self,
+        id: ShardId,
+        request: RequestBody,
+        listener: &Listener,
+    ) -> Result<ReplyBody, Refusal> {
         let (subject, shard) = (request.subject(), &self.shards[id.0 as usize]);
         let entry = match request {
             RequestBody::Read(read) => return shard.read(&read, listener, None).map(ReplyBody::Rows),
