@@ -10,10 +10,12 @@ pub const MAX_ROUND_BYTES: usize = 32 << 20;
 /// backup holds that, after a batch of earlier entries.
 pub const MAX_ROUND_ENTRY_BYTES: usize = 60 << 20;
 
-/// What surrounds a push's rows in the log.
-const ENVELOPE_BYTES: usize = 96;
+/// What surrounds a push's rows in the log, unless its numbers are in the trillions.
+const ENVELOPE_BYTES: usize = 48;
 /// The address of a request, and a part's tag and attempt or a read's terms, without their lists.
 const REQUEST_BYTES: usize = 256;
+/// A run of a tag's rates, in memory. A round logs those of all its parts as one list, for which its frame has room to spare.
+const RATE_BYTES: usize = 13;
 /// What a row may gain after it has left the cache: its verdict, the gradient that a candidate keeps, and the flags
 /// of a short name.
 const ADDED_ROW_BYTES: usize = 12;
@@ -28,7 +30,7 @@ impl Push {
 
     /// The same for a push with these `rates` in its tag, and no rows.
     pub fn max_empty_bytes(rates: &Rates) -> usize {
-        ENVELOPE_BYTES + rates.max_bytes()
+        ENVELOPE_BYTES + rates.runs().len() * RATE_BYTES
     }
 
     /// What so many `rows` add to that, if their columns have so many `bytes`.
@@ -44,7 +46,11 @@ impl Request {
         REQUEST_BYTES
             + self.tables.ids.max_bytes()
             + match &self.body {
-                RequestBody::Push(push, attempt) => push.max_bytes() + attempt.max_bytes(),
+                RequestBody::Push(push, attempt) => {
+                    push.max_bytes()
+                        + push.tag.as_ref().map_or(0, |tag| tag.rates.max_bytes())
+                        + attempt.max_bytes()
+                }
                 RequestBody::Read(read) => {
                     read.rows.bytes()
                         + read.rows.count()

@@ -29,7 +29,7 @@ enum Step {
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
     // Only the coordinator, which checks it, can change the catalog.
-    if !matches!(entry, LogEntry::Catalog(_)) && shard.check(entry).is_ok() {
+    if !matches!(entry, LogEntry::Catalog(_) | LogEntry::CatalogChange(_)) && shard.check(entry).is_ok() {
         let mut entry = entry.clone();
         Admission::default().decide(shard, shard.applied().next(), &mut entry);
         shard.apply(shard.applied().next(), &LogEntry::decode(&entry.encode()).unwrap());

@@ -125,7 +125,7 @@ impl Attempt {
 
     /// Checks what the cache has counted, perhaps after a `flush` of all tables.
     pub fn check_stats(&self, flush: Option<Caller>, env: &Env) {
-        self.stats().for_each(|(table, stats)| rules::check_stats(self.id(), table, stats, flush, env));
+        self.stats().for_each(|(table, stats)| rules::check_stats(self.id(), table, &stats, flush, env));
     }
 
     pub fn has_no_table(&self) -> bool {
@@ -138,7 +138,7 @@ impl Attempt {
     }
 
     /// The cache's counts, with their tables. A table has one for each history.
-    pub fn stats(&self) -> impl Iterator<Item = (TableId, &Stats)> {
+    pub fn stats(&self) -> impl Iterator<Item = (TableId, Stats)> {
         self.handles.iter().copied().zip(self.cache.group.all_stats())
     }
 

@@ -147,7 +147,14 @@ impl Mode {
     }
 
     fn model_of_many_tables(seed: u64) -> Self {
-        let models = [Self::Repeatable, Self::Repeatable, Self::Exact, Self::Restarts, Self::FreeRunning, Self::TableChanges];
+        let models = [
+            Self::Repeatable,
+            Self::Repeatable,
+            Self::Exact,
+            Self::Restarts,
+            Self::FreeRunning,
+            Self::TableChanges,
+        ];
         models[seed as usize % models.len()]
     }
 

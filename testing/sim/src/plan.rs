@@ -283,10 +283,12 @@ impl Plan {
     pub(crate) fn with_many_tables(mut self) -> Self {
         let rng = &mut SmallRng::seed_from_u64(mix(!self.seed));
         let kinds = Vec::from_iter((0..rng.random_range(1..=3)).map(|_| draw_table(self.weights[0], rng)));
-        let draw = |seed| TableSpec { init: Init::Uniform { low: -1.0, high: 1.0, seed }, ..pick(rng, &kinds) };
+        let draw =
+            |seed| TableSpec { init: Init::Uniform { low: -1.0, high: 1.0, seed }, ..pick(rng, &kinds) };
         self.weights = (0..4 + mix(self.seed) % 13).map(draw).collect();
         self.settings.shards += rng.random_range(0..5);
-        (self.workers, self.most_ids, self.rows) = (self.workers.min(3), self.most_ids.min(5), self.rows.min(24));
+        (self.workers, self.most_ids, self.rows) =
+            (self.workers.min(3), self.most_ids.min(5), self.rows.min(24));
         self.script = self.script.map(|iterations| iterations.min(60));
         // At the slowest rate, a copy of so many rows would take minutes.
         self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(1 << 15);

@@ -10,7 +10,7 @@ use embank_placement::{
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
-use embank_wire::{LogIndex, Refusal, Reply, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, Reply, Request, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};

@@ -78,7 +78,7 @@ impl Worker {
 
     /// For each table, the updates that were reported lost, or that died with a cache. A table may come several times.
     pub fn lost(&self) -> impl Iterator<Item = (TableId, LostUpdates)> {
-        let lost = |it: &embank_cache::Stats| LostUpdates {
+        let lost = |it: embank_cache::Stats| LostUpdates {
             refused: it.updates_refused,
             unknown: it.updates_unknown,
         };

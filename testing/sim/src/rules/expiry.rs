@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::LogEntry;
 use embank_wire::{
     LogIndex, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Sequence, TableInfo, Time,
     WriterId,
@@ -212,7 +211,7 @@ impl Expiry {
     }
 
     pub(super) fn apply(&mut self, now: Time, committed: &Committed, counters: &mut Counters) {
-        if matches!(&committed.entry, LogEntry::Catalog(catalog) if catalog.history.0 > 0) {
+        if committed.is_of_a_later_history() {
             self.in_doubt.extend(self.connections.values());
         }
         for (table, ids, _) in committed.entry.removals() {

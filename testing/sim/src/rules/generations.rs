@@ -84,7 +84,7 @@ impl Generations {
     }
 
     pub(super) fn apply(&mut self, now: Time, committed: &Committed, plan: &Plan, counters: &mut Counters) {
-        self.is_over |= matches!(&committed.entry, LogEntry::Catalog(catalog) if catalog.history.0 > 0);
+        self.is_over |= committed.is_of_a_later_history();
         if self.is_over {
             return;
         }

@@ -41,6 +41,11 @@ impl Epochs {
 }
 
 impl Committed {
+    /// Whether it is a catalog of any history but the first.
+    pub fn is_of_a_later_history(&self) -> bool {
+        history_of(&self.entry) > Some(History(0))
+    }
+
     /// The pushes that it applies, each with its cache if a worker sent it.
     pub fn pushes(&self) -> impl Iterator<Item = (Option<CacheId>, &Push)> {
         self.counted.iter().map(|&(place, cache)| (cache, &self.entry.pushes()[place]))
@@ -86,11 +91,11 @@ impl CommittedLogs {
         match &entry {
             LogEntry::Open => _ = log.writers.insert(WriterId(index.0), Sequence(0)),
             LogEntry::Close { writer } => _ = log.writers.remove(writer),
-            LogEntry::Catalog(catalog) if catalog.history > log.history => {
-                log.history = catalog.history;
-                log.writers.clear();
-            }
             _ => {}
+        }
+        if let Some(history) = history_of(&entry).filter(|&history| history > log.history) {
+            log.history = history;
+            log.writers.clear();
         }
         let mut counted = Vec::new();
         for (place, push) in entry.pushes().iter().enumerate() {
@@ -101,5 +106,13 @@ impl CommittedLogs {
             }
         }
         Some(Committed { shard, index, entry, counted })
+    }
+}
+
+fn history_of(entry: &LogEntry) -> Option<History> {
+    match entry {
+        LogEntry::Catalog(catalog) => Some(catalog.history),
+        LogEntry::CatalogChange(change) => Some(change.history),
+        _ => None,
     }
 }

@@ -42,7 +42,9 @@ fn a_synchronous_job_gives_the_bits_of_a_calm_run_through_any_fault() {
 fn tables_that_share_blocks_and_shards_that_share_frames_keep_the_promises_and_the_bits() {
     let counters = run_seeds(Mode::ManyTables, 120);
     assert!(counters["runs compared with a calm one to the end"] > 25);
-    assert!(counters["frames for several shards"] > 10_000 && counters["replies that shared a frame"] > 10_000);
+    assert!(
+        counters["frames for several shards"] > 10_000 && counters["replies that shared a frame"] > 10_000
+    );
     assert!(counters["tables rightly left out of an answer"] > 100_000);
 }
 
