@@ -1,15 +1,14 @@
 //! What a trainer can ask of its host's cache.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
+use embank_rows::{Batch, Invalid, TableId, Version, check_gradients, check_lr, require};
 use embank_wire::{Claim, Error, History, TableInfo, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::arena::{Buffer, PackRows, Values};
 use crate::batch::Pack;
-use crate::command::Ticket;
+use crate::command::{Objection, Ticket};
 use crate::config::{Handle, Rank, Term};
 
 /// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
@@ -65,6 +64,8 @@ pub enum Control {
     LeaveRounds,
     /// The same, and begins a term once every trainer of the host has asked for it and all is acknowledged.
     Regroup(Term),
+    /// Waits until it is known whether anybody has objected to the trainer's latest step: [`Outcome::Verdict`].
+    Verdict,
 }
 
 impl From<Control> for Call {
@@ -85,6 +86,10 @@ pub enum Outcome {
     Accepted {
         pending: u64,
     },
+    /// The gradients of a void step count nowhere, not even as accepted.
+    Verdict {
+        is_void: bool,
+    },
 }
 
 /// One trainer's gradients for one table in one step.
@@ -94,27 +99,33 @@ pub struct Gradients {
     pub(crate) batch: Arc<Batch>,
     pub(crate) values: Values,
     pub(crate) lr: f32,
+    pub(crate) scale: f32,
 }
 
 impl Gradients {
     /// `values` has a gradient for each distinct row of `batch`. Refuses those that could harm a row.
     pub fn new(table: Handle, batch: Arc<Batch>, values: Vec<f32>, lr: f32) -> Result<Self, Invalid> {
         check_gradients(&values)?;
-        let all = 0..values.len();
-        Self::in_place(table, batch, Arc::new(values.into()), all, lr)
+        Self::in_place(table, batch, Buffer::from(values).into(), lr, 1.0)
     }
 
-    /// The same for gradients that their trainer has checked, and that stay `at` some place in a `buffer`.
-    /// If it has put a harmful float there all the same, that counts as zero.
+    /// The same gradients, checked, in memory that nobody else can write.
+    pub fn checked_copy(&self) -> Result<Self, Invalid> {
+        Self::new(self.table, self.batch.clone(), self.values.get().to_vec(), self.lr)
+    }
+
+    /// Like [`Self::new`], for gradients that their trainer has checked, and that count `scale` times. If it has put a harmful
+    /// float there all the same, that counts as zero.
     pub fn in_place(
         table: Handle,
         batch: Arc<Batch>,
-        buffer: Arc<Buffer>,
-        at: Range<usize>,
+        values: Values,
         lr: f32,
+        scale: f32,
     ) -> Result<Self, Invalid> {
         check_lr(lr)?;
-        Ok(Self { table, batch, values: Values(buffer, at), lr })
+        require!(scale > 0.0 && scale.is_finite(), "gradients cannot be scaled by {scale}");
+        Ok(Self { table, batch, values, lr, scale })
     }
 }
 
@@ -122,30 +133,31 @@ impl Gradients {
 #[derive(Debug)]
 pub struct FetchedRows {
     pub(crate) rows: Arc<PackRows>,
+    pub(crate) section: usize,
 }
 
 impl FetchedRows {
     /// The values of each of the batch's distinct rows.
     pub fn values(&self) -> &[f32] {
-        self.rows.buffer()
+        &self.rows.buffer()[self.rows.pack().sections[self.section].floats()]
     }
 
-    /// Where those lie in the trainer's [`crate::Arena`], unless it had no room.
-    pub fn place(&self) -> Option<Range<usize>> {
-        self.rows.buffer().place()
+    /// The same, in the trainer's [`crate::Arena`] unless that had no room. They never change.
+    pub fn in_place(&self) -> Values {
+        Values(self.rows.buffer().clone(), self.rows.pack().sections[self.section].floats())
     }
 
-    /// Writes the version of each of the batch's distinct rows.
+    /// The version of each of those.
+    pub fn versions(&self) -> &[Version] {
+        self.rows.versions(self.section)
+    }
+
+    /// Writes those.
     ///
     /// # Panics
     /// If there is no room for them.
     pub fn copy_versions_to(&self, versions: &mut [Version]) {
-        self.rows.versions().for_each(|(row, version)| versions[row.position as usize] = version);
-    }
-
-    /// The shards whose rows have not all come.
-    pub(crate) fn missing_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.rows.pack().shards().filter(|&shard| !self.rows.is_finished(shard))
+        versions[..self.versions().len()].copy_from_slice(self.versions());
     }
 }
 
@@ -158,6 +170,7 @@ pub struct PendingCall {
     pub(crate) began: Time,
     pub(crate) progress: Progress,
     pub(crate) consent: fn() -> bool,
+    pub(crate) objection: Objection,
     /// How many reports of losses the group had made when it first saw this call.
     pub(crate) earlier_reports: Option<u64>,
 }
@@ -167,22 +180,45 @@ pub struct PendingCall {
 pub(crate) enum Progress {
     #[default]
     NotBegun,
-    /// The gradients' batches are split, and wait for their turn to be accepted.
-    Split(Ticket, Vec<Arc<Pack>>),
+    /// The gradients' batches are packed, and wait for their turn to be accepted.
+    Packed(Ticket, Vec<Arc<Pack>>),
     /// An overwrite waits to hear its table's generation.
     Asking(Ticket),
     /// Each batch's rows are being fetched.
-    Fetching(Vec<(Ticket, Arc<Pack>)>),
+    Fetching(Sources),
+    /// A trainer's latest step has no verdict yet.
+    Judging,
     /// Every shard has to say that it is done.
     Awaiting(Ticket),
     /// It waits for the next term to begin.
     Regrouping,
 }
 
+/// Where the rows of a lookup or a read come from.
+#[derive(Debug, Default)]
+pub(crate) struct Sources {
+    pub fetches: Vec<(Ticket, Arc<Pack>)>,
+    /// For each of the call's batches, which of those has it, and in which section.
+    pub places: Vec<(usize, usize)>,
+}
+
 impl PendingCall {
     /// A `call` that the trainer of this `rank` begins `now`.
     pub fn new(now: Time, rank: Rank, call: Call) -> Self {
-        Self { rank, call, began: now, progress: Progress::NotBegun, consent: || true, earlier_reports: None }
+        Self {
+            rank,
+            call,
+            began: now,
+            progress: Progress::NotBegun,
+            consent: || true,
+            objection: Objection::None,
+            earlier_reports: None,
+        }
+    }
+
+    /// Has a step make this `objection`, or allow for another's.
+    pub fn with_objection(self, objection: Objection) -> Self {
+        Self { objection, ..self }
     }
 
     /// Has a step ask for `consent` once nothing else can keep it from being accepted. Without that it fails with

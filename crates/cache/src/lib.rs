@@ -27,7 +27,7 @@ mod lane;
 mod stats;
 mod stream;
 
-pub use arena::{Arena, Buffer};
+pub use arena::{Arena, Buffer, Values};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event, Objection};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};

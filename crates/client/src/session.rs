@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Call, Control, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
+use embank_cache::{
+    Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stats, Values,
+};
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
 use embank_wire::{Claim, Generation};
@@ -14,7 +16,10 @@ use crate::error::{Error, Result};
 /// The way to a cache.
 pub trait Session: Send + Sync {
     /// Makes a call on some batches, and waits for `timeout` at most.
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer>;
+    fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer>;
+
+    /// Room for so many floats of gradients, where the cache can read them.
+    fn buffer(&self, floats: usize) -> Buffer;
 
     /// See [`crate::Job::confirm`]. It does not wait.
     fn confirm(&self) {}
@@ -54,13 +59,15 @@ pub enum Operation {
     },
     Lookup,
     Read,
-    Step,
+    Step(Objection),
     Overwrite,
     Control(Control),
     /// For [`Answer::StepsToDrain`].
     StepsToDrain,
     /// For the [`Answer::Counts`] of the cache, and of one table if one is given. They can be had after closing too.
     Counts(Option<Handle>),
+    /// For [`Answer::AllCounts`], likewise.
+    AllCounts,
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
     Close,
 }
@@ -72,8 +79,13 @@ impl Operation {
             |it: &Control| matches!(it, Control::Open { .. } | Control::Claim(_) | Control::StepsAllRows(_));
         match self {
             Self::Control(control) => !is_declaring(control),
-            other => !matches!(other, Self::Counts(_)),
+            other => !matches!(other, Self::Counts(_) | Self::AllCounts),
         }
+    }
+
+    /// That of a step.
+    pub fn objection(&self) -> Objection {
+        if let Self::Step(objection) = self { *objection } else { Objection::None }
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.
@@ -85,47 +97,68 @@ impl Operation {
             Self::Prefetch { steps_ahead } => Call::Prefetch { batches, steps_ahead },
             Self::Lookup => Call::Lookup(batches),
             Self::Read => Call::Read(batches),
-            Self::Step if batches.is_empty() => Call::Step(gradients),
-            Self::Step => return Err(Error::Invalid("a step's batches need gradients".into())),
+            Self::Step(_) if batches.is_empty() => Call::Step(gradients),
+            Self::Step(_) => return Err(Error::Invalid("a step's batches need gradients".into())),
             Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Control(control) => control.into(),
             Self::Close => Control::Leave.into(),
-            Self::StepsToDrain | Self::Counts(_) => return Ok(None),
+            Self::StepsToDrain | Self::Counts(_) | Self::AllCounts => return Ok(None),
         }))
     }
 }
 
 /// One table's part in a call.
-pub struct Operand<'a> {
+pub struct Operand {
     /// Which table.
     pub table: Handle,
     /// Which rows.
     pub batch: Arc<Batch>,
     /// A vector for each of those.
-    pub floats: Floats<'a>,
+    pub floats: Floats,
 }
 
 /// The array of an [`Operand`].
-#[allow(missing_docs, reason = "they are the arguments of `Table::update` and `Table::lookup`")]
-pub enum Floats<'a> {
+#[allow(missing_docs, reason = "they are described in `embank_cache::Gradients`")]
+pub enum Floats {
     None,
-    Gradients { values: &'a [f32], lr: f32 },
-    Rows { values: &'a mut [f32], versions: Option<&'a mut [Version]> },
+    Gradients {
+        values: Values,
+        lr: f32,
+        scale: f32,
+    },
+    /// A lookup or a read replaces it with [`Self::Found`].
+    Wanted {
+        versions: bool,
+    },
+    Found(Rows),
+}
+
+/// A batch's distinct rows, where the cache has put them. They never change.
+pub struct Rows {
+    /// One row's after another.
+    pub values: Values,
+    /// Each row's, if they were asked for.
+    pub versions: Vec<Version>,
 }
 
 /// What a call returns, apart from rows.
 #[derive(Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the first three are described in `embank_cache::Outcome`")]
+#[allow(missing_docs, reason = "the first four are described in `embank_cache::Outcome`")]
 pub enum Answer {
     Done,
     Opened(Handle),
     Accepted {
         pending: u64,
     },
+    Verdict {
+        is_void: bool,
+    },
     /// How many empty steps end every row lease, if the job is a synchronous one of several hosts.
     StepsToDrain(Option<u32>),
     Counts(Box<Counts>),
+    /// Each table's by handle, but without [`Stats::rows_moved`].
+    AllCounts(Vec<Counts>),
 }
 
 impl Answer {
@@ -135,6 +168,7 @@ impl Answer {
             Outcome::Done => (Self::Done, Vec::new()),
             Outcome::Opened(handle) => (Self::Opened(handle), Vec::new()),
             Outcome::Accepted { pending } => (Self::Accepted { pending }, Vec::new()),
+            Outcome::Verdict { is_void } => (Self::Verdict { is_void }, Vec::new()),
             Outcome::Rows(rows) => (Self::Done, rows),
         }
     }
@@ -181,6 +215,14 @@ impl dyn Session {
         match self.call(&Operation::Counts(table), &mut [], timeout) {
             Ok(Answer::Counts(counts)) => *counts,
             _ => Counts::default(),
+        }
+    }
+
+    /// See [`Answer::AllCounts`].
+    pub(crate) fn all_counts(&self, timeout: Duration) -> Vec<Counts> {
+        match self.call(&Operation::AllCounts, &mut [], timeout) {
+            Ok(Answer::AllCounts(all)) => all,
+            _ => Vec::new(),
         }
     }
 }

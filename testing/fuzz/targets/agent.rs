@@ -6,6 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{Arena, Control, FetchedRows, Handle, PendingCall, Rank};
+use embank_client::agent::loans::{Loans, Place, Transfer};
 use embank_client::agent::protocol::{Hello, Part, Payload, Request};
 use embank_client::agent::service::Service;
 use embank_client::session::{Answer, Calls, Given, Operation};
@@ -51,8 +52,10 @@ fn shared_memory() -> (MmapMut, Arena) {
     (unsafe { MmapMut::map_mut(&file) }.unwrap(), Arena::shared(MmapRaw::map_raw(&file).unwrap()))
 }
 
+/// Its ids lie at the start of the trainer's memory, all of which it lends.
 fn call(operation: Operation, parts: Vec<Part>) -> Request {
-    Request::Call { operation, parts, timeout: Duration::ZERO }
+    let transfer = Transfer { lent: vec![(0, 0..MEMORY_BYTES / 4)], returned: (0..64).collect() };
+    Request::Call { operation, parts, ids: Place::default(), transfer, timeout: Duration::ZERO }
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -61,27 +64,24 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let host = Arc::new(Mutex::new(Host::new(kind, 2, 2)));
     let mut trainers = [0, 1].map(Rank).map(|rank| {
         let (mut memory, arena) = shared_memory();
-        // It starts as valid batches of up to eight rows, so that short inputs get past the checks.
-        for (part, row) in (0..MEMORY_BYTES).step_by(256).flat_map(|part| (0..8).map(move |row| (part, row)))
-        {
-            (memory[part + 8 * row], memory[part + 64 + 4 * row]) = (row as u8, 1);
-        }
-        let arena = Arc::new(arena);
-        host.lock().unwrap().group.set_arena(rank, arena.clone());
-        let service = Service::new(Trainer(host.clone(), rank), arena);
-        let mut lent = service.connect();
-        service.serve(&Request::Resize(1024), &mut lent).unwrap().answer.unwrap();
+        // Any stretch of it is both ids and their counts, so that short inputs get past the checks.
+        (0..).zip(memory.chunks_mut(4)).for_each(|(word, bytes): (u32, _)| bytes[0] = 1 + (word % 13) as u8);
+        let rows = Arc::new(shared_memory().1);
+        host.lock().unwrap().group.set_arena(rank, rows.clone());
+        let service = Service::new(Trainer(host.clone(), rank), Loans::new(rows, Arc::new(arena)));
         for table in catalog().tables.drain(..2) {
             let open = call(Operation::Control(Control::Open { table, history: History(0) }), Vec::new());
-            service.serve(&open, &mut lent).unwrap().answer.unwrap();
+            service.serve(&open).unwrap().answer.unwrap();
         }
-        (service, lent, memory)
+        (service, memory)
     });
     for input in values(data) {
         let (trainer, request) = match input {
             Input::Call(trainer, operation, shapes) => {
                 let payload = match operation {
-                    Operation::Step | Operation::Overwrite => Payload::Gradients(0.1),
+                    Operation::Step(_) | Operation::Overwrite => {
+                        Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0 }
+                    }
                     _ => Payload::Versions,
                 };
                 let part = |(table, rows): (u8, u8)| Part {
@@ -97,7 +97,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 match other {
                     Input::Scribble(at, byte) => {
                         let at = usize::from(at);
-                        trainers[at / MEMORY_BYTES % 2].2[at % MEMORY_BYTES] = byte;
+                        trainers[at / MEMORY_BYTES % 2].1[at % MEMORY_BYTES] = byte;
                     }
                     Input::Departure(rank) => host.group.handle_departure(host.now, Rank((rank % 2).into())),
                     Input::Reply(reply) => host.partition.handle_reply(host.now, reply),
@@ -107,7 +107,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 continue;
             }
         };
-        let (service, lent, _) = &mut trainers[usize::from(trainer) % 2];
-        service.serve(&request, lent);
+        let (service, _) = &mut trainers[usize::from(trainer) % 2];
+        service.serve(&request);
     }
 });

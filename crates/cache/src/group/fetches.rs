@@ -1,4 +1,4 @@
-//! The lookups and reads whose rows are coming in from the partitions.
+//! The packs whose rows are coming in from the lanes, for lookups and reads.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -10,9 +10,9 @@ use embank_wire::Time;
 use super::Orders;
 use crate::arena::{Arena, PackRows};
 use crate::batch::Pack;
-use crate::call::FetchedRows;
+use crate::call::{FetchedRows, Sources};
 use crate::command::{Order, Ticket};
-use crate::config::{Rank, Table};
+use crate::config::{Handle, Rank};
 
 #[derive(Default)]
 pub(super) struct Fetches {
@@ -21,26 +21,47 @@ pub(super) struct Fetches {
 }
 
 struct Fetch {
-    rows: FetchedRows,
+    rows: Arc<PackRows>,
     missing: usize,
     /// The oldest news that any of the rows was checked against.
     as_of: Time,
-    /// For a read, the revision of the table's bounds that it names.
-    revision: Option<u64>,
+    /// The calls that wait for it, and the pack if it is that one's early fetch.
+    users: u32,
 }
 
 impl Fetches {
-    pub fn look_up(&mut self, rank: Rank, batch: &Arc<Pack>, horizon: Time, out: &mut Orders) -> Ticket {
-        self.begin(rank, batch, None, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
+    /// Room for a pack's rows in a trainer's arena.
+    pub fn room_for(&mut self, rank: Rank, pack: &Arc<Pack>) -> Arc<PackRows> {
+        PackRows::new(pack.clone(), self.arenas.entry(rank).or_default()).into()
     }
 
-    pub fn read(&mut self, rank: Rank, table: &Table, batch: &Arc<Pack>, out: &mut Orders) -> Ticket {
-        self.begin(rank, batch, Some(table.info.revision), out, |ticket, rows| Order::Read { ticket, rows })
+    /// It has one user.
+    pub fn look_up(&mut self, rows: Arc<PackRows>, horizon: Time, out: &mut Orders) -> Ticket {
+        self.begin(rows, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
     }
 
-    /// Whether a read may never be complete, because shards give no rows to one that names earlier bounds.
-    pub fn is_superseded(&self, ticket: Ticket, table: &Table) -> bool {
-        self.all[&ticket].missing > 0 && self.all[&ticket].revision != Some(table.info.revision)
+    pub fn read(&mut self, rows: Arc<PackRows>, out: &mut Orders) -> Ticket {
+        self.begin(rows, out, |ticket, rows| Order::Read { ticket, rows })
+    }
+
+    pub fn add_user(&mut self, ticket: Ticket) {
+        self.all.get_mut(&ticket).expect("it was found good").users += 1;
+    }
+
+    pub fn drop_user(&mut self, ticket: Ticket, out: &mut Orders) {
+        let Some(fetch) = self.all.get_mut(&ticket) else { return };
+        fetch.users -= 1;
+        if fetch.users == 0 && self.all.remove(&ticket).is_some_and(|fetch| fetch.missing > 0) {
+            out.send(Order::Cancel(ticket));
+        }
+    }
+
+    /// Gives up on the fetches that may never be complete because a table has failed, or has other bounds now. A call
+    /// that waits for one begins again.
+    pub fn abandon(&mut self, table: Handle, out: &mut Orders) {
+        let is_stuck =
+            |_: &Ticket, it: &mut Fetch| it.missing > 0 && it.rows.pack().section_of(table).is_some();
+        self.all.extract_if(.., is_stuck).for_each(|(ticket, _)| out.send(Order::Cancel(ticket)));
     }
 
     /// Returns whether that completes the fetch.
@@ -54,48 +75,53 @@ impl Fetches {
         self.all.is_empty()
     }
 
-    pub fn is_older_than(&self, ticket: Ticket, horizon: Time) -> bool {
-        self.all[&ticket].as_of < horizon
+    /// Whether it was not abandoned, and all its rows so far were checked against news from `horizon` or later.
+    pub fn is_good(&self, ticket: Ticket, horizon: Time) -> bool {
+        self.all.get(&ticket).is_some_and(|it| it.as_of >= horizon)
     }
 
-    /// The rows of all these fetches, once every one is complete.
-    pub fn take_all(&mut self, fetches: &[(Ticket, Arc<Pack>)]) -> Poll<Vec<FetchedRows>> {
-        if fetches.iter().any(|(ticket, _)| self.all[ticket].missing > 0) {
+    pub fn is_complete(&self, ticket: Ticket) -> bool {
+        self.all[&ticket].missing == 0
+    }
+
+    /// A call's rows, once all have come.
+    pub fn rows(&self, Sources { fetches, places }: &Sources) -> Poll<Vec<FetchedRows>> {
+        if !fetches.iter().all(|it| self.is_complete(it.0)) {
             return Poll::Pending;
         }
+        let rows = Vec::from_iter(fetches.iter().map(|it| &self.all[&it.0].rows));
         Poll::Ready(
-            fetches.iter().filter_map(|(ticket, _)| self.all.remove(ticket)).map(|it| it.rows).collect(),
+            places
+                .iter()
+                .map(|&(fetch, section)| FetchedRows { rows: rows[fetch].clone(), section })
+                .collect(),
         )
     }
 
-    pub fn cancel(&mut self, ticket: Ticket, out: &mut Orders) {
-        if self.all.remove(&ticket).is_some_and(|fetch| fetch.missing > 0) {
-            out.send(Order::Cancel(ticket));
-        }
-    }
-
     pub fn missing_shards(&self, ticket: Ticket) -> impl Iterator<Item = ShardId> {
-        self.all[&ticket].rows.missing_shards()
+        self.all.get(&ticket).into_iter().flat_map(Fetch::missing_shards)
     }
 
     /// The shards that any trainer's fetch still waits for.
     pub fn awaited_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.all.values().flat_map(|fetch| fetch.rows.missing_shards())
+        self.all.values().flat_map(Fetch::missing_shards)
     }
 
     fn begin(
         &mut self,
-        rank: Rank,
-        batch: &Arc<Pack>,
-        revision: Option<u64>,
+        rows: Arc<PackRows>,
         out: &mut Orders,
         order: impl FnOnce(Ticket, Weak<PackRows>) -> Order,
     ) -> Ticket {
-        let rows = Arc::new(PackRows::new(batch.clone(), self.arenas.entry(rank).or_default()));
         let ticket = out.ticket();
         out.send(order(ticket, Arc::downgrade(&rows)));
-        let rows = FetchedRows { rows };
-        self.all.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX), revision });
+        self.all.insert(ticket, Fetch { missing: rows.pack().rows(), rows, as_of: Time(u64::MAX), users: 1 });
         ticket
+    }
+}
+
+impl Fetch {
+    fn missing_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.rows.pack().shards().filter(|&shard| !self.rows.is_finished(shard))
     }
 }
