@@ -8,7 +8,8 @@ use embank_cache::Rank;
 use embank_placement::ClusterMap;
 use embank_replica::ConnectionId;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{LogIndex, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
+use embank_shard::Listener;
+use embank_wire::{Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time, WriterId};
 use rand::Rng;
 
 use crate::attempt::Attempt;
@@ -40,7 +41,9 @@ pub(crate) struct Worker {
     /// Replies on this connection and earlier ones are for a cache that is gone.
     last_dead_connection: u64,
     /// Each read that was sent, with the true time when it was, and what the host had heard.
-    reads: BTreeMap<(ShardId, RequestId), (Time, Read, LogIndex)>,
+    reads: BTreeMap<(ShardId, RequestId), (Time, Read, Listener)>,
+    /// The writer that each read has named.
+    readers: BTreeMap<(ShardId, RequestId), WriterId>,
     /// For each table, the updates that earlier attempts gave up on or died with.
     lost: BTreeMap<TableId, LostUpdates>,
 }
@@ -66,6 +69,7 @@ impl Worker {
             last_connection: number as u64,
             last_dead_connection: 0,
             reads: BTreeMap::new(),
+            readers: BTreeMap::new(),
             lost: BTreeMap::new(),
         };
         worker.begin_attempt(env);
@@ -179,6 +183,7 @@ impl Worker {
         self.hang_up(env, |_| true);
         self.last_dead_connection = self.last_connection;
         self.reads.clear();
+        self.readers.clear();
         for (_, stats) in self.attempt.stats() {
             env.count("rows peeked", stats.rows_peeked);
             env.count("rows pushed early", stats.pushed_early);
@@ -309,7 +314,9 @@ impl Worker {
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
             RequestBody::Read(read) => {
-                drop(self.reads.insert((request.shard, read.id), (env.now, read.clone(), request.heard)))
+                self.readers.extend(read.writer.map(|writer| ((request.shard, read.id), writer)));
+                let listener = Listener { tables: request.tables.clone(), heard: request.heard };
+                self.reads.insert((request.shard, read.id), (env.now, read.clone(), listener));
             }
             RequestBody::Open(_) | RequestBody::Close(_) => {}
         }
@@ -333,19 +340,25 @@ impl Worker {
         };
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
         let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
-        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
-            reply.body
-        {
+        let (applied, read) = match reply.body {
+            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } => {
+                (Some((writer, applied)), None)
+            }
+            ReplyBody::Rows(ref rows) => {
+                // Heartbeats share one id, and each answer counts. Even a second answer to a read acknowledges pushes.
+                let key = (reply.shard, rows.id);
+                let has_rows = self.reads.get(&key).is_some_and(|it| it.1.rows.count() > 0);
+                let read = if has_rows { self.reads.remove(&key) } else { self.reads.get(&key).cloned() };
+                (self.readers.get(&key).map(|&writer| (writer, rows.applied)), read)
+            }
+            _ => (None, None),
+        };
+        rules::hear(cache, reply, read.as_ref().map(|it| (&it.1, &it.2)), env);
+        if let Some((writer, applied)) = applied {
             promises.note_applied(reply.shard, writer, applied);
+            rules::hear_applied(cache, reply.shard, writer, applied, env);
         }
-        let ReplyBody::Rows(rows) = &reply.body else { return rules::hear(cache, reply, None, env) };
-        // Heartbeats share one id, and each answer counts.
-        let key = (reply.shard, rows.id);
-        let has_rows = self.reads.get(&key).is_some_and(|it| it.1.rows.count() > 0);
-        let read = if has_rows { self.reads.remove(&key) } else { self.reads.get(&key).cloned() };
-        rules::hear(cache, reply, read.as_ref().map(|it| (&it.1, it.2)), env);
-        let Some((asked, read, _)) = read else { return };
-        read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
+        let (ReplyBody::Rows(rows), Some((asked, read, _))) = (&reply.body, read) else { return };
         env.count("reads checked", 1);
         env.oracle.check_answer(&read, rows, asked);
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_cache::Stats;
 use embank_rows::{RowId, ShardId, TableId};
+use embank_shard::Listener;
 use embank_wire::{Contents, LogIndex, Read, Refusal, Reply, ReplyBody, Sequence, WriterId};
 
 use super::CacheId;
@@ -96,7 +97,7 @@ impl Authors {
         &mut self,
         cache: CacheId,
         reply: &Reply,
-        read: Option<(&Read, LogIndex)>,
+        read: Option<(&Read, &Listener)>,
         plan: &Plan,
         counters: &mut Counters,
     ) {
@@ -108,7 +109,7 @@ impl Authors {
             (&ReplyBody::Acknowledged { writer, applied }, _) => {
                 self.note_applied(cache, shard, writer, applied)
             }
-            (ReplyBody::Rows(answer), Some((read, heard))) => {
+            (ReplyBody::Rows(answer), Some((read, listener))) => {
                 read.writer.inspect(|&writer| self.note_applied(cache, shard, writer, answer.applied));
                 // A primary that is deposed as it answers names no entry in its reply.
                 let at = at.max(answer.position);
@@ -131,7 +132,9 @@ impl Authors {
                 for run in read.rows.runs() {
                     let (table, news) =
                         (run.table, answer.changed.iter().find(|news| news.table == run.table));
-                    let is_told = news.is_some() || truth(table) <= heard;
+                    let is_told = news.is_some()
+                        || truth(table) <= listener.heard
+                        || !listener.tables.ids.contains(table);
                     assert!(
                         is_told,
                         "unwarned: {cache:?} does not hear of an outside write at {}",

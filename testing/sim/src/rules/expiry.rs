@@ -181,25 +181,24 @@ impl Expiry {
         }
     }
 
-    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply, read: Option<&Read>) {
+    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply) {
         let link = self.link(cache, reply.shard);
         for wait in link.waits.values_mut().filter(|wait| wait.since <= reply.at.position) {
             wait.covers_from.get_or_insert(now + SPREADING);
         }
-        let (writer, applied) = match (&reply.body, read) {
-            (&(ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }), _) => {
-                (writer, applied)
-            }
-            (ReplyBody::Rows(rows), Some(read)) => {
-                let Some(writer) = read.writer else { return };
-                (writer, rows.applied)
-            }
-            (ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. }, _) => {
-                self.in_doubt.insert(cache);
-                return;
-            }
-            _ => return,
-        };
+        if let ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. } = reply.body {
+            self.in_doubt.insert(cache);
+        }
+    }
+
+    pub(super) fn hear_applied(
+        &mut self,
+        cache: CacheId,
+        shard: ShardId,
+        writer: WriterId,
+        applied: Sequence,
+    ) {
+        let link = self.link(cache, shard);
         let pushes =
             Vec::from_iter(link.pushes.extract_if((writer, Sequence(0))..=(writer, applied), |_, _| true));
         let updates = pushes.iter().flat_map(|(_, push)| push.updates.iter().map(|it| (push.oldest, it)));

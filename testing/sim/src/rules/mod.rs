@@ -16,8 +16,8 @@ use std::collections::BTreeMap;
 use embank_cache::Stats;
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::Shard;
-use embank_wire::{LogIndex, Read, Reply, Request, RequestBody, TableInfo, WriterId};
+use embank_shard::{Listener, Shard};
+use embank_wire::{Read, Reply, Request, RequestBody, Sequence, TableInfo, WriterId};
 
 use self::authors::Authors;
 use self::clocks::Clocks;
@@ -110,8 +110,8 @@ pub(crate) fn check_reply(via: ConnectionId, reply: &Reply, state: &Shard, env: 
 }
 
 /// Checks a reply as it reaches its cache. The first answer to a read comes with that, and with what
-/// the host had [heard](Request::heard).
-pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<(&Read, LogIndex)>, env: &mut Env) {
+/// the host had open and had heard.
+pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<(&Read, &Listener)>, env: &mut Env) {
     if env.oracle.expects_loss {
         return;
     }
@@ -120,10 +120,23 @@ pub(crate) fn hear(cache: CacheId, reply: &Reply, read: Option<(&Read, LogIndex)
     let read = read.map(|(read, _)| read);
     rules.vouching.hear(cache, reply, read, counters);
     if let Some(expiry) = &mut rules.expiry {
-        expiry.hear(*now, cache, reply, read);
+        expiry.hear(*now, cache, reply);
     }
     if let Some(generations) = &mut rules.generations {
         generations.hear(cache, reply, plan, counters);
+    }
+}
+
+/// Notes that a cache has heard, in whatever reply, how far a writer's pushes are applied.
+pub(crate) fn hear_applied(
+    cache: CacheId,
+    shard: ShardId,
+    writer: WriterId,
+    applied: Sequence,
+    env: &mut Env,
+) {
+    if let Some(expiry) = env.rules.expiry.as_mut().filter(|_| !env.oracle.expects_loss) {
+        expiry.hear_applied(cache, shard, writer, applied);
     }
 }
 
