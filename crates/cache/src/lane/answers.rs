@@ -173,6 +173,7 @@ pub(crate) fn void(lane: &mut Common, shard: &mut Shard, is_meant: impl Fn(Handl
 impl Arrived {
     fn decode(&mut self, lane: &mut Common, shard: &mut Shard, wanted: &WantedRows, found: &FoundRows) {
         let (Common { tables, copies, reports, .. }, mut moved) = (lane, 0);
+        let is_solo = shard.mode == Mode::Solo;
         for (wanted, found) in found.blocks(wanted) {
             let (shape, mut reader, mut answers) =
                 (wanted.shape, found.reader(), wanted.iter().zip(found.iter()));
@@ -188,11 +189,8 @@ impl Arrived {
                 self.has_exact_rows |= known.is_exact;
                 let (spec, mut pulled, mut unwritten, mut checked) = (known.table.spec(), 0, 0, 0);
                 for (row, (asked, found)) in of_table.iter_mut().zip(&mut answers) {
-                    let (width, state_bytes) = if asked.with_state {
-                        (shape.dim + shape.state_floats, shape.state_bytes())
-                    } else {
-                        (shape.dim, 0)
-                    };
+                    let state_bytes = if asked.with_state { shape.state_bytes() } else { 0 };
+                    let width = shape.dim + if asked.with_state && is_solo { shape.state_floats } else { 0 };
                     match found {
                         Found::Deferred => {
                             row.outcome = Outcome::Deferred;
@@ -204,16 +202,26 @@ impl Arrived {
                         Found::Unwritten { version, lease } => {
                             (row.outcome, row.version, row.lease) = (Outcome::Unwritten, version, lease);
                             row.copy = copies.take(width);
-                            spec.create(asked.id, copies.get_mut(row.copy).0);
+                            let (floats, note) = copies.get_mut(row.copy);
+                            spec.create(asked.id, floats);
+                            *note = f32::NAN;
+                            if asked.with_state && !is_solo {
+                                spec.optimizer.reset(std::slice::from_mut(note));
+                            }
                             (pulled, unwritten) = (pulled + 1, unwritten + 1);
                         }
                         Found::Row { version, lease, values, state } if state.len() == state_bytes => {
                             (row.outcome, row.version, row.lease) = (sent, version, lease);
                             row.copy = copies.take(width);
-                            let (floats, optimizer_state) =
-                                copies.get_mut(row.copy).0.split_at_mut(shape.dim);
+                            let (floats, note) = copies.get_mut(row.copy);
+                            let (floats, optimizer_state) = floats.split_at_mut(shape.dim);
                             reader.decode(values, &spec.init, asked.id, floats);
-                            shape.format.decode_state(state, optimizer_state);
+                            *note = f32::NAN;
+                            let is_noted = asked.with_state && !is_solo;
+                            shape.format.decode_state(
+                                state,
+                                if is_noted { std::slice::from_mut(note) } else { optimizer_state },
+                            );
                             pulled += 1;
                         }
                         Found::Row { .. } => {}

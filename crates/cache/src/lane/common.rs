@@ -21,8 +21,10 @@ pub(crate) struct Common {
     pub now: Time,
     pub tables: Tables,
     pub directory: Directory,
-    /// The rows' copies, and the gradients that they hold.
-    pub copies: Buffers<()>,
+    /// The rows' copies. Each one's note is the first float of its optimizer's state as it was read, or else NaN. Only a solo
+    /// host has the state among the floats, since one more would make every row take another cache line.
+    pub copies: Buffers<f32>,
+    /// The gradients that rows hold.
     pub held: Buffers<Held>,
     pub reports: Reports,
     /// Each with whether it was sent before.

@@ -203,7 +203,11 @@ impl Encoder<'_> {
                 update.uses |= if row.updates > 0 { Uses::NOW } else { Uses::default() };
             }
             let precision = typical.map_or(Precision::FINEST, |typical| {
-                let optimizer_state = copies.floats(entry.copy).get(dim..).unwrap_or_default();
+                let optimizer_state = match IS_SOLO {
+                    true => copies.floats(entry.copy).get(dim..).unwrap_or_default(),
+                    false if entry.copy.exists() => std::slice::from_ref(copies.note(entry.copy)),
+                    false => &[],
+                };
                 typical.push_precision(spec, update.steps, entry.version, optimizer_state)
             });
             let (updates, occurrences) =

@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embank_planted::planted;
 use embank_rows::{RowId, ShardId};
 
 use super::blocks::sort_by_table;
@@ -13,14 +12,13 @@ use super::directory::{Directory, Share, Slot, Tag};
 use crate::config::Handle;
 use crate::stream::ReadNumber;
 
-const NONE: u32 = u32::MAX;
-
 pub(crate) struct Joint {
     pub cohort: Arc<Cohort>,
     /// Each row once, in order of table, rank and batch. It pins them.
     pub rows: Vec<Row>,
-    /// For each row of each pack, one pack after another: where its gradient lies, and its entry.
+    /// Where their gradients lie, one row's after another.
     pub sources: Vec<Source>,
+    /// The entry of each row of each pack, one pack after another.
     pub slots: Vec<Slot>,
     /// Where each pack's begin, and where the last one's end.
     starts: Vec<u32>,
@@ -42,18 +40,16 @@ pub(crate) struct Row {
     /// How many packs have it.
     pub updates: u32,
     pub occurrences: u32,
-    /// The ends of its chain of [`Source`]s.
+    /// Its first [`Source`].
     first: u32,
-    last: u32,
 }
 
 /// Where one trainer's gradient for a row lies.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Source {
     pub pack: u32,
     pub section: u32,
     pub position: u32,
-    next: u32,
 }
 
 /// A pack's row on its way through the index.
@@ -63,7 +59,9 @@ struct Sought {
     table: Handle,
     tag: Tag,
     count: u32,
-    source: u32,
+    /// Its place among the slots, and then that of its row.
+    place: u32,
+    source: Source,
 }
 
 /// One shard's joints, in order of cohort.
@@ -73,13 +71,13 @@ pub(crate) struct Joints(VecDeque<Joint>);
 impl Row {
     /// A row that has only what it holds already.
     pub fn without_gradients(slot: Slot, table: Handle) -> Self {
-        Self { slot, table, updates: 0, occurrences: 0, first: NONE, last: NONE }
+        Self { slot, table, updates: 0, occurrences: 0, first: 0 }
     }
 
     /// Its gradients among a joint's `sources`, in order of rank.
     #[inline]
-    pub fn sources<'a>(&self, sources: &'a [Source]) -> impl Iterator<Item = &'a Source> + use<'a> {
-        std::iter::successors(sources.get(self.first as usize), |it| sources.get(it.next as usize))
+    pub fn sources<'a>(&self, sources: &'a [Source]) -> &'a [Source] {
+        &sources[self.first as usize..][..self.updates as usize]
     }
 }
 
@@ -87,39 +85,44 @@ impl Joint {
     /// Finds or makes the entries of a cohort's rows on one `shard`.
     pub fn new(cohort: &Arc<Cohort>, shard: ShardId, directory: &mut Directory, share: &mut Share) -> Self {
         let count = cohort.packs.iter().map(|pack| pack.rows_of(shard).len()).sum();
-        let (mut sought, mut sources) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let mut starts = Vec::with_capacity(cohort.packs.len() + 1);
+        let (mut sought, mut starts) =
+            (Vec::with_capacity(count), Vec::with_capacity(cohort.packs.len() + 1));
         for (number, pack) in (0..).zip(&cohort.packs) {
-            let (rows, start) = (pack.rows_of(shard), sources.len() as u32);
-            starts.push(start);
-            sought.extend(rows.iter().zip(start..).map(|(row, source)| {
+            let start = *starts.push_mut(sought.len() as u32);
+            sought.extend(pack.rows_of(shard).iter().zip(start..).map(|(row, place)| {
+                let source = Source { pack: number, section: row.section, position: row.position };
                 let tag = directory.tag(row.table, row.id);
-                Sought { id: row.id, table: row.table, tag, count: row.count, source }
-            }));
-            sources.extend(rows.iter().map(|row| Source {
-                pack: number,
-                section: row.section,
-                position: row.position,
-                next: NONE,
+                Sought { id: row.id, table: row.table, tag, count: row.count, place, source }
             }));
         }
         starts.push(count as u32);
         sort_by_table(&mut sought, |it| it.table);
 
         let (mut rows, mut slots) = (Vec::<Row>::with_capacity(count), vec![0; count]);
-        for (i, &Sought { id, table, tag, count, source }) in sought.iter().enumerate() {
+        for i in 0..count {
             directory.prefetch_search(&sought, i, |it| it.tag);
+            let Sought { id, table, tag, count, ref mut place, .. } = sought[i];
             let slot = directory.find_or_add(share, tag, table, id);
-            slots[source as usize] = slot;
             let entry = &mut directory[slot];
             if let Some(row) = rows.get_mut(entry.place as usize).filter(|row| row.slot == slot) {
                 (row.updates, row.occurrences) = (row.updates + 1, row.occurrences.saturating_add(count));
-                planted!(Bug::JointStepDropsGradient, continue);
-                sources[std::mem::replace(&mut row.last, source) as usize].next = source;
             } else {
                 (entry.place, entry.pins) = (rows.len() as u32, entry.pins + 1);
-                rows.push(Row { slot, table, updates: 1, occurrences: count, first: source, last: source });
+                rows.push(Row { slot, table, updates: 1, occurrences: count, first: 0 });
             }
+            slots[std::mem::replace(place, entry.place) as usize] = slot;
+        }
+
+        // Each row's sources are filled in from its last, which leaves it pointing to its first.
+        let (mut sources, mut end) = (vec![Source::default(); count], 0);
+        for row in &mut rows {
+            end += row.updates;
+            row.first = end;
+        }
+        for &Sought { place, source, .. } in sought.iter().rev() {
+            let first = &mut rows[place as usize].first;
+            *first -= 1;
+            sources[*first as usize] = source;
         }
         Self {
             cohort: cohort.clone(),

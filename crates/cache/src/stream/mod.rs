@@ -123,6 +123,8 @@ impl<D> Stream<D> {
     pub fn begin_history(&mut self, history: History) {
         self.seen = Landmark { history, ..Landmark::default() };
         self.heartbeat = Heartbeat::default();
+        // The refusal of a read from the last history says nothing of this one.
+        self.reads.handle_reset();
     }
 
     /// The connection behind the shard has changed, so all that is unanswered is sent again.

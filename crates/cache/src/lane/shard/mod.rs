@@ -284,6 +284,9 @@ impl Shard {
         writing::forget(lane, self, tables, reason);
         self.stream.pushes.give_up(reason);
         self.cancel_reads(lane, |_, _| true);
+        // Their calls fail, and they must ask for nothing more.
+        self.lookups.clear();
+        self.reads.clear();
     }
 
     /// Those of these `tables`, which are in order, that have rows which hold updates.

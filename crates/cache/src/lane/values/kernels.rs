@@ -2,7 +2,7 @@
 
 use embank_planted::planted;
 use embank_rows::{
-    TypicalGradient, Uses, Version, mean_rate, mean_square, prefetch, prefetch_at, sum_scaled_gradients,
+    TypicalGradient, Uses, Version, mean_rate, mean_square, prefetch_at, sum_scaled_gradients,
 };
 
 use super::{Buffer, Buffers, Held};
@@ -55,6 +55,8 @@ impl<'a> Summands<'a> {
     /// In a loop over `rows`, at `i`: asks for a later one's gradients.
     #[inline]
     pub fn prefetch<T>(&self, rows: &[T], i: usize, row_of: impl Fn(&T) -> &Row, tables: &Tables) {
+        ahead(rows, i, 2 * AHEAD)
+            .for_each(|it| prefetch_at(row_of(it).sources(self.sources).as_ptr().cast(), 1));
         for later in ahead(rows, i, AHEAD / 2).map(row_of) {
             let terms = self.terms(later, tables[later.table].shape.dim);
             terms.for_each(|(term, _)| prefetch_at(term.as_ptr().cast(), size_of_val(term)));
@@ -64,7 +66,9 @@ impl<'a> Summands<'a> {
     #[inline]
     fn terms(&self, row: &Row, dim: usize) -> impl Iterator<Item = (&'a [f32], f32)> + use<'a> {
         let parts = self.step.map_or(&[][..], |step| &step.parts);
-        row.sources(self.sources).map(move |source| {
+        let sources = row.sources(self.sources);
+        planted!(Bug::JointStepDropsGradient, let sources = &sources[..sources.len().min(1)]);
+        sources.iter().map(move |source| {
             let part = &parts[source.pack as usize];
             let all = part.gradients[source.section as usize].get();
             (&all[source.position as usize * dim..][..dim], part.scale)
@@ -112,7 +116,7 @@ pub(crate) fn hold<const IS_SOLO: bool>(
             (held.updates, held.due, updates) = (held.updates + row.updates, due, updates + row.updates);
             held.occurrences = held.occurrences.saturating_add(row.occurrences);
             if IS_SOLO {
-                let (copy, ()) = copies.get_mut(entry.copy);
+                let copy = copies.get_mut(entry.copy).0;
                 planted!(Bug::OwnGradientTwice if entry.is(Flags::PUSHED), spec.optimizer.step(copy, &gradient, known.lr));
                 let gradient = spec.optimizer.decayed(&gradient, copy, Uses::NOW, &mut decayed);
                 held.steps.step(&spec.optimizer, copy, floats, gradient, known.lr);
@@ -135,7 +139,7 @@ pub(crate) fn hold<const IS_SOLO: bool>(
 }
 
 /// Copies rows out for a trainer. Each of the `found` has the number of a row, and its copy.
-pub(crate) fn gather(copies: &Buffers<()>, found: &[(u32, Buffer, Version)], into: &mut RowWriter<'_>) {
+pub(crate) fn gather(copies: &Buffers<f32>, found: &[(u32, Buffer, Version)], into: &mut RowWriter<'_>) {
     for (i, &(number, copy, version)) in found.iter().enumerate() {
         for &(number, copy, _) in ahead(found, i, AHEAD / 2) {
             copies.prefetch(copy);
@@ -146,11 +150,11 @@ pub(crate) fn gather(copies: &Buffers<()>, found: &[(u32, Buffer, Version)], int
 }
 
 /// In a loop over `rows`, at `i`: asks for what a later row holds. Unless `with_copy` is `None`, it also asks for that
-/// row's copy, or else just for the optimizer's state at the end of it.
+/// row's copy, or else just for its note.
 #[inline]
 pub(crate) fn prefetch_floats<T>(
     directory: &Directory,
-    copies: &Buffers<()>,
+    copies: &Buffers<f32>,
     held: &Buffers<Held>,
     rows: &[T],
     i: usize,
@@ -162,10 +166,7 @@ pub(crate) fn prefetch_floats<T>(
         held.prefetch(later.held);
         match with_copy {
             Some(true) if later.held.exists() || later.is_kept() => copies.prefetch(later.copy),
-            Some(_) => {
-                let floats = copies.floats(later.copy);
-                prefetch(&floats[floats.len().saturating_sub(1)..]);
-            }
+            Some(_) => copies.prefetch_note(later.copy),
             None => {}
         }
     }
