@@ -14,7 +14,7 @@ use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
 use embank_wire::{
     ClusterId, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, Refusal, RemovalCause, ReplyBody,
-    Request, RequestBody, RequestId, Sequence, ServerId, TableInfo, TablePush, Time, WriterId,
+    Request, RequestBody, RequestId, Sequence, ServerId, Shape, TableInfo, Time, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -167,7 +167,8 @@ impl Pair {
 
     fn ask_having_seen(&mut self, seen: Landmark, ask: RequestBody) -> Option<ReplyBody> {
         let request = Request {
-            fingerprint: Default::default(),
+            tables: Default::default(),
+            heard: Default::default(),
             seen,
             shard: ShardId(0),
             cluster: ClusterId(1),
@@ -187,17 +188,12 @@ impl Pair {
     }
 
     fn push(&mut self, writer: WriterId, sequence: u64, gradient: f32) -> Option<ReplyBody> {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 2);
+        let mut rows = builder(TABLE);
         for id in [0, 1 + sequence % 50] {
             rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[gradient], 0);
         }
         self.ask(RequestBody::Push(
-            Push {
-                writer,
-                sequence: Sequence(sequence),
-                tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-                ..Push::default()
-            },
+            Push { writer, sequence: Sequence(sequence), rows: rows.finish(), ..Push::default() },
             Default::default(),
         ))
     }
@@ -323,18 +319,14 @@ const USUAL_LOG_BYTES: u64 = 128 * 256;
 fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range<u64>) -> f64 {
     let mut most_bytes = 0;
     for sequence in sequences {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 40);
+        let mut rows = builder(TABLE);
         for id in (sequence * 40..(sequence + 1) * 40).map(|number| RowId(number * 7919 % 8000)) {
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0);
         }
-        let push = Push {
-            writer,
-            sequence: Sequence(sequence),
-            tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-            ..Push::default()
-        };
+        let push = Push { writer, sequence: Sequence(sequence), rows: rows.finish(), ..Push::default() };
         let request = Request {
-            fingerprint: Default::default(),
+            tables: Default::default(),
+            heard: Default::default(),
             seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),
@@ -379,11 +371,11 @@ fn pair_with_rows(rows: u64, reserve_bytes: u64, before_the_last_fifth: impl FnO
     let (writer, mut hook) = (pair.open(), Some(before_the_last_fifth));
     for first in (0..rows).step_by(100) {
         hook.take_if(|_| first >= rows / 5 * 4).into_iter().for_each(|hook| hook(&mut pair));
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+        let mut rows = builder(TABLE);
         (first..first + 100)
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
-        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        let push = Push { writer, sequence: Sequence(first / 100 + 1), tables, ..Push::default() };
+        let rows = rows.finish();
+        let push = Push { writer, sequence: Sequence(first / 100 + 1), rows, ..Push::default() };
         assert!(matches!(
             pair.ask(RequestBody::Push(push, Default::default())),
             Some(ReplyBody::Acknowledged { .. })
@@ -441,11 +433,11 @@ const DROPPED: TableId = TableId(2);
 fn push_rows(pair: &mut Pair, table: TableId, ids: Vec<u64>) {
     let writer = pair.open();
     for (ids, sequence) in ids.chunks(100).zip(1..) {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+        let mut rows = builder(table);
         ids.iter()
             .for_each(|&id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
-        let tables = vec![TablePush { table, rows: rows.finish() }];
-        let push = Push { writer, sequence: Sequence(sequence), tables, ..Push::default() };
+        let rows = rows.finish();
+        let push = Push { writer, sequence: Sequence(sequence), rows, ..Push::default() };
         assert!(matches!(
             pair.ask(RequestBody::Push(push, Default::default())),
             Some(ReplyBody::Acknowledged { .. })
@@ -617,12 +609,12 @@ fn a_replica_says_how_much_room_its_next_flush_will_keep() {
     pair.replicas[0].0.set_headroom(Headroom::AMPLE);
     let writer = pair.open();
     for sequence in 1..=20 {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+        let mut rows = builder(TABLE);
         (sequence * 100..sequence * 100 + 100)
             .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
-        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+        let rows = rows.finish();
         pair.ask(RequestBody::Push(
-            Push { writer, sequence: Sequence(sequence), tables, ..Push::default() },
+            Push { writer, sequence: Sequence(sequence), rows, ..Push::default() },
             Default::default(),
         ));
         assert!(sequence > 1 || unsaved_bytes(&pair) == 100 * ROW_BYTES);
@@ -684,7 +676,8 @@ fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
     let mut pair = Pair::new();
     for id in (0..DEAD as u64).map(RequestId) {
         let request = Request {
-            fingerprint: Default::default(),
+            tables: Default::default(),
+            heard: Default::default(),
             seen: Default::default(),
             shard: ShardId(0),
             cluster: ClusterId(1),
@@ -716,18 +709,31 @@ fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_o
     assert!(matches!(pair.push(writer, 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
 }
 
+/// Takes rows of one float, at rate 1.
+fn builder(table: TableId) -> PushedRowsBuilder {
+    let mut rows = PushedRowsBuilder::default();
+    rows.begin_block(
+        Shape { format: Format::F32, dim: 1, state_floats: 0 },
+        Default::default(),
+        0,
+        &Default::default(),
+    );
+    rows.begin_table(table, 1.0, 0);
+    rows
+}
+
 /// Pushes a hundred rows from `first` on, under a new writer.
 fn push_hundred(pair: &mut Pair, first: u64) -> Option<ReplyBody> {
     let writer = match pair.ask(RequestBody::Open(RequestId(0)))? {
         ReplyBody::Opened { writer, .. } => writer,
         refused => return Some(refused),
     };
-    let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 100);
+    let mut rows = builder(TABLE);
     (first..first + 100)
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
-    let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+    let rows = rows.finish();
     pair.ask(RequestBody::Push(
-        Push { writer, sequence: Sequence(1), tables, ..Push::default() },
+        Push { writer, sequence: Sequence(1), rows, ..Push::default() },
         Default::default(),
     ))
 }

@@ -13,7 +13,7 @@ use embank_shard::ShardConfig;
 use embank_store::{Command, Disk, DiskConfig, SharedReserve, SimFs};
 use embank_wire::{
     ClusterId, History, Push, PushedRow, PushedRowsBuilder, ReplyBody, Request, RequestBody, RequestId,
-    Sequence, ServerId, TableInfo, TablePush, Time, WriterId,
+    Sequence, ServerId, Shape, TableInfo, Time, WriterId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -271,7 +271,8 @@ impl Server {
         for (at, shard) in self.shards.iter_mut().enumerate() {
             let (cluster, history) = (ClusterId(1), History(0));
             let request = Request {
-                fingerprint: Default::default(),
+                tables: Default::default(),
+                heard: Default::default(),
                 seen: Default::default(),
                 shard: ShardId(0),
                 cluster,
@@ -290,16 +291,23 @@ impl Server {
         let writer = |it| if let ReplyBody::Opened { writer, .. } = it { Some(writer) } else { None };
         let Some(writers) = opened.map(writer).collect::<Option<Vec<WriterId>>>() else { return };
         for push in 0..pushes {
-            let tables = Vec::from_iter(tables.iter().map(|&(table, count)| {
-                let mut rows = PushedRowsBuilder::new(Format::F32, DIM as _, 1.0, ROWS_A_PUSH as _);
+            let mut rows = PushedRowsBuilder::default();
+            rows.begin_block(
+                Shape { format: Format::F32, dim: DIM, state_floats: 0 },
+                Default::default(),
+                0,
+                &Default::default(),
+            );
+            for &(table, count) in tables {
+                rows.begin_table(table, 1.0, 0);
                 for id in (push * ROWS_A_PUSH..(push + 1) * ROWS_A_PUSH).map(|it| RowId(it % count)) {
                     rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0; DIM], 0);
                 }
-                TablePush { table, rows: rows.finish() }
-            }));
+            }
+            let rows = rows.finish();
             let sequence = Sequence(push + 1);
             let push =
-                |at: usize| Push { writer: writers[at], sequence, tables: tables.clone(), ..Push::default() };
+                |at: usize| Push { writer: writers[at], sequence, rows: rows.clone(), ..Push::default() };
             let answers = self.ask(|at| RequestBody::Push(push(at), Default::default()));
             if !answers.iter().all(|it| matches!(it, ReplyBody::Acknowledged { .. })) {
                 return;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
 use embank_shard::{LogEntry, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
 use embank_store::ExtentId;
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, TablePush, WriterId};
+use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Shape, TableInfo, WriterId};
 
 const TABLE: TableId = TableId(1);
 const ROWS: u64 = 1 << 20;
@@ -92,7 +92,14 @@ impl Run {
     }
 
     fn push(&mut self, format: Format, ids: impl Iterator<Item = u64>) {
-        let mut rows = PushedRowsBuilder::new(format, DIM, 0.01, BATCH as usize);
+        let mut rows = PushedRowsBuilder::default();
+        rows.begin_block(
+            Shape { format, dim: DIM, state_floats: 1 },
+            Default::default(),
+            BATCH as usize,
+            &Default::default(),
+        );
+        rows.begin_table(TABLE, 0.01, 0);
         for id in ids.collect::<std::collections::BTreeSet<_>>() {
             rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[0.5; DIM], id);
             self.totals.updates += 1;
@@ -100,12 +107,7 @@ impl Run {
         self.pushes += 1;
         let (sequence, rows) = (Sequence(self.pushes), rows.finish());
         self.totals.logged_bytes += rows.bytes() as u64;
-        let push = Push {
-            writer: WriterId(2),
-            sequence,
-            tables: vec![TablePush { table: TABLE, rows }],
-            ..Push::default()
-        };
+        let push = Push { writer: WriterId(2), sequence, rows, ..Push::default() };
         self.shard.apply(self.shard.applied().next(), &LogEntry::Push(push));
     }
 

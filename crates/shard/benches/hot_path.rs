@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::time::Instant;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
-use embank_shard::{Loader, LogEntry, Preview, Round, RowBlock, Shard, ShardConfig, WriterState};
+use embank_shard::{Loader, LogEntry, Preview, RowBlock, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, RequestId, Sequence, Step,
-    TableInfo, TablePush, TableRead, WantedRow, WantedRowsBuilder, WriterId,
+    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, RequestId, Sequence, Shape, Step,
+    TableInfo, WantedRow, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -102,18 +102,19 @@ fn delta(shard: &mut Shard, rows: u64, batches: u64) {
     println!("a delta of {:7} rows takes {:6.1} ms", bytes / RowBlock::row_bytes(DIM + 1), spent / 1e6);
 }
 
+fn shape(format: Format) -> Shape {
+    Shape { format, dim: DIM, state_floats: 1 }
+}
+
 fn push(format: Format, sequence: Sequence, numbers: Range<u64>, row: impl Fn(u64) -> u64) -> Push {
     let gradient: Vec<_> = (0..DIM).map(|lane| (lane as f32).sin()).collect();
-    let mut rows = PushedRowsBuilder::new(format, DIM, 0.05, BATCH as usize);
+    let mut rows = PushedRowsBuilder::default();
+    rows.begin_block(shape(format), Default::default(), BATCH as usize, &Default::default());
+    rows.begin_table(TABLE, 0.05, 0);
     numbers.for_each(|n| {
         rows.add(PushedRow { id: RowId(mix(row(n))), updates: 1, occurrences: 1 }, &gradient, n)
     });
-    Push {
-        writer: WRITER,
-        sequence,
-        tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
-        ..Push::default()
-    }
+    Push { writer: WRITER, sequence, rows: rows.finish(), ..Push::default() }
 }
 
 /// Each batch is a plain push, or a round if it has several `parts`.
@@ -126,7 +127,7 @@ fn pushes(name: &str, shard: &mut Shard, batches: u64, format: Format, parts: u6
             |part| push(format, Sequence(applied.0 + 1 + part), start_of(part)..start_of(part + 1), &row);
         let entry = match parts {
             1 => LogEntry::Push(part(0)),
-            _ => LogEntry::Round(Round::new(None, parts as u32, (0..parts).map(part).collect())),
+            _ => LogEntry::Round(shard.round_of(None, parts as u32, (0..parts).map(part).collect())),
         };
         timed(&mut spent[0], || shard.check(&entry)).expect("the push is sound");
         let payload = timed(&mut spent[1], || entry.encode());
@@ -147,13 +148,20 @@ fn reads(
 ) {
     let mut spent = 0.0;
     for batch in 0..BATCHES {
-        let mut rows = WantedRowsBuilder::new(BATCH as usize);
+        let mut rows = WantedRowsBuilder::default();
+        rows.begin_block(shape(format));
         (batch * BATCH..(batch + 1) * BATCH).for_each(|n| {
-            rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false, is_kept: false })
+            rows.add(WantedRow {
+                table: TABLE,
+                id: RowId(mix(row(n))),
+                held,
+                with_state: false,
+                is_kept: false,
+            })
         });
-        let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
-        let read = Read { id: RequestId(batch), kind, tables, ..Read::default() };
-        timed(&mut spent, || shard.read(&read, open.as_deref_mut())).expect("the read is sound");
+        let read = Read { id: RequestId(batch), kind, rows: rows.finish(), ..Read::default() };
+        timed(&mut spent, || shard.read(&read, &Default::default(), open.as_deref_mut()))
+            .expect("the read is sound");
     }
     println!("{name:36} {:6.1}", spent / (BATCHES * BATCH) as f64);
 }

@@ -27,7 +27,8 @@ fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
     let history = RoundHistory { rates, next_step, ..RoundHistory::default() };
     let resumed = ids().map(|table| ResumedTable { table, history: history.clone(), ..Default::default() });
     let rates = ids().map(|id| (id, 1.0)).collect();
-    let round = LogEntry::Round(Round { rates, ..Round::new(Some(next_step), 1, Vec::new()) });
+    let round =
+        LogEntry::Round(Round { rates, ..Round::new(Some(next_step), 1, Vec::new(), &Catalog::default()) });
     let mut shard = Shard::new(ShardConfig::new(ShardId(0), 1, 0));
     for entry in [catalog(1, true), LogEntry::Resume(resumed.collect()), catalog(2, false), round] {
         shard.apply(shard.applied().next(), &entry);

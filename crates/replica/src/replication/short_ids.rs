@@ -82,18 +82,25 @@ mod tests {
     use embank_rows::{Format, RowId, ShardId, TableId, mix};
     use embank_shard::Round;
     use embank_store::Record;
-    use embank_wire::{Epoch, LogIndex, Push, PushedRow, PushedRowsBuilder, Sequence, TablePush, WriterId};
+    use embank_wire::{Epoch, LogIndex, Push, PushedRow, PushedRowsBuilder, Sequence, Shape, WriterId};
 
     use super::*;
     use crate::replication::message::{Append, LeaseStamp};
 
     fn push(format: Format) -> Push {
-        let mut rows = PushedRowsBuilder::new(format, 1, 1.0, 100);
+        let mut rows = PushedRowsBuilder::default();
+        rows.begin_block(
+            Shape { format, dim: 1, state_floats: 0 },
+            Default::default(),
+            100,
+            &Default::default(),
+        );
+        rows.begin_table(TableId(1), 1.0, 0);
         for id in (0..100).map(mix).map(RowId) {
             rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0);
         }
-        let tables = vec![TablePush { table: TableId(1), rows: rows.finish() }];
-        Push { writer: WriterId(1), sequence: Sequence(1), tables, ..Push::default() }
+        let rows = rows.finish();
+        Push { writer: WriterId(1), sequence: Sequence(1), rows, ..Push::default() }
     }
 
     #[test]
@@ -105,6 +112,7 @@ mod tests {
                 None,
                 3,
                 [Format::Compact, Format::F32, Format::Compact].map(push).into(),
+                &Default::default(),
             )),
         ];
         let record =

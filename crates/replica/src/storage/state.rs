@@ -208,8 +208,8 @@ impl AppliedState {
         if let Rows::Arriving { loader: Some(loader), .. } = &mut self.rows {
             loader.apply_logged(index, entry, payload);
         }
-        if let (LogEntry::CatalogChange(change), Rows::Present { shard, pacer, .. }) = (entry, &mut self.rows)
-            && change.may_remove_rows_of(shard.catalog())
+        if let Rows::Present { shard, pacer, .. } = &mut self.rows
+            && entry.may_remove_rows_of(shard.catalog())
         {
             out.stats.removals += 1;
             pacer.is_removing = true;

@@ -16,12 +16,11 @@ fn send(
     let mut push =
         Push { tag: None, author: Author(host.job.0), ..host.part(sequence, 0, Part::Free, float) };
     if alone_since.is_some() {
-        push.tables[0].rows = push.tables[0].rows.clone().into_whole_rows();
+        push.rows = one_row(TABLE, Contents::WholeRows, float);
     }
-    let watermarks = PerTable::new(None, [(TABLE, Some(LogIndex(0)))]);
     let attempt = Attempt {
         alone_since: PerTable::all(alone_since.unwrap_or_default()),
-        progress: Progress { serial: 1, watermarks, ..Progress::default() },
+        progress: Progress { serial: 1, trained: [TABLE].into_iter().collect(), ..Progress::default() },
         ..Attempt::default()
     };
     cluster.deliver(host.connection, RequestBody::Push(push, attempt));
@@ -32,7 +31,9 @@ fn send(
 fn acknowledgements_name_the_last_write_of_another_author_even_after_a_failover() {
     let mut cluster = Cluster::new();
     let ([first, second], [stranger]) = (cluster.job(1), cluster.job(2));
-    let told = |cluster: &Cluster, host: Host| cluster.news[&host.connection].outside_writes.get(TABLE);
+    let told = |cluster: &Cluster, host: Host| {
+        cluster.news[&host.connection].outside_writes.get(TABLE).unwrap_or_default()
+    };
     send(&mut cluster, first, 1, 1.0, None);
     send(&mut cluster, second, 1, 1.0, None);
     let of_job = cluster.shard().applied();

@@ -6,13 +6,13 @@ use embank_planted::Bug;
 use embank_replica::{ConnectionId, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, TableSpec};
 use embank_wire::{
-    Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, ReplyBody, RequestBody, RequestId,
-    Staleness, Step, TablePush, TableRows,
+    Contents, FoundRows, Part, Push, PushedRow, ReadKind, Refusal, ReplyBody, RequestBody, RequestId, Shape,
+    Staleness, Step,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Cluster, Host, TABLE};
+use crate::{Cluster, Host, TABLE, builder};
 
 const STEPS: u64 = 25;
 const ROWS: u64 = 12;
@@ -31,14 +31,15 @@ struct Trainer {
     has_read: bool,
     is_acknowledged: bool,
     /// The first answer to each of its reads.
-    answers: Vec<Vec<TableRows>>,
+    answers: Vec<FoundRows>,
 }
 
 impl Trainer {
     /// All that it has to have answered before it can go on.
     fn requests(&self) -> Vec<RequestBody> {
         let (step, first) = (self.step, 2 * self.step + 1);
-        let read = |kind, after| RequestBody::Read(self.host.read(kind, after, Format::Compact, 0..ROWS));
+        let read =
+            |kind, after| RequestBody::Read(self.host.read_of(&SPEC, kind, after, Format::Compact, 0..ROWS));
         let requests = [
             (!self.is_acknowledged).then(|| self.part(first, Part::First)),
             (!self.has_peeked).then(|| read(ReadKind::Peek { step: Step(step + 1) }, first)),
@@ -51,17 +52,14 @@ impl Trainer {
 
     fn part(&self, sequence: u64, part: Part) -> RequestBody {
         let mut rng = SmallRng::seed_from_u64(sequence << 8 | u64::from(self.host.number));
-        let mut rows = PushedRowsBuilder::new(Format::Compact, SPEC.dim, 1.0, 0);
+        let mut rows = builder(TABLE, Shape::of(Format::Compact, &SPEC), Contents::Updates);
         for id in rand::seq::index::sample(&mut rng, ROWS as usize, ROWS_PER_PART as usize) {
             let gradient = [(); SPEC.dim].map(|()| rng.random_range(-1.0..1.0));
             rows.add(PushedRow { id: RowId(id as u64), updates: 1, occurrences: 2 }, &gradient, rng.random());
         }
         let mut push = self.host.part(sequence, self.step, part, 0.0);
-        push.tag.as_mut().unwrap().rates[0].1 = 1.0 / (10 + self.step) as f32;
-        RequestBody::Push(
-            Push { tables: vec![TablePush { table: TABLE, rows: rows.finish() }], ..push },
-            Default::default(),
-        )
+        push.tag.as_mut().unwrap().rates = crate::rate(1.0 / (10 + self.step) as f32);
+        RequestBody::Push(Push { rows: rows.finish(), ..push }, Default::default())
     }
 
     /// Returns whether it has something new to send.
@@ -72,7 +70,7 @@ impl Trainer {
                 if rows.id == RequestId(first + u64::from(had_peeked)) && !self.has_read =>
             {
                 (self.has_peeked, self.has_read) = (true, had_peeked);
-                self.answers.push(rows.tables);
+                self.answers.push(rows.found);
             }
             ReplyBody::Acknowledged { applied, .. } => self.is_acknowledged |= applied.0 > first,
             ReplyBody::Refused { refusal: Refusal::Invalid(why), .. } => panic!("{why}"),
@@ -88,7 +86,7 @@ impl Trainer {
 }
 
 /// Every answer that the hosts got, and then the rows to the bit. Without a seed nothing goes wrong.
-fn train(seed: Option<u64>) -> Vec<Vec<TableRows>> {
+fn train(seed: Option<u64>) -> Vec<FoundRows> {
     let staleness = Staleness { slack: Some(3.0), ..Staleness::default() };
     let mut cluster = Cluster::with(SPEC, staleness, ReplicaConfig::default());
     let (has_peeked, has_read, is_acknowledged) = Default::default();
@@ -142,8 +140,12 @@ fn train(seed: Option<u64>) -> Vec<Vec<TableRows>> {
         }
     }
     assert_eq!(cluster.updates(), STEPS * 3 * 2 * ROWS_PER_PART);
-    let rows = cluster.shard().read(&trainers[0].host.read(ReadKind::Plain, 0, Format::F32, 0..ROWS), None);
-    trainers.into_iter().flat_map(|trainer| trainer.answers).chain([rows.unwrap().tables]).collect()
+    let rows = cluster.shard().read(
+        &trainers[0].host.read_of(&SPEC, ReadKind::Plain, 0, Format::F32, 0..ROWS),
+        &Default::default(),
+        None,
+    );
+    trainers.into_iter().flat_map(|trainer| trainer.answers).chain([rows.unwrap().found]).collect()
 }
 
 #[test]

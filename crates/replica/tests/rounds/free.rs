@@ -56,7 +56,7 @@ fn the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer()
     let push_step = |cluster: &mut Cluster, first: u64| {
         for sequence in first..first + 5 {
             let mut part = a.part(sequence, first, Part::Free, 1.0);
-            part.tag.iter_mut().for_each(|tag| tag.rates.retain(|_| sequence == first));
+            part.tag.iter_mut().filter(|_| sequence > first).for_each(|tag| tag.rates = Default::default());
             assert_eq!(cluster.push(a, part), []);
         }
     };

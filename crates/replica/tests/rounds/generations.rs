@@ -35,7 +35,7 @@ fn an_announced_generation_reaches_readers_and_only_an_enforced_one_refuses_push
     let plain = |sequence| Push { tag: None, ..host.part(sequence, 0, Part::Free, 1.0) };
     cluster.fence(1, FenceStage::Announce);
     let told = cluster.read(host, ReadKind::Plain, 0);
-    assert!(matches!(&told[..], [ReplyBody::Rows(rows)] if rows.generations.get(TABLE) == Generation(1)));
+    assert!(matches!(&told[..], [ReplyBody::Rows(rows)] if rows.changed[0].announced == Generation(1)));
     assert_eq!(cluster.push(host, plain(1)), [host.acknowledged(1)]);
 
     cluster.fence(1, FenceStage::Enforce);
@@ -106,8 +106,8 @@ fn a_survivors_part_that_was_staged_before_a_load_does_not_land_after_it_though_
 
     // The round closes once the survivor has given up the table.
     for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
-        let mut push = Push { tables: Vec::new(), ..survivor.part(sequence, 0, part, 1.0) };
-        push.tag.as_mut().unwrap().rates.clear();
+        let mut push = Push { rows: Default::default(), ..survivor.part(sequence, 0, part, 1.0) };
+        push.tag.as_mut().unwrap().rates = Default::default();
         cluster.push_under(OLD, survivor, push);
     }
     assert_eq!((cluster.step_under(NEW, reopened), cluster.row()), (vec![], (1, -2.0)));

@@ -5,6 +5,7 @@ mod authors;
 mod faults;
 mod free;
 mod generations;
+mod objections;
 mod retention;
 mod sizes;
 mod stalled;
@@ -21,10 +22,10 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Shard, ShardConfig};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{
-    Attempt, Catalog, ClusterId, Found, History, JobId, Landmark, News, Part, Push, PushedRow,
-    PushedRowsBuilder, Read, ReadKind, Refusal, ReplyBody, Request, RequestBody, RequestId, RoundTag,
-    Sequence, ServerId, Staleness, Step, TableInfo, TablePush, TableRead, TableRows, Time, WantedRowsBuilder,
-    WriterId, frame,
+    Attempt, Catalog, ClusterId, Contents, Found, History, JobId, Landmark, LogIndex, News, OpenTables, Part,
+    Push, PushedRow, PushedRows, PushedRowsBuilder, Rates, Read, ReadKind, Refusal, ReplyBody, Request,
+    RequestBody, RequestId, RoundTag, Sequence, ServerId, Shape, Staleness, Step, TableInfo, Time,
+    WantedRowsBuilder, WriterId, frame,
 };
 
 const TABLE: TableId = TableId(1);
@@ -41,6 +42,8 @@ struct Cluster {
     now: Time,
     /// That of the latest notice. It is taken out, so that notices can be compared.
     last_waited_ms: u32,
+    /// How many requests have made the primary ask for a turn.
+    turns: usize,
     replies: Vec<(ConnectionId, ReplyBody)>,
     /// That of each connection's latest reply.
     news: BTreeMap<ConnectionId, News>,
@@ -62,6 +65,29 @@ fn member(server: usize) -> Member {
 
 fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
     TableInfo { staleness, ..TableInfo::new(id, format!("table-{id}"), spec) }
+}
+
+/// Takes rows of one table, at rate 1.
+fn builder(table: TableId, shape: Shape, contents: Contents) -> PushedRowsBuilder {
+    let mut rows = PushedRowsBuilder::default();
+    rows.begin_block(shape, contents, 0, &Default::default());
+    rows.begin_table(table, 1.0, 0);
+    rows
+}
+
+fn gradients(spec: &TableSpec) -> PushedRowsBuilder {
+    builder(TABLE, Shape::of(Format::F32, spec), Contents::Updates)
+}
+
+/// A `gradient` for row 7.
+fn one_row(table: TableId, contents: Contents, gradient: f32) -> PushedRows {
+    let mut rows = builder(table, Shape::of(Format::F32, &SPEC), contents);
+    rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[gradient], 0);
+    rows.finish()
+}
+
+fn rate(rate: f32) -> Rates {
+    Rates::from_iter([(TABLE, rate)])
 }
 
 impl Cluster {
@@ -94,6 +120,7 @@ impl Cluster {
             primary: 1,
             now,
             last_waited_ms: 0,
+            turns: 0,
             replies,
             news: BTreeMap::new(),
             seen: Landmark::default(),
@@ -210,7 +237,8 @@ impl Cluster {
 
     fn deliver(&mut self, from: ConnectionId, body: RequestBody) {
         let request = Request {
-            fingerprint: Default::default(),
+            tables: OpenTables::of(&self.map.catalog.tables),
+            heard: LogIndex(0),
             seen: self.seen,
             shard: ShardId(0),
             cluster: ClusterId(1),
@@ -218,7 +246,11 @@ impl Cluster {
             body,
         };
         self.replicas[self.primary].0.handle_request(self.now, from, request);
-        self.settle();
+        // As a server does.
+        if self.replica().has_output() || self.replica().next_wake() <= self.now {
+            self.turns += 1;
+            self.settle();
+        }
     }
 
     /// Takes what a host has been told so far.
@@ -234,7 +266,8 @@ impl Cluster {
 
     /// The same for a read of row 7, which waits for the push `after`.
     fn read(&mut self, host: Host, kind: ReadKind, after: u64) -> Vec<ReplyBody> {
-        self.deliver(host.connection, RequestBody::Read(host.read(kind, after, Format::F32, [7])));
+        let read = host.read_of(&self.map.catalog.tables[0].spec, kind, after, Format::F32, [7]);
+        self.deliver(host.connection, RequestBody::Read(read));
         self.told(host)
     }
 
@@ -268,39 +301,34 @@ struct Host {
 impl Host {
     /// A part with a `gradient` for row 7, at rate 1.
     fn part(self, sequence: u64, step: u64, part: Part, gradient: f32) -> Push {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 1);
-        rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[gradient], 0);
+        let rows = one_row(TABLE, Contents::Updates, gradient);
         let Self { writer, job, number: host, hosts, .. } = self;
-        let tag = RoundTag {
-            job,
-            step: Step(step),
-            host,
-            hosts,
-            part,
-            rates: vec![(TABLE, 1.0)],
-            ..RoundTag::default()
-        };
-        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        Push {
-            writer,
-            sequence: Sequence(sequence),
-            tag: Some(tag),
-            tables,
-            author: Default::default(),
-            held: 0,
-        }
+        let tag =
+            RoundTag { job, step: Step(step), host, hosts, part, rates: rate(1.0), ..RoundTag::default() };
+        Push { writer, sequence: Sequence(sequence), tag: Some(tag), rows, ..Push::default() }
     }
 
     fn read(self, kind: ReadKind, after: u64, format: Format, ids: impl IntoIterator<Item = u64>) -> Read {
+        self.read_of(&SPEC, kind, after, format, ids)
+    }
+
+    fn read_of(
+        self,
+        spec: &TableSpec,
+        kind: ReadKind,
+        after: u64,
+        format: Format,
+        ids: impl IntoIterator<Item = u64>,
+    ) -> Read {
         let mut rows = WantedRowsBuilder::default();
-        ids.into_iter().for_each(|id| rows.add_id(RowId(id)));
-        let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
+        rows.begin_block(Shape::of(format, spec));
+        ids.into_iter().for_each(|id| rows.add_id(TABLE, RowId(id)));
         Read {
             id: RequestId(after),
             writer: Some(self.writer),
             after: Sequence(after),
             kind,
-            tables,
+            rows: rows.finish(),
             ..Read::default()
         }
     }
@@ -328,10 +356,13 @@ impl Host {
 #[track_caller]
 fn row_in(replies: &[ReplyBody]) -> (u64, f32) {
     let [.., ReplyBody::Rows(rows)] = replies else { panic!("{replies:?}") };
-    let TableRows::Found { rows, .. } = &rows.tables[0] else { panic!("{rows:?}") };
-    let (found, mut value) = (rows.iter(Format::F32, &SPEC).next().unwrap(), [0.0]);
-    let Found::Row { version, values, .. } = found else { return (0, 0.0) };
-    rows.reader(Format::F32, &SPEC).decode(values, RowId(7), &mut value);
+    let mut wanted = WantedRowsBuilder::default();
+    wanted.begin_block(Shape::of(Format::F32, &SPEC));
+    wanted.add_id(TABLE, RowId(7));
+    let wanted = wanted.finish();
+    let ((_, block), mut value) = (rows.found.blocks(&wanted).next().unwrap(), [0.0]);
+    let Found::Row { version, values, .. } = block.iter().next().unwrap() else { return (0, 0.0) };
+    block.reader().decode(values, &SPEC.init, RowId(7), &mut value);
     (version.0, value[0])
 }
 

@@ -7,21 +7,18 @@ use embank_replica::ReplicaConfig;
 use embank_rows::{Format, RowId};
 use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
 use embank_wire::control::DeletionId;
-use embank_wire::{
-    JobId, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, Retention, Sequence, Staleness,
-    TablePush,
-};
+use embank_wire::{JobId, Part, Push, PushedRow, ReadKind, Refusal, Retention, Sequence, Staleness};
 
-use crate::{Cluster, Host, SPEC, TABLE, member, row_in};
+use crate::{Cluster, Host, SPEC, TABLE, gradients, member, row_in};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Cluster {
     pub fn update(&mut self, ids: Range<u64>, occurrences: u32) {
-        let (host, mut rows) = (self.open(JobId(0), 0, 1), PushedRowsBuilder::new(Format::F32, 1, 1.0, 0));
+        let (host, mut rows) = (self.open(JobId(0), 0, 1), gradients(&SPEC));
         ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[1.0], 0));
-        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        self.push(host, Push { writer: host.writer, sequence: Sequence(1), tables, ..Push::default() });
+        let rows = rows.finish();
+        self.push(host, Push { writer: host.writer, sequence: Sequence(1), rows, ..Push::default() });
         assert_eq!(self.shard().writer(host.writer), WriterState::Open { applied: Sequence(1) });
     }
 
@@ -41,7 +38,7 @@ impl Cluster {
             for host in hosts {
                 let mut push = Push { tables: Vec::new(), ..host.part(sequence, step, part, 0.0) };
                 let tag = push.tag.as_mut().unwrap();
-                (tag.rates, tag.steps_to_drain) = (Vec::from_iter(rate.map(|it| (TABLE, it))), 62);
+                (tag.rates, tag.steps_to_drain) = (rate.map(crate::rate).unwrap_or_default(), 62);
                 self.push(host, push);
             }
         }
@@ -378,14 +375,12 @@ fn flood(cluster: &mut Cluster, pushes: u64) -> u64 {
     let (host, first) = (cluster.open(JobId(0), 0, 1), cluster.updates());
     cluster.stalled_disk = Some(Vec::new());
     for push in 0..pushes {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 0);
+        let mut rows = gradients(&SPEC);
         let ids = (0..20_000).map(|it| RowId(first + push * 20_000 + it));
         ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0));
-        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-        cluster.push(
-            host,
-            Push { writer: host.writer, sequence: Sequence(push + 1), tables, ..Push::default() },
-        );
+        let rows = rows.finish();
+        cluster
+            .push(host, Push { writer: host.writer, sequence: Sequence(push + 1), rows, ..Push::default() });
     }
     for (at, command) in cluster.stalled_disk.take().unwrap() {
         cluster.run_on_disk(at, command);

@@ -4,20 +4,21 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embank_replica::{MemoryShare, ReplicaConfig};
-use embank_rows::{Format, Optimizer, RowId, TableId, TableSpec};
-use embank_wire::{
-    Full, Part, Push, PushedRow, PushedRowsBuilder, Refusal, ReplyBody, RequestBody, ServerId, Staleness,
-    TablePush,
-};
+use embank_rows::{Optimizer, RowId, TableId, TableSpec};
+use embank_wire::{Full, Part, Push, PushedRow, Refusal, ReplyBody, RequestBody, ServerId, Staleness};
 
-use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, refusals};
+use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, gradients, refusals};
 
 pub const WIDE: TableSpec = TableSpec { dim: 64, ..SPEC };
 
 pub fn with_rows(part: Push, dim: usize, ids: Range<u64>) -> Push {
-    let (mut rows, gradient) = (PushedRowsBuilder::new(Format::F32, dim, 1.0, 0), vec![1.0; dim]);
+    with_rows_of(part, &TableSpec { dim, ..SPEC }, ids)
+}
+
+fn with_rows_of(part: Push, spec: &TableSpec, ids: Range<u64>) -> Push {
+    let (mut rows, gradient) = (gradients(spec), vec![1.0; spec.dim]);
     ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &gradient, 0));
-    Push { tables: vec![TablePush { table: TABLE, rows: rows.finish() }], ..part }
+    Push { rows: rows.finish(), ..part }
 }
 
 fn plain(host: Host, sequence: u64) -> Push {
@@ -43,7 +44,7 @@ fn a_round_of_narrow_rows_reaches_the_backup_with_its_verdicts() {
     let mut cluster = Cluster::with(spec, Staleness::default(), ReplicaConfig::default());
     cluster.change_catalog(|catalog| catalog.tables[0].retention.min_count = Some(100));
     let hosts: [_; 40] = cluster.job(1);
-    let parts = hosts.map(|host| (host, with_rows(host.part(1, 0, Part::Free, 1.0), 1, 0..90_000)));
+    let parts = hosts.map(|host| (host, with_rows_of(host.part(1, 0, Part::Free, 1.0), &spec, 0..90_000)));
     push_until_acknowledged(&mut cluster, parts.into());
 }
 
@@ -65,7 +66,9 @@ fn a_round_of_nothing_but_rates_reaches_the_backup() {
     let parts = cluster.job::<176>(1).map(|host| {
         let mut part = host.part(1, 0, Part::Free, 1.0);
         let first = (1 << 28) + (host.number << 15);
-        part.tag.as_mut().unwrap().rates = (first..first + (1 << 15)).map(|it| (TableId(it), 0.1)).collect();
+        // No two neighbours have the same rate, so each takes a run.
+        part.tag.as_mut().unwrap().rates =
+            (first..first + (1 << 15)).map(|it| (TableId(it), 0.1 + (it % 2) as f32)).collect();
         (host, part)
     });
     push_until_acknowledged(&mut cluster, parts.into());

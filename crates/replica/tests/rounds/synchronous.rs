@@ -6,11 +6,11 @@ use embank_planted::Bug;
 use embank_replica::{Headroom, MemoryShare, ReplicaConfig};
 use embank_rows::{Format, RowId, TableId, TableSpec};
 use embank_wire::{
-    Full, History, JobId, MAX_ROUND_BYTES, Part, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal,
-    ReplyBody, RequestBody, Sequence, ServerId, Staleness, Step, TablePush,
+    Full, History, JobId, MAX_ROUND_BYTES, Part, Push, PushedRow, ReadKind, Refusal, ReplyBody, RequestBody,
+    Sequence, ServerId, Shape, Staleness, Step,
 };
 
-use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, refusals, row_in, table};
+use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, gradients, refusals, row_in, table};
 
 /// A shard may first hear of a job at any step.
 const STEP: u64 = 500;
@@ -267,7 +267,7 @@ fn hosts_that_disagree_are_told_who_and_about_what_and_the_round_goes_on() {
     let [a, b] = cluster.job(1);
     cluster.push(a, first(a));
     let mut other_rate = first(b);
-    other_rate.tag.as_mut().unwrap().rates[0].1 = 0.5;
+    other_rate.tag.as_mut().unwrap().rates = crate::rate(0.5);
     let mut other_drain = first(b);
     other_drain.tag.as_mut().unwrap().steps_to_drain = 8;
     for (part, expected) in [
@@ -309,7 +309,10 @@ fn a_dropped_table_refuses_a_new_part_and_voids_only_its_own_rows_of_a_staged_on
     cluster.change_catalog(|catalog| catalog.tables.push(table(dropped, SPEC, Staleness::default())));
     let [a, b] = cluster.job(1);
     let of_both = |mut part: Push| {
-        part.tables.push(TablePush { table: dropped, ..part.tables[0].clone() });
+        let mut rows = crate::builder(dropped, Shape::of(Format::F32, &SPEC), Default::default());
+        rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[1.0], 0);
+        part.rows.blocks().for_each(|block| rows.copy_block(block, |_| true));
+        part.rows = rows.finish();
         part
     };
     cluster.push(a, of_both(first(a)));
@@ -338,11 +341,11 @@ const WIDE: TableSpec = TableSpec { dim: 1022, ..SPEC };
 
 /// A `part` with about so many `bytes` of wide rows.
 fn large(part: Push, bytes: usize) -> Push {
-    let mut rows = PushedRowsBuilder::new(Format::F32, WIDE.dim, 1.0, 0);
+    let mut rows = gradients(&WIDE);
     for id in (0..(bytes / (4 * WIDE.dim + 9)) as u64).map(RowId) {
         rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0; WIDE.dim], 0);
     }
-    Push { tables: vec![TablePush { table: TABLE, rows: rows.finish() }], ..part }
+    Push { rows: rows.finish(), ..part }
 }
 
 #[test]

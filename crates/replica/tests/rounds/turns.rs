@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use embank_rows::{Format, RowId};
 use embank_shard::{LogEntry, WriterState};
-use embank_wire::{JobId, Part, Push, PushedRow, PushedRowsBuilder};
+use embank_wire::{JobId, Part, Push, PushedRow};
 
-use crate::{Cluster, Host};
+use crate::{Cluster, Host, SPEC, gradients};
 
 impl Cluster {
     /// The stalled disks do what has been asked of them so far, which takes 10 ms.
@@ -88,11 +88,11 @@ fn a_job_that_floods_a_bounded_table_starves_no_other_job_or_worker() {
         state => panic!("{state:?}"),
     };
     let flood = |cluster: &mut Cluster, sequence: u64| {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 1);
+        let mut rows = gradients(&SPEC);
         let ids = (0..70_000).map(|it| RowId(sequence * 100_000 + it));
         ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0));
         let mut push = flooder.part(sequence, sequence, Part::Free, 1.0);
-        push.tables[0].rows = rows.finish();
+        push.rows = rows.finish();
         cluster.push(flooder, push);
     };
     cluster.stalled_disk = Some(Vec::new());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embank_wire::{LogIndex, PerTable, Progress};
+use embank_wire::{LogIndex, Progress};
 
 use super::*;
 
@@ -29,13 +29,15 @@ impl Holder {
     }
 
     fn report(&self, cluster: &mut Cluster, watermark: LogIndex, calls: u64) -> Vec<ReplyBody> {
-        let watermarks = PerTable::new(None, [(TABLE, Some(watermark))]);
-        self.send(cluster, Progress { serial: cluster.now.0, watermarks, calls, name: "trainer".into() })
+        let trained = [TABLE].into_iter().collect();
+        self.send(
+            cluster,
+            Progress { serial: cluster.now.0, trained, watermark, calls, name: Some("trainer".into()) },
+        )
     }
 
     fn send(&self, cluster: &mut Cluster, progress: Progress) -> Vec<ReplyBody> {
-        let read =
-            Read { tables: Vec::new(), progress, ..self.host.read(ReadKind::Plain, 0, Format::F32, []) };
+        let read = Read { progress, ..self.host.read(ReadKind::Plain, 0, Format::F32, []) };
         cluster.deliver(self.host.connection, RequestBody::Read(read));
         cluster.told(self.host)
     }
@@ -178,8 +180,9 @@ fn a_host_that_has_drained_or_closed_or_trains_another_table_keeps_no_row_from_e
         |cluster, holder| _ = holder.report(cluster, cluster.shard().applied(), 1),
         |cluster, holder| cluster.deliver(holder.host.connection, RequestBody::Close(holder.host.writer)),
         |cluster, holder| {
-            let watermarks = PerTable::new(None, [(TableId(2), Some(holder.date))]);
-            holder.send(cluster, Progress { serial: cluster.now.0, watermarks, ..Progress::default() });
+            let (trained, watermark) = ([TableId(2)].into_iter().collect(), holder.date);
+            holder
+                .send(cluster, Progress { serial: cluster.now.0, trained, watermark, ..Progress::default() });
         },
     ];
     for (number, fails_over) in (0..3).flat_map(|number| [(number, false), (number, true)]) {

@@ -90,6 +90,15 @@ impl LogEntry {
         swept.into_iter().chain(deletion.into_iter().flat_map(Deletion::removals))
     }
 
+    /// Whether it drops a table of this `catalog`, or gives one another retention.
+    pub fn may_remove_rows_of(&self, catalog: &Catalog) -> bool {
+        match self {
+            Self::Catalog(new) => new.may_remove_rows_of(catalog),
+            Self::CatalogChange(change) => change.may_remove_rows_of(catalog),
+            _ => false,
+        }
+    }
+
     pub(crate) fn pushes_mut(&mut self) -> &mut [Push] {
         match self {
             Self::Push(push) => std::slice::from_mut(push),

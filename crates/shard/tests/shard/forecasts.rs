@@ -2,10 +2,7 @@
 
 use embank_rows::{Format, RowId};
 use embank_shard::{JobOverlaps, Loader, LogEntry, Round, Shard};
-use embank_wire::{
-    Forecast, Found, InForecast, JobId, Part, ReadKind, RoundTag, Staleness, Step, TableRows,
-    WantedRowsBuilder, WriterId,
-};
+use embank_wire::{Forecast, Found, InForecast, JobId, Part, ReadKind, RoundTag, Staleness, Step, WriterId};
 
 use crate::{ADAGRAD, Logged, config, read};
 
@@ -13,7 +10,7 @@ use crate::{ADAGRAD, Logged, config, read};
 type Plans<'a> = Option<(&'a [u64], &'a [u64])>;
 
 fn round(logged: &mut Logged, hosts: [(WriterId, Plans<'_>); 2]) {
-    let list = |ids: &[u64]| ids.iter().map(|&id| (0, RowId(id))).collect();
+    let list = |ids: &[u64]| ids.iter().map(|&id| (crate::TABLE, RowId(id))).collect();
     let parts = hosts.map(|(writer, plans)| {
         let forecast = plans.map(|(pushes, reads)| Forecast {
             pushes: list(pushes),
@@ -24,17 +21,15 @@ fn round(logged: &mut Logged, hosts: [(WriterId, Plans<'_>); 2]) {
         push.tag = push.tag.map(|tag| RoundTag { part: Part::Last, forecast, ..tag });
         push
     });
-    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 2, parts.into())));
+    logged.apply(LogEntry::Round(crate::round(Some(Step(0)), 2, parts.into())));
 }
 
 /// The rows that are deferred, and which of the host's first two pushes will be peeked at.
 fn read_ahead(shard: &Shard, host: u32, place: u32, ids: &[u64]) -> (Vec<u64>, [bool; 2]) {
-    let mut wanted = WantedRowsBuilder::default();
-    ids.iter().for_each(|&id| wanted.add_id(RowId(id)));
     let kind = ReadKind::Ahead { step: Step(2), forecast: Some(InForecast { job: JobId(1), host, place }) };
-    let answer = shard.read(&read(kind, wanted, Format::F32), None).unwrap();
-    let [TableRows::Found { rows, .. }] = &answer.tables[..] else { panic!("{answer:?}") };
-    let found = ids.iter().zip(rows.iter(Format::F32, &shard.catalog().tables[0].spec));
+    let read = read(shard, kind, Format::F32, ids.iter().copied().map(crate::wanted));
+    let answer = shard.read(&read, &Default::default(), None).unwrap();
+    let found = ids.iter().zip(answer.found.blocks(&read.rows).flat_map(|(_, block)| block.iter()));
     let deferred = found.filter(|(_, found)| *found == Found::Deferred).map(|(&id, _)| id).collect();
     (deferred, [0, 1].map(|place| answer.peeked.has(place)))
 }
@@ -80,19 +75,46 @@ fn a_job_whose_forecasts_other_jobs_have_crowded_out_is_told_so() {
             forecast: Some(InForecast { job: JobId(1), host: 0, place: 0 }),
         };
         shard
-            .read(&read(kind, WantedRowsBuilder::default(), Format::F32), None)
+            .read(&read(shard, kind, Format::F32, []), &Default::default(), None)
             .unwrap()
             .has_forgotten_forecast
     };
-    let rows = || (0..1 << 20).map(|id| (0, RowId(id))).collect();
-    let large = Forecast::overlaps(&[&Forecast { pushes: rows(), reads: rows(), is_compact: false }]);
+    let rows = || (0..1 << 20).map(|id| (crate::TABLE, RowId(id))).collect();
+    let large = Forecast::overlaps(&[&Forecast { pushes: rows(), reads: rows(), is_compact: false }], |_| {
+        embank_rows::ShardSalt(0)
+    });
     for job in 2..10 {
         assert!(!is_told(&logged.shard));
         let overlaps = JobOverlaps { job: JobId(job), hosts: large.clone() };
-        logged.apply(LogEntry::Round(Round { overlaps, ..Round::new(Some(Step(0)), 2, Vec::new()) }));
+        logged.apply(LogEntry::Round(Round { overlaps, ..crate::round(Some(Step(0)), 2, Vec::new()) }));
     }
     assert!(is_told(&logged.shard));
     assert_eq!(read_ahead(&logged.shard, 0, 0, &[2, 3, 4]), (vec![2, 3, 4], [true, true]));
     round(&mut logged, writers.map(|writer| (writer, None)));
     assert!(!is_told(&logged.shard), "a round without forecasts is the same in every run");
+}
+
+#[test]
+fn an_exact_tables_rows_are_read_ahead_only_if_the_forecasts_show_that_nobody_pushes_them() {
+    let mut logged = Logged::new(config(), crate::SGD, Staleness::default());
+    let [a, b] = [logged.open(), logged.open()];
+    assert_eq!(read_ahead(&logged.shard, 0, 0, &[2, 3, 4]).0, [2, 3, 4]);
+    round(&mut logged, [(a, Some((&[1, 2], &[2, 3, 4]))), (b, Some((&[5, 4], &[6, 7])))]);
+    assert_eq!(read_ahead(&logged.shard, 0, 0, &[2, 3, 4]).0, [2, 4]);
+}
+
+#[test]
+fn a_peek_says_if_any_host_has_broken_its_forecast_or_an_exact_row_may_yet_be_admitted() {
+    for (breaks_forecast, min_count) in [(false, None), (true, None), (false, Some(2))] {
+        let mut logged = Logged::new(config(), crate::SGD, Staleness::default());
+        logged.change_catalog(|catalog| catalog.tables[0].retention.min_count = min_count);
+        let (writer, mut preview) = (logged.open(), embank_shard::Preview::new(Some(Step(0)), 2));
+        let mut part = logged.part(writer, None, vec![crate::block(crate::TABLE, 1, &[(7, 1.0)])]);
+        part.tag.as_mut().unwrap().breaks_forecast = breaks_forecast;
+        preview.add(&logged.shard, &part);
+        preview.add(&logged.shard, &logged.part(writer, None, Vec::new()));
+        let peek = logged.read(ReadKind::Peek { step: Step(1) }, Format::F32, [crate::wanted(7)]);
+        let answer = logged.shard.read(&peek, &Default::default(), Some(&mut preview)).unwrap();
+        assert_eq!(answer.is_forecast_broken, breaks_forecast || min_count.is_some());
+    }
 }

@@ -9,9 +9,9 @@ use embank_shard::{Deletion, Loader, LogEntry, Round, RowBlockBuilder, RowHeader
 use embank_wire::control::{DeletionId, DeletionTicket};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
-    Author, Catalog, FenceStage, Forecast, History, JobId, LogIndex, Moment, Part, Push, PushedRow,
-    PushedRows, PushedRowsBuilder, RemovalCause, Retention, RetentionCounts, RoundTag, Sequence, Staleness,
-    Step, TableInfo, TablePush, Verdict, WriterId,
+    Author, Catalog, CatalogChange, Contents, FenceStage, Forecast, History, JobId, LogIndex, Moment, Part,
+    Push, PushedRow, PushedRowsBuilder, RemovalCause, Retention, RetentionCounts, RoundTag, Sequence, Shape,
+    Staleness, Step, TableInfo, Verdict, WriterId,
 };
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
@@ -41,33 +41,6 @@ fn entries() -> Vec<LogEntry> {
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
 
-    let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 1);
-    let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0], uses: Uses(38) };
-    rows.add_update(PushedRow { id: RowId(12), updates: 13, occurrences: 14 }, update, Precision::FINEST, 0);
-    let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
-    let overwrite = vec![TablePush { table: TableId(39), rows: PushedRows::default().into_overwrite() }];
-    let push = Push {
-        writer: WriterId(16),
-        sequence: Sequence(17),
-        tag: None,
-        tables,
-        author: Default::default(),
-        held: 0,
-    };
-    let rates = vec![(TableId(18), 2.0)];
-    let tag = RoundTag {
-        job: JobId(19),
-        step: Step(20),
-        host: 21,
-        hosts: 22,
-        part: Part::Last,
-        rates,
-        is_exact: true,
-        steps_to_drain: 0,
-        forecast: None,
-    };
-    let part = Push { tag: Some(tag), ..push.clone() };
-
     let mut block = RowBlockBuilder::default();
     let header = RowHeader { id: RowId(23), version: Version(24), usage: [25; 12], changed_at: LogIndex(26) };
     block.add(&header, &1f32.to_le_bytes());
@@ -83,10 +56,6 @@ fn entries() -> Vec<LogEntry> {
         LogEntry::Epoch,
         LogEntry::Catalog(catalog),
         LogEntry::Open,
-        LogEntry::Push(Push { tables: overwrite, ..push.clone() }),
-        LogEntry::Push(push),
-        // No log holds a tag, but a server must read those of an older host.
-        LogEntry::Push(Push { tables: Vec::new(), ..part.clone() }),
         LogEntry::Close { writer: WriterId(31) },
         LogEntry::Load { table: TableId(32), rows: block.finish() },
         LogEntry::Remove {
@@ -95,7 +64,6 @@ fn entries() -> Vec<LogEntry> {
             cause: Default::default(),
             cut: Default::default(),
         },
-        LogEntry::Round(Round { rules: 0, ..Round::new(Some(Step(20)), 22, vec![part]) }),
         LogEntry::Resume(vec![ResumedTable {
             table: TableId(36),
             updates: 37,
@@ -103,53 +71,59 @@ fn entries() -> Vec<LogEntry> {
             ..Default::default()
         }]),
     ];
-    [entries, entries_of_retention(), entries_of_forecasts(), vec![push_with_verdicts(KeptGradient(63))]]
-        .concat()
+    [entries, entries_of_retention()].concat()
 }
 
-fn push_with_verdicts(kept: KeptGradient) -> LogEntry {
-    let mut rows = PushedRows::default();
-    rows.set_verdicts(vec![(1, Verdict::Admit(kept)), (6, Verdict::Count(KeptGradient(0)))]);
-    let tables = vec![TablePush { table: TableId(43), rows }];
-    LogEntry::Push(Push {
-        writer: WriterId(0),
-        sequence: Sequence(0),
-        tag: None,
-        tables,
-        author: Default::default(),
-        held: 0,
-    })
-}
-
-/// A part that has a forecast, and the round of two such parts, which has their overlaps in its place.
-fn entries_of_forecasts() -> Vec<LogEntry> {
-    let part = |host, pushes: &[(u64, u64)], reads: &[(u64, u64)]| {
-        let [pushes, reads] = [pushes, reads].map(|rows| rows.iter().map(|it| (it.0, RowId(it.1))).collect());
-        let tag = RoundTag {
-            job: JobId(52),
-            step: Step(53),
-            host,
-            hosts: 2,
-            part: Part::Last,
-            rates: Vec::new(),
-            is_exact: false,
-            steps_to_drain: 54,
-            forecast: Some(Forecast { pushes, reads, is_compact: true }),
-        };
-        Push {
-            writer: WriterId(55),
-            sequence: Sequence(56),
-            tag: Some(tag),
-            tables: Vec::new(),
-            author: Default::default(),
-            held: 0,
-        }
+/// Pushes and rounds as format 7 has them, and a change of the catalog.
+fn flat_entries() -> Vec<LogEntry> {
+    let mut rows = PushedRowsBuilder::default();
+    rows.begin_block(
+        Shape { format: Format::Int8, dim: 1, state_floats: 1 },
+        Contents::Moves,
+        1,
+        &Default::default(),
+    );
+    for table in [15, 13].map(TableId) {
+        rows.begin_table(table, 0.5, 39);
+        let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0], uses: Uses(38) };
+        rows.add_update(
+            PushedRow { id: RowId(12), updates: 13, occurrences: 14 },
+            update,
+            Precision::FINEST,
+            0,
+        );
+    }
+    let mut rows = rows.finish();
+    rows.set_verdicts(vec![(0, Verdict::Admit(KeptGradient(63))), (1, Verdict::Count(KeptGradient(0)))]);
+    let (writer, sequence, author) = (WriterId(16), Sequence(17), Author(5));
+    let push = Push { writer, sequence, tag: None, rows, author, is_solo: true, held: 6 };
+    let part = |host, pushes: &[(u32, u64)], reads: &[(u32, u64)]| {
+        let [pushes, reads] =
+            [pushes, reads].map(|rows| rows.iter().map(|it| (TableId(it.0), RowId(it.1))).collect());
+        let (rates, forecast) =
+            ([18, 19].map(|id| (TableId(id), 2.0)), Forecast { pushes, reads, is_compact: true });
+        let (job, rates, forecast) = (JobId(52), rates.into_iter().collect(), Some(forecast));
+        let tag =
+            RoundTag { job, host, part: Part::Last, rates, is_exact: true, forecast, ..RoundTag::default() };
+        Push { tag: Some(tag), ..push.clone() }
     };
-    let first = part(0, &[(57, 58), (57, 59), (60, 58)], &[(57, 61), (60, 62)]);
     // Among so many the filter makes a few mistakes, and those pin its hash.
     let many = Vec::from_iter((0..128).map(|id| (57, id)));
-    let round = Round::new(Some(Step(53)), 2, vec![first.clone(), part(1, &[(60, 62)], &many)]);
-    vec![LogEntry::Push(first), LogEntry::Round(Round { rules: 0, ..round })]
+    let parts =
+        vec![part(0, &[(57, 58), (57, 59), (60, 58)], &[(57, 61), (60, 62)]), part(1, &[(60, 62)], &many)];
+    let tables = [57, 60].map(|id| crate::table(TableId(id), crate::SGD, Staleness::default())).into();
+    let catalog =
+        Catalog { revision: 2, history: History(3), last_table: TableId(61), tables, last_loss: History(4) };
+    let before = Catalog {
+        revision: 1,
+        tables: vec![crate::table(TableId(7), crate::SGD, Staleness::default())],
+        ..Catalog::default()
+    };
+    vec![
+        LogEntry::Round(Round::new(Some(Step(53)), 2, parts, &catalog)),
+        LogEntry::Push(push),
+        LogEntry::CatalogChange(CatalogChange::between(&before, &catalog)),
+    ]
 }
 
 fn entries_of_retention() -> Vec<LogEntry> {
@@ -170,7 +144,6 @@ fn entries_of_retention() -> Vec<LogEntry> {
     };
     vec![
         LogEntry::Catalog(Catalog { tables, ..Catalog::default() }),
-        push_with_verdicts(KeptGradient(0)),
         LogEntry::Resume(vec![ResumedTable { retention, time_ms: 49, ..Default::default() }]),
         remove(RemovalCause::Expired),
         remove(RemovalCause::Evicted),
@@ -180,14 +153,50 @@ fn entries_of_retention() -> Vec<LogEntry> {
 
 #[test]
 fn each_kind_of_entry_keeps_its_bytes() {
-    let hex = |entry: &LogEntry| entry.encode().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let written: Vec<_> = entries().iter().map(hex).collect();
-    assert_eq!(written, Vec::from_iter(include_str!("entries.hex").lines()));
-    entries().iter().for_each(|entry| assert_eq!(LogEntry::decode(&entry.encode()).as_ref(), Ok(entry)));
+    let pinned = include_str!("entries.hex").lines().map(|line| LogEntry::decode(&unhex(line)).unwrap());
+    assert_eq!(Vec::from_iter(pinned.filter(|entry| !is_earlier(entry))), entries());
+    let written = Vec::from_iter(entries().iter().map(hex));
+    assert!(written.iter().all(|line| include_str!("entries.hex").lines().any(|pinned| pinned == line)));
+    assert_eq!(
+        Vec::from_iter(flat_entries().iter().map(hex)),
+        Vec::from_iter(include_str!("entries-7.hex").lines())
+    );
+    flat_entries().iter().for_each(|entry| assert_eq!(LogEntry::decode(&entry.encode()).as_ref(), Ok(entry)));
+}
+
+/// Only two of the pinned pushes have a tag, which no log holds.
+#[test]
+fn pushes_and_rounds_of_earlier_formats_are_read_without_losing_a_byte() {
+    let more = [
+        "0b430808100928013801440c",
+        "0b430808100928013802440c",
+        "0b2308021004230803134002a0010114242805240c",
+        WITHOUT_OVERLAPS,
+    ];
+    let all = include_str!("entries.hex")
+        .lines()
+        .chain(more)
+        .map(|line| (line, LogEntry::decode(&unhex(line)).unwrap()));
+    let earlier = Vec::from_iter(all.filter(|(_, entry)| is_earlier(entry)));
+    assert_eq!((earlier.len(), earlier.iter().filter(|(line, entry)| hex(entry) != *line).count()), (12, 2));
+}
+
+/// A round that was logged before there were overlaps.
+const WITHOUT_OVERLAPS: &str = concat!(
+    "0b43081410161b081215000000401c230810101123080f130801150000003f1a080c0000",
+    "00000000002209770d00260b0000803e2a03023c7e3204000000401424242801440c"
+);
+
+fn is_earlier(entry: &LogEntry) -> bool {
+    matches!(entry, LogEntry::EarlierPush(_) | LogEntry::EarlierRound(_))
+}
+
+fn hex(entry: &LogEntry) -> String {
+    entry.encode().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 #[test]
-fn a_deletion_and_a_round_under_the_present_rules_keep_their_bytes() {
+fn a_deletion_and_a_shortening_of_leases_keep_their_bytes() {
     let ticket = DeletionTicket { id: DeletionId(4), history: History(5), position: LogIndex(6) };
     let (ids, candidates, abandoned) = (vec![RowId(2)], vec![RowId(3)], vec![DeletionId(7)]);
     let deletion = LogEntry::Delete(Deletion {
@@ -198,50 +207,30 @@ fn a_deletion_and_a_round_under_the_present_rules_keep_their_bytes() {
         abandoned,
         moves_moment: Default::default(),
     });
-    let round = Round::new(Some(Step(8)), 9, Vec::new());
-    let earlier = LogEntry::Round(Round { rules: 1, ..round.clone() });
-    let entries = [deletion, earlier, LogEntry::Round(round), LogEntry::ShortenLeases(TableId(10))];
-    let hex = |entry: &LogEntry| entry.encode().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    assert_eq!(
-        entries.each_ref().map(hex),
-        [
-            "0b5b080110021803230804100518062428075c0c",
-            "0b430808100928013801440c",
-            "0b430808100928013802440c",
-            "0b700a0c"
-        ]
-    );
-}
-
-#[test]
-fn a_round_that_was_logged_before_there_were_overlaps_is_still_read() {
-    let hex = concat!(
-        "0b43081410161b081215000000401c230810101123080f130801150000003f1a080c0000",
-        "00000000002209770d00260b0000803e2a03023c7e3204000000401424242801440c"
-    );
-    let Some(LogEntry::Round(round)) = entries().into_iter().find(|it| matches!(it, LogEntry::Round(_)))
-    else {
-        unreachable!()
-    };
-    let expected = LogEntry::Round(Round { overlaps: Default::default(), ..round });
-    assert_eq!(LogEntry::decode(&unhex(hex)), Ok(expected));
+    let entries = [deletion, LogEntry::ShortenLeases(TableId(10))];
+    assert_eq!(entries.each_ref().map(hex), ["0b5b080110021803230804100518062428075c0c", "0b700a0c"]);
 }
 
 #[test]
 fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
-    let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 0);
+    let mut rows = crate::builder(
+        TableId(u32::MAX),
+        Shape { format: Format::Int8, ..crate::shape(1) },
+        Contents::Updates,
+    );
     (0..300_000)
         .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: u32::MAX }, &[1.0], 0));
-    let tables = vec![TablePush { table: TableId(u32::MAX), rows: rows.finish() }; 3];
+    let rows = crate::joined(&vec![rows.finish(); 3]);
     let push = Push {
         writer: WriterId(u64::MAX),
         sequence: Sequence(u64::MAX),
         tag: None,
-        tables,
+        rows,
         author: Author(u64::MAX),
-        held: 0,
+        is_solo: true,
+        held: u64::MAX,
     };
-    let entry = LogEntry::Round(Round::new(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
+    let entry = LogEntry::Round(crate::round(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
     assert!(entry.encode().len() <= entry.bytes());
 }
 
@@ -271,13 +260,27 @@ fn a_shards_header_keeps_its_bytes() {
     let writer = logged.open();
     logged.apply(LogEntry::Silence { writer, lasted: Duration::from_secs(7) });
     for author in [20, 21].map(Author) {
-        let mut push = logged.part(writer, None, vec![crate::block(crate::TABLE, 1, &[(1, 1.0)])]);
-        push.tables[0].rows.new_steps = 15;
+        let mut rows = crate::builder(crate::TABLE, crate::shape(2), Contents::Updates);
+        rows.begin_table(crate::TABLE, 1.0, 15);
+        rows.add(PushedRow { id: RowId(1), updates: 1, occurrences: 1 }, &[1.0; 2], 0);
+        let push = logged.part(writer, None, vec![rows.finish()]);
         logged.apply(LogEntry::Push(Push { tag: None, author, ..push }));
     }
-    let header = logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap();
-    let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
-    assert_eq!(String::from_iter(header.chunks(32).map(line)), include_str!("header.hex"));
+    let header = |logged: &crate::Logged| {
+        let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
+        String::from_iter(logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap().chunks(32).map(line))
+    };
+    assert_eq!(header(&logged), include_str!("header.hex"));
+    // Format 7 adds each author's own rises and rounds.
+    for (author, step) in [(22, 23), (24, 25)] {
+        let part = logged.part(writer, Some(0.25), vec![crate::block(crate::TABLE, 1, &[(1, 1.0)])]);
+        logged.apply(LogEntry::Round(crate::round(
+            Some(Step(step)),
+            26,
+            vec![Push { author: Author(author), held: 27, ..part }],
+        )));
+    }
+    assert_eq!(header(&logged), include_str!("header-7.hex"));
 }
 
 fn unhex(hex: &str) -> bytes::Bytes {
@@ -286,11 +289,8 @@ fn unhex(hex: &str) -> bytes::Bytes {
 
 #[test]
 fn what_format_6_has_added_to_entries_keeps_its_bytes() {
-    let mut rows = PushedRows::default().into_whole_rows();
-    rows.new_steps = 1;
-    let (writer, table, tables) = (WriterId(2), TableId(3), vec![TablePush { table: TableId(3), rows }]);
+    let (writer, table) = (WriterId(2), TableId(3));
     let entries = [
-        LogEntry::Push(Push { writer, sequence: Sequence(4), tag: None, tables, author: Author(5), held: 0 }),
         LogEntry::Remove { table, ids: Vec::new(), cause: RemovalCause::Expired, cut: LogIndex(6) },
         LogEntry::Delete(Deletion { moves_moment: true, ..Deletion::default() }),
         LogEntry::Resume(vec![ResumedTable { moment: Moment(7), steps: 8, ..Default::default() }]),
@@ -298,7 +298,6 @@ fn what_format_6_has_added_to_entries_keeps_its_bytes() {
         LogEntry::Silence { writer, lasted: Duration::from_secs(10) },
     ];
     let pinned = [
-        "0b2308021004230803134002a0010114242805240c",
         "0b3b0803180120063c0c",
         "0b5b30015c0c",
         "0b4b0b300738080c4c0c",

@@ -4,12 +4,9 @@ use std::ops::Range;
 
 use embank_rows::{Format, Init, RowId};
 use embank_shard::{LogEntry, Round};
-use embank_wire::{
-    PushedRow, PushedRowsBuilder, ReadKind, RowLease, Staleness, Step, TablePush, WantedRow,
-    WantedRowsBuilder, WriterId,
-};
+use embank_wire::{PushedRow, ReadKind, RowLease, Staleness, Step, WantedRow, WriterId};
 
-use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, read, table};
+use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, table};
 
 const HOSTS: u32 = 8;
 const RATE: Option<f32> = Some(0.2);
@@ -215,7 +212,7 @@ fn a_free_running_lease_counts_the_tables_rounds_and_only_early_reads_of_urgent_
         assert!(free(8, 0).lease().is_urgent);
         assert_eq!(free(8, 2), Answer::Deferred);
         let part = logged.part(writer, RATE, vec![block(TABLE, 1, &[(7, 1.0)])]);
-        logged.apply(LogEntry::Round(Round::new(None, HOSTS, vec![part])));
+        logged.apply(LogEntry::Round(crate::round(None, HOSTS, vec![part])));
     }
     assert!(period(&logged, 7) > 4);
 }
@@ -258,7 +255,7 @@ fn a_compact_row_is_sent_the_more_finely_the_more_samples_its_copy_will_serve() 
     let mut wide = table(TABLE, ADAGRAD, Staleness::default());
     (wide.spec.dim, wide.spec.init) = (64, Init::Zeros);
     logged.change_catalog(|catalog| catalog.tables.push(wide));
-    let (writer, mut rows) = (logged.open(), PushedRowsBuilder::new(Format::F32, 64, 1.0, 0));
+    let (writer, mut rows) = (logged.open(), crate::builder(TABLE, crate::shape(64), Default::default()));
     for (id, occurrences) in [(RowId(1), HOSTS), (RowId(2), 100 * HOSTS)] {
         rows.add(
             PushedRow { id, updates: 1, occurrences },
@@ -266,11 +263,11 @@ fn a_compact_row_is_sent_the_more_finely_the_more_samples_its_copy_will_serve() 
             0,
         );
     }
-    logged.round(writer, (0, HOSTS), RATE, TablePush { table: TABLE, rows: rows.finish() });
+    logged.round(writer, (0, HOSTS), RATE, rows.finish());
     let bytes = |kind, id, is_kept, with_state| {
-        let mut wanted = WantedRowsBuilder::default();
-        wanted.add(WantedRow { id: RowId(id), held: None, with_state, is_kept });
-        logged.shard.read(&read(kind, wanted, Format::Compact), None).unwrap().row_bytes()
+        let read =
+            logged.read(kind, Format::Compact, [WantedRow { with_state, is_kept, ..crate::wanted(id) }]);
+        logged.answer(&read).unwrap().row_bytes()
     };
     let (leased, once) = (ReadKind::Current { step: Step(1) }, bytes(ReadKind::Plain, 2, false, false));
     assert!(bytes(leased, 1, false, false).abs_diff(once) <= 2);

@@ -6,18 +6,20 @@ mod forecasts;
 mod formats;
 mod leases;
 mod moments;
+mod news;
 mod pushes;
 mod retention;
 mod rounds;
 mod scans;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
-use embank_shard::{Admission, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
+use embank_shard::{Admission, Listener, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
 use embank_wire::transfer::TableStats;
 use embank_wire::{
-    Catalog, Fence, FenceStage, Found, Generation, History, JobId, Part, Push, PushedRow, PushedRowsBuilder,
-    Read, ReadKind, Refusal, ReplyBody, RequestId, RoundTag, RowLease, Sequence, Staleness, Step, Subject,
-    TableInfo, TablePush, TableRead, TableRows, WantedRow, WantedRowsBuilder, WriterId,
+    Author, Catalog, Contents, Fence, FenceStage, Found, Generation, History, JobId, LogIndex, OpenTables,
+    Part, Push, PushedRow, PushedRows, PushedRowsBuilder, Read, ReadKind, Refusal, ReplyBody, RequestId,
+    RoundTag, RowLease, Rows, Sequence, Shape, Staleness, Step, Subject, TableInfo, WantedRow,
+    WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -88,40 +90,37 @@ impl Logged {
     }
 
     /// The next push of `writer`, as the one part of a host at `rate`.
-    fn part(&self, writer: WriterId, rate: Option<f32>, tables: Vec<TablePush>) -> Push {
+    fn part(&self, writer: WriterId, rate: Option<f32>, tables: Vec<PushedRows>) -> Push {
         let rates = rate.into_iter().map(|rate| (TABLE, rate)).collect();
         let tag = RoundTag { job: JobId(1), hosts: 1, part: Part::First, rates, ..RoundTag::default() };
         Push {
             writer,
             sequence: Sequence(self.applied(writer) + 1),
             tag: Some(tag),
-            tables,
-            author: Default::default(),
-            held: 0,
+            rows: joined(&tables),
+            ..Push::default()
         }
     }
 
     /// Applies a round of a job of so many `hosts`, of which one brings these rows.
-    fn round(&mut self, writer: WriterId, (step, hosts): (u64, u32), rate: Option<f32>, rows: TablePush) {
+    fn round(&mut self, writer: WriterId, (step, hosts): (u64, u32), rate: Option<f32>, rows: PushedRows) {
         let part = self.part(writer, rate, vec![rows]);
-        self.apply(LogEntry::Round(Round::new(Some(Step(step)), hosts, vec![part])));
+        self.apply(LogEntry::Round(round(Some(Step(step)), hosts, vec![part])));
     }
 
     /// What a reader that holds some version is told of one row of [`TABLE`].
     fn ask(&self, kind: ReadKind, id: u64, held: Option<u64>, open: Option<&mut Preview>) -> Answer {
-        let mut wanted = WantedRowsBuilder::default();
         let held = held.map(embank_rows::Version);
-        wanted.add(WantedRow { id: RowId(id), held, with_state: false, is_kept: false });
-        let rows = self.shard.read(&read(kind, wanted, Format::F32), open).unwrap();
-        let [TableRows::Found { rows, .. }] = &rows.tables[..] else { panic!("{rows:?}") };
-        let spec = self.shard.catalog().tables[0].spec;
-        match rows.iter(Format::F32, &spec).next().unwrap() {
+        let read = self.read(kind, Format::F32, [WantedRow { held, ..wanted(id) }]);
+        let rows = self.shard.read(&read, &Listener::default(), open).unwrap();
+        let (_, rows) = rows.found.blocks(&read.rows).next().unwrap();
+        match rows.iter().next().unwrap() {
             Found::Deferred => Answer::Deferred,
-            Found::Unwritten { lease } => Answer::Unwritten(lease),
+            Found::Unwritten { lease, .. } => Answer::Unwritten(lease),
             Found::Unchanged { lease } => Answer::Unchanged(lease),
             Found::Row { version, lease, values, .. } => {
                 let mut floats = [0.0; 2];
-                rows.reader(Format::F32, &spec).decode(values, RowId(id), &mut floats);
+                rows.reader().decode(values, &Init::Zeros, RowId(id), &mut floats);
                 Answer::Row(version.0, floats, lease)
             }
         }
@@ -140,10 +139,25 @@ impl Logged {
         Some(TableStats { moment: Default::default(), ..self.shard.table_stats(table)? })
     }
 
+    /// For an outsider.
     fn clock(&self) -> u64 {
-        let rows = self.shard.read(&read(ReadKind::Plain, Default::default(), Format::F32), None).unwrap();
-        let [TableRows::Found { clock, .. }] = rows.tables[..] else { panic!("{rows:?}") };
-        clock
+        let rows = self.hear(Author(u64::MAX), LogIndex(0));
+        rows.rounds + rows.changed[0].outside_clock
+    }
+
+    /// What a host that has all tables open is told, if it has last `heard` of them there.
+    fn hear(&self, author: Author, heard: LogIndex) -> Rows {
+        let listener = Listener { tables: OpenTables::of(&self.shard.catalog().tables), heard };
+        self.shard.read(&Read { author, ..Read::default() }, &listener, None).unwrap()
+    }
+
+    /// Of rows of the first table's shape.
+    fn read(&self, kind: ReadKind, format: Format, rows: impl IntoIterator<Item = WantedRow>) -> Read {
+        read(&self.shard, kind, format, rows)
+    }
+
+    fn answer(&self, read: &Read) -> Result<Rows, Refusal> {
+        self.shard.read(read, &Listener::default(), None)
     }
 }
 
@@ -165,24 +179,53 @@ impl Answer {
     }
 }
 
-fn read(kind: ReadKind, wanted: WantedRowsBuilder, format: Format) -> Read {
-    let tables = vec![TableRead { table: TABLE, revision: 1, rows: wanted.finish(format) }];
-    Read { id: RequestId(1), kind, tables, ..Read::default() }
+fn read(shard: &Shard, kind: ReadKind, format: Format, rows: impl IntoIterator<Item = WantedRow>) -> Read {
+    let mut wanted = WantedRowsBuilder::default();
+    wanted.begin_block(Shape::of(format, &shard.catalog().tables[0].spec));
+    rows.into_iter().for_each(|row| wanted.add(row));
+    Read { id: RequestId(1), kind, rows: wanted.finish(), ..Read::default() }
+}
+
+fn wanted(id: u64) -> WantedRow {
+    WantedRow { table: TABLE, id: RowId(id), held: None, with_state: false, is_kept: false }
+}
+
+fn round(step: Option<Step>, hosts: u32, pushes: Vec<Push>) -> Round {
+    Round::new(step, hosts, pushes, &Catalog::default())
+}
+
+/// That of a table under SGD. Only the check of a push minds if its optimizer is another.
+fn shape(dim: usize) -> Shape {
+    Shape { format: Format::F32, dim, state_floats: 0 }
+}
+
+/// Takes rows of one table, at rate 1.
+fn builder(table: TableId, shape: Shape, contents: Contents) -> PushedRowsBuilder {
+    let mut rows = PushedRowsBuilder::default();
+    rows.begin_block(shape, contents, 0, &Default::default());
+    rows.begin_table(table, 1.0, 0);
+    rows
+}
+
+fn joined(parts: &[PushedRows]) -> PushedRows {
+    let mut rows = PushedRowsBuilder::default();
+    parts.iter().flat_map(PushedRows::blocks).for_each(|block| rows.copy_block(block, |_| true));
+    rows.finish()
 }
 
 /// One update at rate 1 for each `(id, gradient)`, from so many `occurrences`.
-fn block(table: TableId, occurrences: u32, rows: &[(u64, f32)]) -> TablePush {
-    let mut builder = PushedRowsBuilder::new(Format::F32, 2, 1.0, rows.len());
+fn block(table: TableId, occurrences: u32, rows: &[(u64, f32)]) -> PushedRows {
+    let mut builder = builder(table, shape(2), Contents::Updates);
     for &(id, gradient) in rows {
         builder.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[gradient, 1.0], 0);
     }
-    TablePush { table, rows: builder.finish() }
+    builder.finish()
 }
 
 /// A plain push of one such block.
 fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, f32)]) -> LogEntry {
-    let tables = vec![block(table, 1, rows)];
-    LogEntry::Push(Push { writer, sequence: Sequence(sequence), tables, ..Push::default() })
+    let rows = block(table, 1, rows);
+    LogEntry::Push(Push { writer, sequence: Sequence(sequence), rows, ..Push::default() })
 }
 
 fn fence(generation: u64, stage: FenceStage) -> LogEntry {

@@ -95,7 +95,7 @@ fn after_a_reset_pushes_rounds_and_peeks_step_a_row_as_if_it_were_new() {
     let mut preview = Preview::new(Some(Step(0)), 1);
     preview.add(&logged.shard, &part);
     let peeked = logged.ask(ReadKind::Peek { step: Step(1) }, 8, None, Some(&mut preview));
-    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 1, vec![part])));
+    logged.apply(LogEntry::Round(crate::round(Some(Step(0)), 1, vec![part])));
     assert!(matches!(peeked, Answer::Row(1, [-2.0, _], _)) && logged.row(8) == (2, -2.0), "{peeked:?}");
 
     logged.apply(fence(1, FenceStage::ResetState));
@@ -122,16 +122,15 @@ fn a_copy_that_has_the_state_is_not_taken_for_unchanged_after_a_reset() {
     let (mut logged, writer) = new_table(1);
     train(&mut logged, writer, 7);
     logged.apply(fence(1, FenceStage::ResetState));
-    let mut wanted = WantedRowsBuilder::default();
-    wanted.add(WantedRow {
-        id: RowId(7),
+    let wanted = WantedRow {
         held: Some(embank_rows::Version(1)),
         with_state: true,
         is_kept: true,
-    });
-    let answer = logged.shard.read(&read(ReadKind::Plain, wanted, Format::F32), None).unwrap();
-    let [TableRows::Found { rows, .. }] = &answer.tables[..] else { panic!("{answer:?}") };
-    let found = rows.iter(Format::F32, &logged.shard.catalog().tables[0].spec).next().unwrap();
+        ..crate::wanted(7)
+    };
+    let read = logged.read(ReadKind::Plain, Format::F32, [wanted]);
+    let answer = logged.answer(&read).unwrap();
+    let found = answer.found.blocks(&read.rows).find_map(|(_, block)| block.iter().next()).unwrap();
     assert!(matches!(found, Found::Row { state: [0, 0, 0, 0], .. }), "{found:?}");
 }
 

@@ -1,15 +1,15 @@
 //! Plain pushes: exactly once, the table's clock, and what is refused.
 
 use embank_rows::{Format, Precision, RowId, RowUpdate, ShardId, TableId};
-use embank_shard::{LogEntry, ShardConfig, WriterState, is_repeated_push};
+use embank_shard::{Listener, LogEntry, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::RetentionCounts;
 use embank_wire::transfer::TableStats;
 use embank_wire::{
-    History, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, ReplyBody, Sequence, Staleness,
-    TablePush, TableRead, TableRows, WantedRowsBuilder,
+    Contents, Found, History, OpenTables, Push, PushedRow, ReadKind, Refusal, ReplyBody, Sequence, Staleness,
+    WantedRow,
 };
 
-use crate::{Answer, Logged, SGD, TABLE, block, config, push, read, table};
+use crate::{Answer, Logged, SGD, TABLE, block, config, push, table, wanted};
 
 #[test]
 fn a_push_counts_once_and_only_in_its_turn() {
@@ -58,7 +58,7 @@ fn versions_count_steps_the_table_counts_updates_and_its_clock_keeps_ahead_of_ev
     let mut logged = Logged::new(config(), SGD, Staleness { read_bound: 9, ..Staleness::default() });
     let writer = logged.open();
     let held = |rows: &[(u64, u16)]| {
-        let mut builder = PushedRowsBuilder::new(Format::F32, 2, 1.0, 0);
+        let mut builder = crate::builder(TABLE, crate::shape(2), Default::default());
         for &(id, steps) in rows {
             let update = RowUpdate { steps, ..RowUpdate::plain(&[1.0; 2], 1.0) };
             builder.add_update(
@@ -68,10 +68,10 @@ fn versions_count_steps_the_table_counts_updates_and_its_clock_keeps_ahead_of_ev
                 0,
             );
         }
-        TablePush { table: TABLE, rows: builder.finish() }
+        builder.finish()
     };
-    let tables = vec![held(&[(1, 3), (2, 5)]), held(&[(1, 4)]), held(&[])];
-    logged.apply(LogEntry::Push(Push { writer, sequence: Sequence(1), tables, ..Push::default() }));
+    let rows = crate::joined(&[held(&[(1, 3), (2, 5)]), held(&[(1, 4)]), held(&[])]);
+    logged.apply(LogEntry::Push(Push { writer, sequence: Sequence(1), rows, ..Push::default() }));
     assert_eq!((logged.row(1), logged.row(2), logged.clock()), ((7, -2.0), (5, -1.0), 9));
     assert_eq!(
         logged.counts(TABLE),
@@ -104,9 +104,11 @@ fn a_table_that_is_dropped_or_changed_spoils_only_its_own_part_of_a_logged_push_
     logged.change_catalog(|it| {
         it.tables.extend([dropped, changed].map(|id| table(id, SGD, Staleness::default())))
     });
-    let tables = [dropped, TABLE].map(|table| block(table, 1, &[(7, 1.0)])).into();
-    let entry = LogEntry::Push(Push { writer, sequence: Sequence(1), tables, ..Push::default() });
+    let rows = crate::joined(&[dropped, TABLE].map(|table| block(table, 1, &[(7, 1.0)])));
+    let entry = LogEntry::Push(Push { writer, sequence: Sequence(1), rows, ..Push::default() });
     assert_eq!(logged.shard.check(&entry), Ok(()));
+    let mut listener =
+        Listener { tables: OpenTables::of(&logged.shard.catalog().tables), heard: logged.shard.applied() };
     logged.change_catalog(|catalog| {
         catalog.tables.remove(1);
         catalog.tables[1].revision = 2;
@@ -115,30 +117,26 @@ fn a_table_that_is_dropped_or_changed_spoils_only_its_own_part_of_a_logged_push_
     logged.apply(entry);
     assert_eq!((logged.row(7), logged.applied(writer)), ((1, -1.0), 1));
 
-    let mut all = read(ReadKind::Plain, Default::default(), Format::F32);
-    all.tables.extend([dropped, changed].map(|table| TableRead {
-        table,
-        revision: 1,
-        rows: Default::default(),
-    }));
-    let answer = logged.shard.read(&all, None).unwrap().tables;
-    assert!(matches!(
-        answer[..],
-        [TableRows::Found { clock: 1, .. }, TableRows::Dropped, TableRows::BoundsChanged]
-    ));
-    all.tables[2].revision = 3;
-    assert_eq!(logged.shard.read(&all, None), Err(Refusal::Busy));
+    let all = logged.read(
+        ReadKind::Plain,
+        Format::F32,
+        [dropped, TABLE].map(|table| WantedRow { table, ..wanted(7) }),
+    );
+    let answer = logged.shard.read(&all, &listener, None).unwrap();
+    let found = Vec::from_iter(answer.found.blocks(&all.rows).flat_map(|(_, block)| block.iter()));
+    assert!(matches!(found[..], [Found::Deferred, Found::Row { .. }]));
+    let news = Vec::from_iter(answer.changed.iter().map(|it| (it.is_dropped, it.outside_clock, it.revision)));
+    assert_eq!(news, [(false, 1, 1), (true, 0, 0), (false, 0, 2)]);
+    listener.tables.revision = logged.shard.catalog().revision + 1;
+    assert_eq!(logged.shard.read(&all, &listener, None), Err(Refusal::Busy));
 }
 
 #[test]
 fn a_read_is_refused_if_its_tables_together_would_not_fit_in_a_frame() {
     let logged = Logged::new(config(), SGD, Staleness::default());
-    let mut wanted = WantedRowsBuilder::default();
-    (0..400_000).for_each(|id| wanted.add_id(RowId(id)));
-    let mut large = read(ReadKind::Plain, wanted, Format::F32);
-    assert!(logged.shard.read(&large, None).is_ok());
-    large.tables.extend_from_within(..);
-    assert!(matches!(logged.shard.read(&large, None), Err(Refusal::Invalid(_))));
+    let answer = |rows| logged.answer(&logged.read(ReadKind::Plain, Format::F32, (0..rows).map(wanted)));
+    assert!(answer(400_000).is_ok());
+    assert!(matches!(answer(800_000), Err(Refusal::Invalid(_))));
 }
 
 #[test]
@@ -164,9 +162,12 @@ fn an_overwrite_sets_values_once_and_keeps_the_state_and_outdates_every_copy() {
     let mut logged = Logged::new(config(), embank_rows::Optimizer::adagrad(1.0), staleness);
     let writer = logged.open();
     logged.apply(push(TABLE, writer, 1, &[(7, 3.0)]));
-    let mut rows = crate::block(TABLE, 0, &[(7, 10.0), (8, 20.0)]);
-    rows.rows = rows.rows.into_overwrite();
-    let part = logged.part(writer, None, vec![rows]);
+    let mut rows =
+        crate::builder(TABLE, embank_wire::Shape { state_floats: 1, ..crate::shape(2) }, Contents::Values);
+    for (id, value) in [(7, 10.0), (8, 20.0)] {
+        rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 0 }, &[value, 1.0], 0);
+    }
+    let part = logged.part(writer, None, vec![rows.finish()]);
     assert!(logged.shard.check_push(&part).is_err(), "it cannot be added to a round's gradients");
 
     let overwrite = LogEntry::Push(embank_wire::Push { tag: None, ..part });

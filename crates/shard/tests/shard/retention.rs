@@ -8,9 +8,7 @@ use embank_shard::{
 };
 use embank_wire::control::DeletionId;
 use embank_wire::transfer::{ResumedTable, TableStats};
-use embank_wire::{
-    Found, LogIndex, Push, ReadKind, Retention, Staleness, Step, TableRows, WantedRowsBuilder, WriterId,
-};
+use embank_wire::{Found, LogIndex, Push, ReadKind, Retention, Staleness, Step, WriterId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -136,7 +134,7 @@ fn all_hosts_of_a_round_count_together_and_no_peek_shows_a_step_that_may_not_be_
     parts.iter().for_each(|part| preview.add(&logged.shard, part));
     let peeked = logged.ask(ReadKind::Peek { step: Step(1) }, 2, None, Some(&mut preview));
     assert!(matches!(peeked, Answer::Unwritten(_)));
-    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 2, parts.into())));
+    logged.apply(LogEntry::Round(crate::round(Some(Step(0)), 2, parts.into())));
     assert_eq!([1, 2, 3].map(|id| logged.row(id).1), [-2.0, 0.0, 0.0]);
     assert_eq!((logged.stats().updates, logged.stats().retention.updates_not_admitted), (4, 2));
 }
@@ -420,7 +418,7 @@ fn a_limit_changes_no_round_unless_that_is_from_a_release_in_which_it_did() {
         let writer = logged.open();
         for step in 0..8 {
             let rows = Vec::from_iter((step == 7).then(|| block(TABLE, 1, &[(7, 1.0)])));
-            let round = Round::new(Some(Step(step)), 2, vec![logged.part(writer, Some(step as f32), rows)]);
+            let round = crate::round(Some(Step(step)), 2, vec![logged.part(writer, Some(step as f32), rows)]);
             logged.apply(LogEntry::Round(Round { rules, is_exact: false, ..round }));
         }
         logged.row(7)
@@ -457,15 +455,13 @@ fn a_row_is_rounded_alike_in_whichever_era_it_began() {
         let writer = logged.open();
         let rows = Vec::from_iter((0..200).map(|id| (id, 0.123 + id as f32 / 300.0)));
         logged.round(writer, (0, 2), Some(1.0), block(TABLE, 2, &rows));
-        let mut wanted = WantedRowsBuilder::default();
-        (0..200).for_each(|id| wanted.add_id(RowId(id)));
-        let read = crate::read(ReadKind::Plain, wanted, Format::Compact);
-        let (answer, spec) = (logged.shard.read(&read, None).unwrap(), logged.shard.catalog().tables[0].spec);
-        let [TableRows::Found { rows, .. }] = &answer.tables[..] else { panic!("{answer:?}") };
-        let mut reader = rows.reader(Format::Compact, &spec);
-        Vec::from_iter(rows.iter(Format::Compact, &spec).zip(0..).map(|(found, id)| {
+        let read = logged.read(ReadKind::Plain, Format::Compact, (0..200).map(crate::wanted));
+        let answer = logged.answer(&read).unwrap();
+        let (_, rows) = answer.found.blocks(&read.rows).next().unwrap();
+        let mut reader = rows.reader();
+        Vec::from_iter(rows.iter().zip(0..).map(|(found, id)| {
             let (Found::Row { values, .. }, mut floats) = (found, [0.0; 2]) else { panic!("no row {id}") };
-            reader.decode(values, RowId(id), &mut floats);
+            reader.decode(values, &logged.shard.catalog().tables[0].spec.init, RowId(id), &mut floats);
             floats
         }))
     };

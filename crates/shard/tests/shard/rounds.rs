@@ -5,10 +5,7 @@ use embank_rows::{
 };
 use embank_shard::{LogEntry, Preview, Round, RowBlock, ShardConfig};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
-use embank_wire::{
-    LogIndex, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestId, Staleness, Step, TablePush,
-    WantedRowsBuilder,
-};
+use embank_wire::{LogIndex, PushedRow, ReadKind, Refusal, RequestId, Staleness, Step};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -31,7 +28,7 @@ fn an_exact_round_is_one_optimizer_step_on_the_sum_in_host_order_at_its_own_rate
             let parts = writers.iter().zip(gradients);
             let parts =
                 parts.map(|(&writer, it)| logged.part(writer, Some(rate), vec![block(TABLE, 1, &[(7, it)])]));
-            logged.apply(LogEntry::Round(Round::new(Some(Step(step)), 5, parts.collect())));
+            logged.apply(LogEntry::Round(crate::round(Some(Step(step)), 5, parts.collect())));
             optimizer.step(&mut expected, &[gradients.iter().sum(), 5.0], rate);
             assert_eq!((logged.row(7), logged.clock()), ((step + 1, expected[0]), step + 1), "{optimizer:?}");
         }
@@ -49,12 +46,12 @@ fn a_round_decays_a_row_once_for_each_step_in_which_any_host_used_it() {
     let writers = [(); 2].map(|()| logged.open());
     logged.apply(push(TABLE, writers[0], 1, &[(7, -64.0)]));
     let parts = writers.into_iter().zip([Uses(0b0011), Uses(0b1010)]).map(|(writer, uses)| {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 2, 1.0, 1);
+        let mut rows = crate::builder(TABLE, crate::shape(2), Default::default());
         let update = RowUpdate { uses, ..RowUpdate::plain(&[0.0; 2], 1.0) };
         rows.add_update(PushedRow { id: RowId(7), updates: 2, occurrences: 9 }, update, Precision::FINEST, 0);
-        logged.part(writer, Some(1.0), vec![TablePush { table: TABLE, rows: rows.finish() }])
+        logged.part(writer, Some(1.0), vec![rows.finish()])
     });
-    logged.apply(LogEntry::Round(Round::new(Some(Step(3)), 2, parts.collect())));
+    logged.apply(LogEntry::Round(crate::round(Some(Step(3)), 2, parts.collect())));
     assert_eq!(logged.row(7), (2, 64.0 - 3.0 * 8.0));
 }
 
@@ -66,7 +63,7 @@ fn tables_are_summed_apart_and_one_without_rows_keeps_its_clock() {
     let blocks =
         || vec![block(TABLE, 1, &[(7, 1.0)]), block(other, 1, &[(7, 8.0)]), block(TABLE, 1, &[(7, 2.0)])];
     let parts = writers.map(|writer| logged.part(writer, Some(1.0), blocks()));
-    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 2, parts.into())));
+    logged.apply(LogEntry::Round(crate::round(Some(Step(0)), 2, parts.into())));
     logged.round(writers[0], (1, 2), Some(1.0), block(other, 1, &[(7, 1.0)]));
     logged.round(writers[0], (2, 2), Some(1.0), block(TABLE, 1, &[]));
     assert_eq!((logged.row(7), logged.clock()), ((1, -6.0), 1));
@@ -83,7 +80,7 @@ fn a_part_that_has_counted_or_whose_writer_is_closed_adds_nothing() {
     let parts = writers.map(|writer| logged.part(writer, Some(1.0), vec![block(TABLE, 1, &[(7, 1.0)])]));
     logged.apply(push(TABLE, left, 1, &[(7, 1.0)]));
     logged.apply(LogEntry::Close { writer: closed });
-    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 3, parts.into())));
+    logged.apply(LogEntry::Round(crate::round(Some(Step(0)), 3, parts.into())));
     assert_eq!((logged.row(7), logged.shard.table_stats(TABLE).unwrap().updates), ((2, -2.0), 2));
 }
 
@@ -120,11 +117,11 @@ fn a_row_steps_at_the_mean_rate_of_the_steps_that_it_was_held_for() {
 
 #[test]
 fn a_drain_leaves_shards_the_same_count_of_rounds_whether_or_not_a_row_is_due_on_them() {
-    let rounds = |rules, tables: fn() -> Vec<embank_wire::TablePush>| {
+    let rounds = |rules, tables: fn() -> Vec<embank_wire::PushedRows>| {
         let mut logged = Logged::new(config(), SGD, EVERY_FOURTH);
         let writer = logged.open();
         logged.round(writer, (0, 2), Some(1.0), block(TABLE, 1, &[(7, 1.0)]));
-        let round = Round::new(Some(Step(1)), 2, vec![logged.part(writer, None, tables())]);
+        let round = crate::round(Some(Step(1)), 2, vec![logged.part(writer, None, tables())]);
         logged.apply(LogEntry::Round(Round { rules, ..round }));
         logged.shard.round_history(TABLE).unwrap().rounds
     };
@@ -157,7 +154,7 @@ fn a_free_running_round_takes_the_mean_of_the_rates_that_are_named() {
         let writer = logged.open();
         logged.part(writer, rate, vec![block(TABLE, 1, &[(7, 1.0)])])
     });
-    logged.apply(LogEntry::Round(Round::new(None, 3, parts.into())));
+    logged.apply(LogEntry::Round(crate::round(None, 3, parts.into())));
     assert_eq!(logged.row(7), (1, -3.0 * 0.75));
 }
 
@@ -173,7 +170,8 @@ fn parts_that_no_round_could_take_are_refused() {
     let mut stranger = logged.part(writer, None, Vec::new());
     stranger.tag.as_mut().unwrap().host = 1;
     assert!(why(stranger).contains("no host 1 in a job of 1 hosts"));
-    let mut rows = PushedRowsBuilder::new(Format::F32, 2, 1.0, 1);
+    let mut rows =
+        crate::builder(TABLE, embank_wire::Shape { state_floats: 1, ..crate::shape(2) }, Default::default());
     let local_steps = RowUpdate { steps: 2, state: &[1.0], ..RowUpdate::plain(&[1.0; 2], 1.0) };
     rows.add_update(
         PushedRow { id: RowId(7), updates: 2, occurrences: 2 },
@@ -181,8 +179,7 @@ fn parts_that_no_round_could_take_are_refused() {
         Precision::FINEST,
         0,
     );
-    let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
-    assert!(why(logged.part(writer, None, tables)).contains("plain gradients"));
+    assert!(why(logged.part(writer, None, vec![rows.finish()])).contains("plain gradients"));
 }
 
 #[test]
@@ -205,7 +202,7 @@ fn a_peek_shows_the_values_and_the_lease_that_the_round_will_leave_and_changes_n
             let peeked: Vec<_> = (0..40).chain(0..40).map(peek).collect();
             assert_eq!(logged.shard.digest(), digest);
 
-            logged.apply(LogEntry::Round(Round::new(Some(step), 3, parts.into())));
+            logged.apply(LogEntry::Round(crate::round(Some(step), 3, parts.into())));
             for (id, (committed, peeked)) in (0..40).cycle().zip(peeked) {
                 let expected = match logged.ask(ReadKind::Current { step: next }, id, None, None) {
                     Answer::Row(_, values, lease) => Answer::Row(committed, values, lease),
@@ -267,25 +264,18 @@ fn train(logged: &mut Logged, steps: std::ops::Range<u64>) -> Vec<embank_wire::F
     let writer = logged.open();
     let answer = |step| {
         let (mut rng, mut rows) =
-            (SmallRng::seed_from_u64(step), PushedRowsBuilder::new(Format::F32, 64, 1.0, 0));
+            (SmallRng::seed_from_u64(step), crate::builder(TABLE, crate::shape(64), Default::default()));
         for id in (0..60).filter(|id| step % (1 + id / 8) == 0).map(RowId) {
             rows.add(PushedRow { id, updates: 1, occurrences: 3 }, &[(); 64].map(|()| rng.random()), 0);
         }
-        logged.round(
-            writer,
-            (step, 4),
-            Some(1.0 / (step + 1) as f32),
-            TablePush { table: TABLE, rows: rows.finish() },
+        logged.round(writer, (step, 4), Some(1.0 / (step + 1) as f32), rows.finish());
+        let mut read = logged.read(
+            ReadKind::Ahead { step: Step(step + 2), forecast: None },
+            Format::Compact,
+            (0..60).map(crate::wanted),
         );
-        let mut wanted = WantedRowsBuilder::default();
-        (0..60).for_each(|id| wanted.add_id(RowId(id)));
-        let mut read =
-            read(ReadKind::Ahead { step: Step(step + 2), forecast: None }, wanted, Format::Compact);
         read.id = RequestId(logged.shard.applied().0);
-        match logged.shard.read(&read, None).unwrap().tables.pop() {
-            Some(embank_wire::TableRows::Found { rows, .. }) => rows,
-            other => panic!("{other:?}"),
-        }
+        logged.answer(&read).unwrap().found
     };
     steps.map(answer).collect()
 }
@@ -341,8 +331,12 @@ fn a_damaged_history_is_refused_and_none_is_set_on_a_table_in_use() {
 #[test]
 fn a_round_whose_own_rate_would_poison_rows_is_refused() {
     let logged = Logged::new(config(), ADAGRAD, Staleness::default());
-    let round =
-        |rate| LogEntry::Round(Round { rates: vec![(TABLE, rate)], ..Round::new(None, 1, Vec::new()) });
+    let round = |rate| {
+        LogEntry::Round(Round {
+            rates: [(TABLE, rate)].into_iter().collect(),
+            ..crate::round(None, 1, Vec::new())
+        })
+    };
     let is_taken = |rate| logged.shard.check(&round(rate)).is_ok();
     assert_eq!([0.1, -1.0, f32::MAX, f32::NAN].map(is_taken), [true, false, false, false]);
 }

@@ -59,7 +59,7 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
             let writers = logged.shard.writers().choose_multiple(rng, 2);
             let parts = writers.into_iter().map(|writer| next_push(logged, rng, writer)).collect();
             let step = (kind < 35).then_some(Step(logged.shard.applied().0 % 50));
-            logged.apply(LogEntry::Round(Round::new(step, 2, parts)));
+            logged.apply(LogEntry::Round(crate::round(step, 2, parts)));
         }
     }
 }
@@ -123,7 +123,7 @@ fn replicas_that_differ_in_one_gradient_soon_differ_in_a_digest() {
         logged.apply(push(TABLE, writer, 1, &[(7, first_gradient)]));
         let apply = |sequence| {
             let plain = push(TABLE, writer, sequence, &[(7, 1.0)]);
-            let round = LogEntry::Round(Round::new(None, 1, plain.pushes().into()));
+            let round = LogEntry::Round(crate::round(None, 1, plain.pushes().into()));
             logged.shard.apply(LogIndex(sequence + 2), if in_rounds { &round } else { &plain })
         };
         (2..300).filter_map(apply).collect::<Vec<_>>()
