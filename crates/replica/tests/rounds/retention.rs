@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embank_replica::ReplicaConfig;
-use embank_rows::{Format, RowId};
+use embank_rows::RowId;
 use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{JobId, Part, Push, PushedRow, ReadKind, Refusal, Retention, Sequence, Staleness};
@@ -36,7 +36,7 @@ impl Cluster {
     fn empty_step(&mut self, hosts: [Host; 2], step: u64, rate: Option<f32>) {
         for (sequence, part) in [(2 * step + 1, Part::First), (2 * step + 2, Part::Last)] {
             for host in hosts {
-                let mut push = Push { tables: Vec::new(), ..host.part(sequence, step, part, 0.0) };
+                let mut push = Push { rows: Default::default(), ..host.part(sequence, step, part, 0.0) };
                 let tag = push.tag.as_mut().unwrap();
                 (tag.rates, tag.steps_to_drain) = (rate.map(crate::rate).unwrap_or_default(), 62);
                 self.push(host, push);
@@ -421,7 +421,7 @@ fn a_first_eviction_waits_for_a_host_with_fixed_leases_that_is_held_up_in_a_roun
     cluster.update(100..200, 1);
     let parts = |host: Host| {
         [(381, Part::First), (382, Part::Last)]
-            .map(|(sequence, part)| Push { tables: Vec::new(), ..host.part(sequence, 190, part, 0.0) })
+            .map(|(sequence, part)| Push { rows: Default::default(), ..host.part(sequence, 190, part, 0.0) })
     };
     parts(early).into_iter().for_each(|part| _ = cluster.push(early, part));
     cluster.set_retention(None, Some(64));

@@ -7,7 +7,7 @@ use embank_replica::{MemoryShare, ReplicaConfig};
 use embank_rows::{Optimizer, RowId, TableId, TableSpec};
 use embank_wire::{Full, Part, Push, PushedRow, Refusal, ReplyBody, RequestBody, ServerId, Staleness};
 
-use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, gradients, refusals};
+use crate::{Cluster, EXPIRY, Host, SPEC, gradients, refusals};
 
 pub const WIDE: TableSpec = TableSpec { dim: 64, ..SPEC };
 

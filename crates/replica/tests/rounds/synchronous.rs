@@ -10,7 +10,7 @@ use embank_wire::{
     Sequence, ServerId, Shape, Staleness, Step,
 };
 
-use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, gradients, refusals, row_in, table};
+use crate::{Cluster, EXPIRY, Host, SPEC, gradients, refusals, row_in, table};
 
 /// A shard may first hear of a job at any step.
 const STEP: u64 = 500;

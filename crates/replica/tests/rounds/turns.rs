@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use embank_rows::{Format, RowId};
+use embank_rows::RowId;
 use embank_shard::{LogEntry, WriterState};
 use embank_wire::{JobId, Part, Push, PushedRow};
 

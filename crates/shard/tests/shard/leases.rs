@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use embank_rows::{Format, Init, RowId};
-use embank_shard::{LogEntry, Round};
+use embank_shard::LogEntry;
 use embank_wire::{PushedRow, ReadKind, RowLease, Staleness, Step, WantedRow, WriterId};
 
 use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, table};

@@ -9,7 +9,7 @@ use embank_wire::{LogIndex, PushedRow, ReadKind, Refusal, RequestId, Staleness, 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, read, table};
+use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, table};
 
 const EXACT: Staleness = Staleness { slack: Some(0.0), read_bound: 128, write_bound: 64, adaptive: true };
 /// Every row is due once in four steps.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{RowId, TableId, Version};
-use embank_shard::{Loader, LogEntry, Round, Shard, ShardConfig, Snapshot, SnapshotError};
+use embank_shard::{Loader, LogEntry, Shard, ShardConfig, Snapshot, SnapshotError};
 use embank_wire::{
     Author, FenceStage, LogIndex, MAX_ROWS_BYTES, Mark, Push, Refusal, Sequence, Staleness, Step,
 };
