@@ -144,7 +144,7 @@ fn the_reads_that_wait_for_a_stalled_round_leave_room_for_other_jobs() {
         let ([stalled, _], [a, b]) = (cluster.job(1), cluster.job(2));
         cluster.push(stalled, first(stalled, 0, 1));
         for id in 0..6 {
-            let read = stalled.read(kind, 1, Format::F32, 0..5000);
+            let read = stalled.read_of(&WIDE, kind, 1, Format::F32, 0..5000);
             cluster.deliver(
                 stalled.connection,
                 RequestBody::Read(embank_wire::Read { id: RequestId(id), ..read }),
@@ -167,7 +167,7 @@ fn the_reads_of_a_host_that_takes_no_replies_leave_room_for_other_jobs() {
     let ([slow], [healthy]) = (cluster.job(1), cluster.job(2));
     cluster.backed_up = Some(slow.connection);
     for _ in 0..6 {
-        let read = slow.read(ReadKind::Plain, 0, Format::F32, 0..5000);
+        let read = slow.read_of(&WIDE, ReadKind::Plain, 0, Format::F32, 0..5000);
         cluster.deliver(slow.connection, RequestBody::Read(read));
     }
     assert!(matches!(cluster.read(healthy, ReadKind::Plain, 0)[..], [ReplyBody::Rows(_)]));

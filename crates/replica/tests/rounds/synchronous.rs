@@ -15,7 +15,7 @@ use crate::{Cluster, EXPIRY, Host, SPEC, gradients, refusals, row_in, table};
 /// A shard may first hear of a job at any step.
 const STEP: u64 = 500;
 const PEEK: ReadKind = ReadKind::Peek { step: Step(STEP + 1) };
-const AHEAD: ReadKind = ReadKind::Ahead { step: Step(STEP + 2), forecast: None };
+const NEXT: ReadKind = ReadKind::Current { step: Step(STEP + 1) };
 const SECOND: Duration = Duration::from_secs(1);
 
 fn first(host: Host) -> Push {
@@ -44,7 +44,7 @@ fn a_step_is_peeked_at_without_the_log_and_then_logged_as_one_entry() {
     assert_eq!(cluster.push(b, first(b)), []);
     assert_eq!([row_in(&cluster.told(a)), row_in(&cluster.read(b, PEEK, 1))], [(0, -2.0); 2]);
     cluster.is_cut = false;
-    assert_eq!((cluster.push(a, last(a)), cluster.read(a, AHEAD, 2)), (vec![], vec![]));
+    assert_eq!((cluster.push(a, last(a)), cluster.read(a, NEXT, 2)), (vec![], vec![]));
     assert_eq!(
         (cluster.replica().report().tip, row_in(&cluster.read(b, ReadKind::Plain, 0))),
         (tip, (0, 0.0))
@@ -91,7 +91,7 @@ fn after_a_failover_a_half_staged_round_is_sent_again_and_counts_once() {
     let mut cluster = Cluster::new();
     let [a, b] = cluster.job(1);
     send_both(&mut cluster, a);
-    cluster.read(a, AHEAD, 2);
+    cluster.read(a, NEXT, 2);
     cluster.push(b, first(b));
     let peeked = row_in(&cluster.read(b, PEEK, 1));
     cluster.fail_over();
@@ -181,7 +181,7 @@ fn a_closed_writers_parts_are_gone_and_its_host_goes_on_with_a_new_one() {
     let mut cluster = Cluster::new();
     let [a, b] = cluster.job(1);
     send_both(&mut cluster, a);
-    cluster.read(a, AHEAD, 2);
+    cluster.read(a, NEXT, 2);
     cluster.deliver(a.connection, RequestBody::Close(a.writer));
     let told = cluster.told(a);
     assert_eq!(told[0], ReplyBody::Closed { writer: a.writer, applied: Sequence(0) });
@@ -199,7 +199,7 @@ fn a_round_waits_without_limit_says_whom_for_and_delays_nobody_else() {
     send_both(&mut cluster, a);
     cluster.push(b, first(b));
     for _ in 0..3 {
-        cluster.read(a, AHEAD, 2);
+        cluster.read(a, NEXT, 2);
         cluster.read(b, PEEK, 1);
     }
     assert_eq!(send_both(&mut cluster, stranger), [stranger.acknowledged(2)]);
@@ -249,7 +249,7 @@ fn parts_go_when_their_connection_ends_unless_they_have_come_again_on_a_newer_on
     assert_eq!(cluster.push(a.reconnected(), first(a)), [a.waiting(1, &[0, 1, 2])]);
     cluster.push(a, first(a));
     cluster.push(a, last(a));
-    cluster.read(b, AHEAD, 2);
+    cluster.read(b, NEXT, 2);
     [a, b].iter().for_each(|host| cluster.disconnect(host.connection));
     assert_eq!((cluster.read(c, PEEK, 1), cluster.push(c, last(c))), (vec![], vec![]));
 
@@ -330,7 +330,7 @@ fn a_restore_ends_the_open_rounds() {
     let mut cluster = Cluster::new();
     let [a, b] = cluster.job(1);
     send_both(&mut cluster, a);
-    cluster.read(a, AHEAD, 2);
+    cluster.read(a, NEXT, 2);
     cluster.change_catalog(|catalog| catalog.history = History(1));
     assert_eq!(refusals(cluster.told(a)), vec![Refusal::HistoryChanged; 3]);
     assert_eq!(refusals(send_both(&mut cluster, b)), vec![Refusal::HistoryChanged; 2]);

@@ -6,7 +6,9 @@
 
 use embank_rows::{Invalid, TableId, check_lr, require};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Rates, Staleness, Step, TableMap};
+use embank_wire::{Catalog, Rates, Staleness, Step, TableMap};
+
+const MAX_STRAY_RUNS: usize = 1 << 12;
 
 /// The rates that a round's parts name. A part that names the same as the last costs one comparison.
 #[derive(Clone, Default)]
@@ -28,6 +30,13 @@ impl RoundRates {
             (self.latest, self.repeats) = (rates.clone(), 0);
         }
         self.repeats += 1;
+    }
+
+    /// Forgets the rates of tables that do not exist, if those are so many that they could make an entry outgrow its frame.
+    pub(crate) fn bound_by(&mut self, catalog: &Catalog) {
+        if self.earlier.runs().len() > catalog.tables.len() + MAX_STRAY_RUNS {
+            self.earlier = catalog.tables_in(&self.earlier).map(|(table, sum)| (table.id, sum)).collect();
+        }
     }
 
     /// Each table's mean. That of equal rates is exactly that rate.

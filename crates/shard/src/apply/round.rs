@@ -46,13 +46,14 @@ impl Round {
 
     /// The round of these tagged `pushes`, at the mean of the rates that they name. [`Shard::round_of`] is quicker.
     pub fn new(step: Option<Step>, hosts: u32, pushes: Vec<Push>, catalog: &Catalog) -> Self {
-        Self::with_salts(step, hosts, pushes, |id| catalog.table(id).map(TableInfo::shard_salt))
+        Self::with_salts(step, hosts, pushes, catalog, |id| catalog.table(id).map(TableInfo::shard_salt))
     }
 
     fn with_salts(
         step: Option<Step>,
         hosts: u32,
         mut pushes: Vec<Push>,
+        catalog: &Catalog,
         salt_of: impl Fn(TableId) -> Option<ShardSalt>,
     ) -> Self {
         let is_exact = pushes.iter().all(|push| push.tag.as_ref().is_some_and(|tag| tag.is_exact));
@@ -64,7 +65,10 @@ impl Round {
             overlaps.hosts = Forecast::overlaps(&forecasts, |id| salt_of(id).unwrap_or(ShardSalt(0)));
         }
         let mut rates = RoundRates::default();
-        pushes.iter_mut().filter_map(|push| push.tag.take()).for_each(|tag| rates.add(&tag.rates));
+        for tag in pushes.iter_mut().filter_map(|push| push.tag.take()) {
+            rates.add(&tag.rates);
+            rates.bound_by(catalog);
+        }
         Self { step, hosts, rates: rates.means(), pushes, is_exact, overlaps, rules: Self::RULES }
     }
 
@@ -79,7 +83,9 @@ impl Round {
 impl Shard {
     /// As [`Round::new`], with this shard's tables.
     pub fn round_of(&self, step: Option<Step>, hosts: u32, pushes: Vec<Push>) -> Round {
-        Round::with_salts(step, hosts, pushes, |id| self.tables.get(&id).map(|table| table.salt))
+        Round::with_salts(step, hosts, pushes, &self.catalog, |id| {
+            self.tables.get(&id).map(|table| table.salt)
+        })
     }
 
     /// An empty round, if restores have brought far more rates than any round leaves. A restore cannot bound them

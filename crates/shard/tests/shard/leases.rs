@@ -131,7 +131,7 @@ fn no_lease_is_longer_than_the_bounds_allow_even_one_earned_under_wider_ones() {
 }
 
 #[test]
-fn exact_training_gets_no_lease_and_no_row_is_deferred() {
+fn exact_training_gets_no_lease_and_no_row_ahead_of_its_step() {
     let default = Staleness::default();
     let cases = [
         Staleness { slack: Some(0.0), ..default },
@@ -142,11 +142,8 @@ fn exact_training_gets_no_lease_and_no_row_is_deferred() {
         let mut logged = Logged::new(config(), optimizer, staleness);
         let writer = logged.open();
         let step = Step(train(&mut logged, writer, 0, 3000, 1));
-        for kind in [
-            ReadKind::Current { step },
-            ReadKind::Ahead { step, forecast: None },
-            ReadKind::Free { steps_ahead: 1 },
-        ] {
+        assert_eq!(logged.ask(ReadKind::Ahead { step, forecast: None }, 7, None, None), Answer::Deferred);
+        for kind in [ReadKind::Current { step }, ReadKind::Free { steps_ahead: 1 }] {
             assert_eq!([7, 8].map(|id| logged.ask(kind, id, None, None).lease()), [RowLease::default(); 2]);
         }
     }

@@ -195,7 +195,7 @@ fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_th
 
 #[test]
 fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
-    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
+    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, crate::SGD, staleness());
     let writer = logged.open();
     let touch = |sequence, ids: std::ops::Range<u64>| {
         push(TABLE, writer, sequence, &ids.map(|id| (id, 1.0)).collect::<Vec<_>>())
