@@ -47,7 +47,7 @@ def test_rows_that_pass_through_take_half_the_bytes_of_int8(connect, new_table):
 
 def test_the_rows_of_a_bag_share_one_gradient_and_a_push_names_them_by_their_place(connect, new_table):
     table, rng = new_table(connect(wire="compact", bytes=0), dim=64), np.random.default_rng(0)
-    table.lookup([0])  # The server's first answer says how many ids it will remember.
+    table.lookup(np.arange(100))  # The first answer on each connection says how many ids are remembered.
     ids = rng.integers(0, 2**63, (20, 500))
     gradients = rng.normal(size=(20, 1, 64)).repeat(500, axis=1)
     table.lookup(ids)

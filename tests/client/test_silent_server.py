@@ -31,7 +31,8 @@ with cluster, embank.connect(cluster.address, timeout=120, cache=NO_CACHE) as cl
     table = client.table("t", dim=64, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
     table.update(ids, -ones)
     table.flush()
-    [connection] = connections_to(port)
+    connection, *of_other_lanes = connections_to(port)
+    assert len(of_other_lanes) < shards
 """
 
 # By its size alone, this push of 26 MB may go unanswered for over 100 s.
