@@ -10,12 +10,16 @@ STEPS, VOID = 14, {0: 0, 5: -1, 6: 1, 11: 0}
 
 
 def train(connect, name, layout, *, objects, **cache):
-    places = [(host, trainer, trainers) for host, trainers in enumerate(layout) for trainer in range(trainers)]
+    places = [
+        (host, trainer, trainers) for host, trainers in enumerate(layout) for trainer in range(trainers)
+    ]
     jobs, steps = [], []
     for host, trainer, trainers in places:
         client = connect(**cache)
         tables = [client.table(f"{name}-{i}", 8, init=embank.Normal(seed=i)) for i in range(2)]
-        jobs.append(client.job(name, tables, host=host, hosts=len(layout), trainer=trainer, trainers=trainers))
+        jobs.append(
+            client.job(name, tables, host=host, hosts=len(layout), trainer=trainer, trainers=trainers)
+        )
         ids = np.random.default_rng([host, trainer]).zipf(1.3, (STEPS + 2, 60))
         steps.append(_packed.pack([(_packed.Tables(tables), it, np.array([30, 60]), None) for it in ids]))
     for step in range(STEPS):

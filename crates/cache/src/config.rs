@@ -269,7 +269,8 @@ pub(crate) struct Table {
     pub may_push_whole_rows: bool,
     /// The most steps that a row lease covers. With 0, a job of several hosts trains the table exactly.
     pub longest_lease: u32,
-    /// Whether a job of several hosts reads its rows a whole step before they are used.
+    /// Whether a job of several hosts reads its rows a whole step before they are used, even if they have no
+    /// leases. Under `int8` that would round them otherwise, and change the bits of existing jobs.
     pub reads_ahead: bool,
     /// See [`TableInfo::shard_salt`].
     pub salt: embank_rows::ShardSalt,
@@ -301,7 +302,9 @@ impl Table {
             } else {
                 staleness.longest_lease(&spec.optimizer)
             },
-            reads_ahead: !cache.max_read_delay.is_zero() && staleness.read_bound > 0,
+            reads_ahead: !cache.max_read_delay.is_zero()
+                && staleness.read_bound > 0
+                && format != Format::Int8,
             salt: info.shard_salt(),
             most_held_steps: if cache.flush_interval.is_zero() || !spec.optimizer.has_local_steps() {
                 1
