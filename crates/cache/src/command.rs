@@ -8,7 +8,7 @@ use embank_rows::{Batch, ShardId, TypicalGradient, number};
 use embank_wire::{Claim, Error, Full, Generation, History, Lost, Time};
 
 use crate::arena::{PackRows, Values};
-use crate::batch::{BatchId, Pack, PackRow};
+use crate::batch::{BatchId, Pack};
 use crate::config::{Handle, HostConfig, Table};
 use crate::stats::LaneCounts;
 
@@ -160,15 +160,6 @@ impl JointStep {
     /// Whether it has a gradient for any of a shard's rows.
     pub fn touches(&self, shard: ShardId) -> bool {
         self.parts.iter().any(|part| !part.pack.rows_of(shard).is_empty())
-    }
-}
-
-impl Part {
-    /// The gradient of one of the pack's rows, not yet scaled.
-    #[inline]
-    pub fn gradient(&self, row: &PackRow) -> &[f32] {
-        let dim = self.pack.sections[row.section as usize].dim;
-        &self.gradients[row.section as usize].get()[row.position as usize * dim..][..dim]
     }
 }
 
