@@ -195,6 +195,10 @@ impl Plan {
         plan.replica.batch_bytes = pick(rng, &[256, 512, 4096]);
         plan.replica.min_log_bytes = pick(rng, &[1024, 8192, 1 << 16]);
         plan.replica.copy_bytes_per_s = pick(rng, &[1024, 8192, 1 << 20]);
+        if plan.replica.copy_bytes_per_s == 1024 {
+            // A copy carries them, and the usual number would take minutes.
+            plan.checksums = 4096;
+        }
         plan.replica.writer_expiry = millis(pick(rng, &[500, 3000, 60_000]));
         plan.tombstones = pick(rng, &[1, 1024, 1024]);
         plan.latency = millis(pick(rng, &[1, 5, 20]));
