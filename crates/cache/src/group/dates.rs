@@ -1,19 +1,20 @@
 //! Which call dates each update. An update is made when its trainer first calls with it, however long the call is
-//! blocked and however often it is repeated. The partitions note where their shards' logs were at that moment.
+//! blocked and however often it is repeated. The lanes note where their shards' logs were at that moment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embank_wire::Time;
 
 use super::Orders;
+use super::by_table::ByTable;
 use crate::command::{Order, Ticket};
 use crate::config::{Handle, Rank};
 
 /// A date goes by the ticket of the call for which it was noted.
 #[derive(Default)]
 pub(super) struct Dates {
-    trained: BTreeSet<Handle>,
+    trained: ByTable<bool>,
     /// The date that was noted since the last step, if any. Later calls share it, since too early a date is safe.
     latest: Option<Ticket>,
     /// For each call that waits to be accepted.
@@ -34,7 +35,7 @@ impl Dates {
         tables: impl Iterator<Item = Handle>,
         out: &mut Orders,
     ) {
-        let new = Vec::from_iter(tables.filter(|&table| self.trained.insert(table)));
+        let new = Vec::from_iter(tables.filter(|&table| !std::mem::replace(&mut self.trained[table], true)));
         if !new.is_empty() {
             out.send(Order::Train(new));
         }
